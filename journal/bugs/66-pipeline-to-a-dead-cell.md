@@ -10,9 +10,13 @@
 is *late*, up to the same horizon as in [bug 16](16-pipeline-overtakes-unknown-write.md). Its operations are then *hasty*: they give up their keys in such a cell at once, and their
 other keys keep a whole deadline. A cell that has missed only a write gets a tenth of a deadline to answer a read. The note ends with the cell's next answer, or after one deadline.
 
-Replies are in order, so healthy keys in the same pipeline still wait for that first deadline. `DBSIZE` and `HUDDLE.MOVE` don't ask through the router, and each still takes its own.
+Replies are in order, so healthy keys in the same pipeline still wait for that first deadline. `DBSIZE` doesn't ask through the router, so once one has run out of time, the pipeline's later ones fail at once.
+Nor does the operator's `HUDDLE.MOVE`, and each still takes its own deadline.
 
 **Test.** `crates/router/tests/scenarios/outages.rs`, and `a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts` on real processes.
 
 **Cost.** If a cell returns just after a pipeline's first deadline, the rest of that pipeline may fail where it used to succeed. The first error comes 20 ms later if commands
 wait behind it, or up to 0.5 s later to a client that keeps sending.
+
+**Review.** A review sent pipelines of watched transactions, scripts, flushes and two databases to a dead cell. Each failed in 3 to 5 s. Ten `DBSIZE`s took 41 s,
+which is mended (`nor_for_each_count_of_its_keys`). It found no path by which a write that was sent is given up as not applied.

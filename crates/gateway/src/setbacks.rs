@@ -38,6 +38,8 @@ struct State {
     /// The horizon of a doubt about every key.
     all_keys: Option<u64>,
     late: Option<u64>,
+    /// Whether a count of keys has failed, since the pipeline became late.
+    has_failed_count: bool,
     /// The nearest horizon that isn't open.
     nearest: Option<u64>,
     has_open: bool,
@@ -75,6 +77,17 @@ impl Setbacks {
         self.lock().late.is_some()
     }
 
+    /// A count of keys has failed after `took`. Counts don't go through the router, so can't be hasty.
+    pub fn note_failed_count(&self, took: Duration, deadline: Duration) {
+        if self.note_time(took, deadline) {
+            self.lock().has_failed_count = true;
+        }
+    }
+
+    pub fn has_failed_count(&self) -> bool {
+        self.lock().has_failed_count
+    }
+
     pub fn is_in_doubt(&self, database: Database, key: &[u8]) -> bool {
         let State { keys, hasher, all_keys, .. } = &*self.lock();
         all_keys.is_some() || keys.contains_key(&hasher.hash_one((database, key)))
@@ -102,12 +115,13 @@ impl Setbacks {
 
     /// Every command that begins before `position` has been answered.
     pub fn pass(&self, position: u64) {
-        let State { keys, all_keys, late, nearest, .. } = &mut *self.lock();
+        let State { keys, all_keys, late, has_failed_count, nearest, .. } = &mut *self.lock();
         if nearest.is_some_and(|horizon| horizon <= position) {
             keys.retain(|_, horizon| position < *horizon);
             keys.shrink_to_fit();
             all_keys.take_if(|horizon| *horizon <= position);
             late.take_if(|horizon| *horizon <= position);
+            *has_failed_count &= late.is_some();
             *nearest = keys
                 .values()
                 .chain(&*all_keys)

@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use huddle_client::{Client, Database, Effect, Error, Explanation, ScanOptions};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::chunk::Chunk;
 use crate::command::empty_page;
@@ -73,7 +74,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Keys(pattern) => {
             list_keys(client, pattern, chunk.reservation, chunk.other_bytes).await?
         }
-        Task::CountKeys => Reply::Integer(client.key_count().await? as i64),
+        Task::CountKeys => Reply::Integer(count_keys(chunk, client).await? as i64),
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
         Task::FlushAll => client.admin().flush_all().await.map(|()| Reply::OK)?,
         Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
@@ -100,6 +101,16 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             if result? == Effect::Pending { Reply::Simple("PENDING") } else { Reply::OK }
         }
     })
+}
+
+/// A pipeline waits only once for a cell that doesn't give its count.
+async fn count_keys(chunk: &Chunk<'_>, client: &Client) -> Result<u64, Error> {
+    if chunk.setbacks.has_failed_count() {
+        return Err(Error::Unavailable("an earlier count of this pipeline ran out of time".into()));
+    }
+    let (began, deadline) = (Instant::now(), chunk.worker.gateway.deadline());
+    let count = client.key_count().await;
+    count.inspect_err(|_| chunk.setbacks.note_failed_count(began.elapsed(), deadline))
 }
 
 /// A whole scan, which is given up if the gateway has no room for its keys.
