@@ -85,3 +85,38 @@ fn a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts() {
     }
     signal(&cluster, &[0, 1, 2], Signal::CONT);
 }
+
+#[test]
+fn nor_for_each_count_of_its_keys() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    wait_until("the cell counts its keys", || talk.ask("DBSIZE") == ":0");
+    signal(&cluster, &[0, 1, 2], Signal::STOP);
+    talk.send("DBSIZE\r\n".repeat(100));
+    let began = Instant::now();
+    for answered in 0..100 {
+        assert!(talk.reply().starts_with("-UNAVAILABLE"));
+        assert!(began.elapsed() < PATIENCE, "only {answered} counts have been answered");
+    }
+    signal(&cluster, &[0, 1, 2], Signal::CONT);
+    wait_until("it counts them again", || talk.ask("DBSIZE") == ":0");
+}
+
+#[test]
+fn pipelined_scripts_do_not_fail_for_the_time_that_those_before_them_took() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let slow = |steps: u64| {
+        format!("EVAL \"for i = 1, {steps} do end return redis.call('INCR', KEYS[1])\" 1 k")
+    };
+    wait_until("the cell takes scripts", || talk.ask(&slow(0)).starts_with(':'));
+    eventually("each script of a pipeline is run, once and in order", || {
+        // Thirty of them should take two deadlines.
+        let began = Instant::now();
+        let before: u64 = talk.ask(&slow(20_000_000)).strip_prefix(':')?.parse().unwrap();
+        let steps = 20_000_000 * 200 / began.elapsed().as_millis().max(1) as u64;
+        talk.send(format!("{}\r\n", slow(steps)).repeat(30));
+        let replies: Vec<_> = (0..30).map(|_| talk.reply()).collect();
+        replies.into_iter().eq((1..=30).map(|it| format!(":{}", before + it))).then_some(())
+    });
+}

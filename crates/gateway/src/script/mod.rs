@@ -25,6 +25,7 @@ mod random;
 mod room;
 mod runner;
 mod runners;
+mod side_by_side;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -165,28 +166,23 @@ async fn load(worker: &Worker, text: &Bytes) -> Result<String, Refusal> {
 /// Runs and answers the scripts at the front of `queue`, and says how many. Those that declare just one
 /// key run side by side, in order for each key. Any other runs alone, since its key isn't known yet.
 pub async fn run_pipeline(chunk: &Chunk<'_>, queue: &Queue, outbox: &mut Outbox) -> usize {
-    let worker = chunk.worker;
     let mut calls = queue.iter().map_while(|step| match step {
         Step::Task(database, Task::Script(call)) => Some((*database, &**call)),
         _ => None,
     });
-    let (protocol, deadline) = (outbox.protocol, Instant::now() + worker.gateway.deadline());
-    let submit = |(database, call): (Database, &Call)| {
+    let protocol = outbox.protocol;
+    let prepare = |(database, call): (Database, &Call)| {
         let key = Key { database, name: Bytes::copy_from_slice(call.only_key()?) };
-        Some(call.script(worker, protocol).map(|it| Turns::join(chunk, key, it, deadline)))
+        Some((key, call.script(chunk.worker, protocol)))
     };
-    let waiting: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(submit).collect();
-    let count = waiting.len();
+    let scripts: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(prepare).collect();
     // Each keeps its room until all have come, since only then is the outbox charged to its budget.
-    let mut replies = Vec::new();
-    for waiting in waiting {
-        replies.push(async { waiting?.await }.await);
-    }
-    replies.into_iter().for_each(|reply| write(reply, outbox));
-    if let Some((database, call)) = calls.next().filter(|_| count == 0) {
+    side_by_side::run(chunk, &scripts).await.into_iter().for_each(|reply| write(reply, outbox));
+    if let Some((database, call)) = calls.next().filter(|_| scripts.is_empty()) {
+        let deadline = Instant::now() + chunk.worker.gateway.deadline();
         write(run_alone(chunk, database, call, protocol, deadline).await, outbox);
     }
-    count.max(1)
+    scripts.len().max(1)
 }
 
 /// Runs it once without any item, to see which key it touches first.
