@@ -11,3 +11,5 @@
 **Test.** `a_fetch_counts_the_servers_of_a_try_that_was_dropped`, in `crates/gateway/src/chunk/tests.rs`.
 
 **Cost.** None.
+
+**Review.** A review followed dropped tries through cuts, waits for room and backlogs, reran the case, and found no hole.

@@ -11,3 +11,5 @@
 **Test.** `multi_gets_that_piled_up_are_counted_apart_and_the_parts_of_one_pipeline_together`, in `crates/gateway/src/chunk/tests.rs`.
 
 **Cost.** None.
+
+**Review.** A review read how queries are numbered, reran the case, and found no hole.

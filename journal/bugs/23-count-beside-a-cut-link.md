@@ -18,3 +18,6 @@ next try, 10 to 20 ms, and no longer in the socket. Writes that used to end as `
 The test beside the one above shows that, and is expected to fail. Two cures were thought through, and neither was built. Taking such a request out of the count afterwards needs the connection
 to be reset, which makes every write on it `UNKNOWN`, and an observer of the socket's writes, as in the audit, would then count more than the query. Never writing beyond the window
 would keep reads out for as long as large writes fill it.
+
+**Review.** A review loaded a gateway's link of 1, 8 and 40 Mbit/s with writes, and slowed and cut the link to a leader. No request starved, and counters matched the confirmed
+increments. At 1 Mbit/s the slowest write took 1.4 s, and 0.7 s in 0.4. Only requests of which no byte has been written are taken back.

@@ -12,3 +12,5 @@ has such a witness, and then asks only that one. The statistics in `INFO`, which
 **Test.** `crates/node/tests/cluster/frozen_clocks.rs`, and `crates/client/tests/scripted`.
 
 **Cost.** Only under quorum reads: one more round trip for each page, and three new connections to each cell for a `DBSIZE` above 20,000 keys. No format changes.
+
+**Review.** A review ran `KEYS`, `DBSIZE` and `FLUSHDB` through a quorum gateway on servers of 0.3 and of 0.4, with a leader and a follower frozen. All were right.

@@ -11,3 +11,5 @@
 **Test.** `writes_that_wait_for_copies_excuse_only_a_short_silence`, in `crates/cell/src/reachability.rs`.
 
 **Cost.** A leader that keeps one router waiting for copies for 2 s may hand over, at most every 30 s.
+
+**Review.** A review read the change, reran the case, and found no hole.
