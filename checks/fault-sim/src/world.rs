@@ -198,12 +198,10 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
-        if self.has_revival() {
-            return self.check_end_of_revival();
-        }
         self.check_survival()?;
         self.bring_dead_server_back();
         match self.await_quiescence() {
+            Ok(()) if self.has_revival() => return self.check_end_of_revival(),
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
                 return self.check_answers_so_far();
             }
@@ -237,6 +235,7 @@ impl World {
             self.run_for(130 * MILLISECOND)?;
             match self.why_not_quiescent() {
                 None => return Ok(()),
+                Some(_) if self.has_revival() => return Ok(()),
                 Some(_) if self.now <= deadline => {}
                 Some(why) => return Err(Violation::new(Promise::Rest, why)),
             }

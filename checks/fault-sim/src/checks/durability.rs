@@ -24,6 +24,15 @@ impl Durability {
         }
     }
 
+    /// The highest index that any server has applied.
+    pub fn applied(&self, group: Group) -> u64 {
+        self.applied
+            .range((group, 0)..=(group, usize::MAX))
+            .map(|(_, &index)| index)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// A second machine with the first's id must catch up with all that the first has applied.
     pub fn hand_over(&mut self, first: usize, second: usize) {
         self.applied.retain(|&(_, server), _| server != second);

@@ -14,24 +14,24 @@ use huddle_wire::{Group, Map, Seats, ServerId, probe};
 use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};
 use crate::folder::{Backup, Folder};
-use crate::world::{MILLISECOND, Micros, World};
+use crate::world::{Micros, World};
 
 #[derive(Default)]
 pub(super) struct BadDisks {
     /// The latest generation of seats in which each server has taken part in each group.
     joined: BTreeMap<(usize, Group), u64>,
     /// Servers that haven't caught up since their folder went bad.
-    spoilt: BTreeSet<(usize, Group)>,
+    pub spoilt: BTreeSet<(usize, Group)>,
     /// A server that had a stand-in is sound only once it has caught up with so many entries.
     lacking: BTreeMap<(usize, Group), u64>,
     /// Former members that were emptied when their group no longer relied on them.
     emptied_without_seat: BTreeSet<(usize, Group)>,
     /// For two servers that were restored at once, their group's third, until they have joined.
-    thirds: BTreeMap<(usize, Group), usize>,
+    pub thirds: BTreeMap<(usize, Group), usize>,
     /// Whether each server's last answer to a hello said that its disk had ever caught up.
     said_trusted: BTreeMap<(usize, Group), bool>,
     /// The folders of two servers that were emptied at once.
-    set_aside: Vec<(usize, Folder)>,
+    pub set_aside: Vec<(usize, Folder)>,
 }
 
 impl World {
@@ -116,66 +116,6 @@ impl World {
         }
     }
 
-    /// Two empty disks can be noticed, so the group must wait, and answer nothing wrongly.
-    pub(super) fn empty_both(&mut self, servers: &[usize]) {
-        if !self.may_spoil_two(servers) {
-            return;
-        }
-        probe::hit("sim: two disks were emptied at once");
-        self.tally.faults += 1;
-        for &server in servers {
-            self.crash_server(server, 20 * MILLISECOND);
-            let folder = self.servers[server].folder.take();
-            self.wide_mut().bad_disks.set_aside.push((server, folder));
-        }
-    }
-
-    /// Two old disks can be noticed where the third has all that they have forgotten.
-    pub(super) fn restore_both(&mut self, servers: &[usize]) {
-        let (&[first, second], Some(map)) = (servers, self.newest_map()) else { return };
-        let has_same_seats = |server: usize| {
-            let saved = self.servers[server].backup.map.as_ref();
-            saved.is_some_and(|saved| groups(saved).eq(groups(&map)))
-        };
-        let affected = |server: usize| self.groups_affected(server, &Backup::default());
-        let (of_first, of_second) = (affected(first), affected(second));
-        let third_of = |group| self.holders_of(group)?.into_iter().find(|it| !servers.contains(it));
-        let shared = Vec::from_iter(
-            of_first.intersection(&of_second).filter_map(|&it| Some((it, third_of(it)?))),
-        );
-        let has_everything = |&(group, third): &(Group, usize)| {
-            let last = self.wide().entries.last(group);
-            last.is_some_and(|it| self.entry_on_disk(third, group, it.index).as_ref() == Some(it))
-        };
-        let may = has_same_seats(first) && has_same_seats(second) && self.may_spoil_two(servers);
-        if !(may && shared.iter().all(has_everything)) {
-            return;
-        }
-        probe::hit("sim: two disks were restored at once");
-        self.tally.faults += 1;
-        for (server, groups) in [(first, of_first), (second, of_second)] {
-            self.crash_server(server, 20 * MILLISECOND);
-            self.servers[server].folder.replace(self.servers[server].backup.clone().restore());
-            let disks = &mut self.wide_mut().bad_disks;
-            disks.spoilt.extend(groups.into_iter().map(|group| (server, group)));
-            disks.thirds.extend(shared.iter().map(|&(group, third)| ((server, group), third)));
-        }
-    }
-
-    fn may_spoil_two(&self, servers: &[usize]) -> bool {
-        let mut affected =
-            servers.iter().flat_map(|&it| self.groups_affected(it, &Backup::default()));
-        let is_settled = |it| self.are_sound_but(it, &[]) && self.seat_in_transit(it).is_none();
-        servers.len() == 2
-            && self.stand_in().is_none()
-            && !self.has_revival()
-            && affected.all(is_settled)
-    }
-
-    pub(super) fn third_beside_two_old_disks(&self, server: usize, group: Group) -> Option<usize> {
-        self.wide().bad_disks.thirds.get(&(server, group)).copied()
-    }
-
     /// Whether the server's disk went bad, and it hasn't caught up since.
     pub(super) fn went_bad(&self, server: usize, group: Group) -> bool {
         self.wide().bad_disks.spoilt.contains(&(server, group))
@@ -200,16 +140,8 @@ impl World {
         })
     }
 
-    /// The operator finds the two folders again. One that a server has done without is left.
-    pub(super) fn bring_folders_back(&mut self) {
-        for (server, folder) in std::mem::take(&mut self.wide_mut().bad_disks.set_aside) {
-            self.crash_server(server, 20 * MILLISECOND);
-            self.servers[server].folder.replace(folder);
-        }
-    }
-
     /// The groups that rely on the server's folder, or that the backup would take it back to.
-    fn groups_affected(&self, server: usize, backup: &Backup) -> BTreeSet<Group> {
+    pub(super) fn groups_affected(&self, server: usize, backup: &Backup) -> BTreeSet<Group> {
         let Some(map) = self.newest_map() else { return BTreeSet::new() };
         let relies = |&group: &Group| {
             is_seated(&map, server, group)
@@ -223,7 +155,7 @@ impl World {
     }
 
     /// Whether the group has started, and no disk but those of `excepted` is bad.
-    fn are_sound_but(&self, group: Group, excepted: &[usize]) -> bool {
+    pub(super) fn are_sound_but(&self, group: Group, excepted: &[usize]) -> bool {
         let disks = &self.wide().bad_disks;
         let in_transit = self.seat_in_transit(group);
         let has_taken_part = |server| disks.joined.contains_key(&(server, group));

@@ -12,6 +12,7 @@ mod lasting_waits;
 mod plots;
 mod revivals;
 mod stand_in;
+mod two_bad_disks;
 
 use std::time::Duration;
 

@@ -43,6 +43,8 @@ struct Revival {
     sound_copies: Vec<(usize, Group, LogEntry)>,
     /// The replicas that have followed a leader of an older group.
     forked: BTreeSet<(usize, Group)>,
+    /// Whether two old disks have lost the only peer that could prove them wrong.
+    has_replaced_third: bool,
 }
 
 impl World {
@@ -80,11 +82,13 @@ impl World {
             wide.revivals.believed_at.insert((machine, map.coordinator.generation), self.now);
         }
         let mut led = Vec::new();
-        let mut is_revived = false;
+        let (mut is_revived, mut has_replaced_third) = (false, false);
         for (group, replica) in replicas(node).filter(|(_, it)| it.joined()) {
             let has_two_old_disks = self.goes_on_with_two_old_disks(machine, group, replica);
             is_revived |= has_two_old_disks
                 || (group == Group::Coordinator && self.could_not_know(replica.seats()));
+            let third = self.third_beside_two_old_disks(machine, group);
+            has_replaced_third |= third.is_some_and(|it| !holders(replica.seats()).contains(&it));
             let is_older = has_two_old_disks || self.is_outlived(group, replica.seats());
             led.extend((is_older && replica.leader().is_some()).then_some((machine, group)));
         }
@@ -93,6 +97,7 @@ impl World {
         }
         if let Some(revival) = &mut self.wide_mut().revivals.happened {
             revival.forked.extend(led);
+            revival.has_replaced_third |= has_replaced_third;
         }
     }
 
@@ -143,8 +148,12 @@ impl World {
             (self.entry_on_disk(server, group, last.index)? == *last)
                 .then(|| (server, group, last.clone()))
         });
-        let revival =
-            Revival { sound_copies: sound_copies.collect(), map, forked: BTreeSet::new() };
+        let revival = Revival {
+            sound_copies: sound_copies.collect(),
+            map,
+            forked: BTreeSet::new(),
+            has_replaced_third: false,
+        };
         self.wide_mut().revivals.happened = Some(revival);
         (self.scenario.faults, self.scenario.move_crash_odds) = (Vec::new(), 0.0);
     }
@@ -157,7 +166,7 @@ impl World {
         if !revival.map.format_version.is_at_least_0_5() {
             return Ok(());
         }
-        if revival.forked.iter().any(|&(server, group)| self.has_replaced_third(server, group)) {
+        if revival.has_replaced_third {
             probe::hit("sim: two old disks had the third replaced before they heard it");
             return Ok(());
         }
@@ -176,14 +185,6 @@ impl World {
                 format!("server {server} still takes part in {group:?}, after it followed an older group")
             })
         })
-    }
-
-    /// Whether one of two old disks has lost the only peer that could prove it wrong.
-    fn has_replaced_third(&self, server: usize, group: Group) -> bool {
-        let third = self.third_beside_two_old_disks(server, group);
-        let seats = self.nodes().filter_map(|(it, _)| Some(self.replica(it, group)?.seats()));
-        let latest = seats.max_by_key(|it| it.generation);
-        third.zip(latest).is_some_and(|(third, seats)| !holders(seats).contains(&third))
     }
 
     /// Whether the true coordinator has given the server's seat away since.

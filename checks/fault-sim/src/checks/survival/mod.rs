@@ -31,6 +31,8 @@ pub(crate) struct Survival {
     joined_in: BTreeMap<(usize, Group), u64>,
     /// The latest answer to a hello, by asker, group and answerer: to whom, and what it said.
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
+    /// The last life that each server has claimed.
+    lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
     map: Option<Arc<Map>>,
 }
@@ -54,17 +56,19 @@ impl World {
         let Some(death) = &mut self.death else { return };
         let Some((group, message)) = replica_message(message) else { return };
         let asker = self.servers[to].node.as_ref().and_then(|node| replica_of(node, group));
-        // With lives, only the answer to a claim counts.
-        let shows_life = |asker: &Replica| match message {
+        // With lives, only the answer to a claim counts, and none from before its sender's own claim.
+        let lives =
+            [asker.and_then(Replica::life), death.survival.lives.get(&(from, group)).copied()];
+        let shows_lives = match message {
             ReplicaMessage::WelcomeWithLineage { lineage, .. } => {
-                asker.life().is_some_and(|life| lineage.lives.contains(&life))
+                lives[0].is_some() && lives.iter().flatten().all(|it| lineage.lives.contains(it))
             }
             _ => true,
         };
         if let ReplicaMessage::Welcome { incarnation, status, seats, .. }
         | ReplicaMessage::WelcomeWithLineage { incarnation, status, seats, .. } = *message
             && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
-            && asker.is_some_and(shows_life)
+            && shows_lives
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
         }
@@ -78,6 +82,7 @@ impl World {
         let (survival, Some(map)) = (&mut death.survival, node.map()) else { return };
         for (group, _) in groups(map) {
             let Some(replica) = replica_of(node, group) else { continue };
+            survival.lives.extend(replica.life().map(|life| ((server, group), life)));
             if replica.joined() {
                 survival.joined_at.entry((server, group)).or_insert(self.now);
                 survival.joined_in.insert((server, group), replica.seats().generation);
