@@ -6,7 +6,7 @@ use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
 const WORKLOADS: [&str; 3] = ["--workload strings", "--workload commands", "--workload scripts"];
-const MODES: [&str; 4] = ["", " --reading-threads", " --mirrors", " --death"];
+const MODES: [&str; 5] = ["", " --reading-threads", " --mirrors", " --death", " --wide"];
 
 #[derive(clap::Args)]
 pub struct Args {

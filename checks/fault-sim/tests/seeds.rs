@@ -6,6 +6,7 @@ use huddle_wire::planted::Bug;
 
 const SEEDS: u64 = 2000;
 const DEATH_SEEDS: u64 = 500;
+const WIDE_SEEDS: u64 = 800;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
@@ -160,10 +161,36 @@ fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is
 }
 
 #[test]
+fn no_write_is_lost_when_disks_go_bad_beside_replacements_stand_ins_and_upgrades() {
+    let tally = run(WIDE_SEEDS, Options { wide: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "sim: an empty disk while a seat moves",
+        "sim: an old disk while a seat moves",
+        "sim: a former member was emptied",
+        "sim: a stand-in at another address",
+        "sim: a stand-in at the same address",
+        "sim: a kept message was released",
+        "sim: two disks were emptied at once",
+        "sim: two disks were restored at once",
+        "sim: an older group couldn't know, and went on",
+        "node: an empty host asks for a later map",
+        "replica: an empty disk gives no answer yet",
+        "replica: it relies on the disk of its seat's former holder",
+        "replica: it has been left behind, and rejoins",
+        "replica: it has forked, and stops",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
     assert_eq!(run(40, Options::default()), run(40, Options::default()));
+    let wide = Options { wide: true, ..Options::default() };
+    assert_eq!(run(20, wide), run(20, wide));
 }
 
 #[test]
@@ -185,6 +212,9 @@ fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
 #[test]
 #[cfg(debug_assertions)]
 fn every_planted_bug_is_caught() {
+    // They take out the fixes of bugs 1, 2 and 4.
+    const WIDE_BUGS: [Bug; 3] =
+        [Bug::ForgetFormerHolder, Bug::TrustEmptiedServer, Bug::IgnoreLaterLife];
     for bug in Bug::ALL {
         let broken: &[Promise] = match bug {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
@@ -201,6 +231,10 @@ fn every_planted_bug_is_caught() {
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
+            // A lost write shows at whichever of these comes first.
+            Bug::ForgetFormerHolder | Bug::TrustEmptiedServer | Bug::IgnoreLaterLife => {
+                &[Promise::ComingBack, Promise::Durable, Promise::Latest]
+            }
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             Bug::ForgetFormatVersion => &[Promise::Upgrade],
             Bug::ReusePermitEarly => &[Promise::Budget],
@@ -230,7 +264,7 @@ fn every_planted_bug_is_caught() {
             reading_threads,
             mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
             death: bug == Bug::ForgetAnswers,
-            wide: false,
+            wide: WIDE_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

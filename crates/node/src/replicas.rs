@@ -14,6 +14,7 @@ use huddle_coordinator::Coordinator;
 use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId, Time, probe};
@@ -233,7 +234,7 @@ impl Replicas {
         let trust_own_disk = self.overridden.remove(&group);
         let config = huddle_replica::Config {
             trust_own_disk,
-            doubts_seats: true,
+            doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };

@@ -75,11 +75,17 @@ pub enum Bug {
     SwapChangedItem,
     /// A watch on an absent key doesn't notice that the key has come and gone.
     WatchMissesAbsentKey,
+    /// A seat's new holder answers as if its former holder had saved nothing.
+    ForgetFormerHolder,
+    /// An emptied server is invited by anybody, and takes its seat without a confirmation.
+    TrustEmptiedServer,
+    /// A process goes on taking part after another has claimed a later life of its seat.
+    IgnoreLaterLife,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 33] = [
+    pub const ALL: [Self; 36] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -113,6 +119,9 @@ impl Bug {
         Self::ForgetAnswers,
         Self::SwapChangedItem,
         Self::WatchMissesAbsentKey,
+        Self::ForgetFormerHolder,
+        Self::TrustEmptiedServer,
+        Self::IgnoreLaterLife,
     ];
 
     /// The bug with this name.

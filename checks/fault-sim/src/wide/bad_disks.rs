@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_wire::replica::ReplicaStatus;
-use huddle_wire::{Group, Map, Seats, ServerId, probe};
+use huddle_wire::{CellStage, Group, Map, Seats, ServerId, probe};
 
 use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};
@@ -164,7 +164,13 @@ impl World {
             None => has_taken_part(holder),
         };
         let mut others = (0..self.scenario.servers()).filter(|it| !excepted.contains(it));
+        // A cell that the map calls new holds nothing, so its seats move regardless.
+        let is_new = |cell| {
+            self.newest_map()
+                .is_some_and(|map| map.cell(cell).is_some_and(|it| it.stage == CellStage::New))
+        };
         disks.set_aside.is_empty()
+            && !matches!(group, Group::Cell(cell) if is_new(cell))
             && self.holders_of(group).into_iter().flatten().all(has_disk)
             && !others.any(|it| self.is_spoilt(it, group))
     }

@@ -36,6 +36,11 @@ impl World {
         if empty + usize::from(lacks_former) >= 2 {
             return Some("sim: two empty disks wait for good");
         }
+        // Before lives are claimed, nothing records whether an earlier disk took the seat up.
+        let has_lives = self.newest_map()?.format_version.is_at_least_0_5();
+        if empty == 1 && in_transit.is_some() && !has_lives {
+            return Some("sim: a successor and an empty disk wait during an upgrade");
+        }
         let needs_confirmation = group != Group::Coordinator && (in_transit.is_some() || empty > 0);
         let waits_too = needs_confirmation && self.lasting_wait(Group::Coordinator).is_some();
         waits_too.then_some("sim: an empty disk waits for a coordinator that waits")

@@ -7,6 +7,7 @@ use crate::replicas::replica_message;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{CellId, Group, ServerEntry, ServerId, Time};
 
@@ -40,7 +41,8 @@ impl Node {
         };
         let identity = &mut self.membership.identity;
         identity.note_empty_caller(now, from);
-        if identity.may_invite() {
+        let invites_anybody = planted::is_on(Bug::TrustEmptiedServer) && identity.is_member();
+        if identity.may_invite() || invites_anybody {
             self.membership.note_address(server);
             self.send(from, PeerMessage::Invitation { server: self.membership.me().clone() });
         } else if let PeerMessage::Heartbeat(heartbeat) = message

@@ -148,6 +148,9 @@ impl Answers {
     /// holder of `seat`. A disk that has joined isn't old, and one of them was in every such quorum.
     pub fn floor(&self, seat: Seat, is_excluded: impl Fn(Seat) -> bool) -> Option<Position> {
         let nothing = Position::default();
+        if planted::is_on(Bug::ForgetFormerHolder) {
+            return Some(nothing);
+        }
         let former = self.former.map(|it| if it.status.trusted { it.status.last } else { nothing });
         let leader = self.by_seat.into_iter().flatten().find(|it| it.leads).map(|it| it.last);
         let counted = || peers_of(seat).into_iter().filter(|&peer| !is_excluded(peer));

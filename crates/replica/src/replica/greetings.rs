@@ -4,6 +4,7 @@
 //! An empty disk's answer says that its seat has saved nothing. It gives none while that may mislead:
 //! see [`Replica::reason_to_keep_quiet`].
 
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Incarnation, Lineage, ReplicaMessage, ReplicaStatus, Token};
 use huddle_wire::{Seats, Time, probe};
 
@@ -180,8 +181,8 @@ impl Replica {
             self.doubt_seats_if_new(peer, token);
         }
         // What is known of that seat's log may be from the process that superseded this sender.
-        let may_be_superseded =
-            lineage.is_some_and(|it| it.lives[peer] < self.state.lineage.lives[peer]);
+        let may_be_superseded = !planted::is_on(Bug::IgnoreLaterLife)
+            && lineage.is_some_and(|it| it.lives[peer] < self.state.lineage.lives[peer]);
         if peer != self.seat && (may_be_superseded || self.may_have_forked(exclusions, lineage)) {
             self.fencing.note_token(peer, token);
             return self.report_exclusions(peer, true);
@@ -196,7 +197,9 @@ impl Replica {
         }
         // A leader's lease shows that these seats are the group's present ones.
         self.doubts_seats &= !answer.status.leads;
-        if self.life.is_some() && self.life != lineage.map(|it| it.lives[self.seat]) {
+        let shown_life = lineage.map(|it| it.lives[self.seat]);
+        let ignores_it = planted::is_on(Bug::IgnoreLaterLife) && shown_life > self.life;
+        if self.life.is_some() && self.life != shown_life && !ignores_it {
             return self.send_claim(peer);
         }
         match &mut self.phase {

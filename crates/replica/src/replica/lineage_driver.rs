@@ -4,6 +4,7 @@
 //! Invariant: a replica votes, acknowledges and leads only over a token that came in a welcome. So
 //! it has compared pasts with a peer since that peer last greeted another process in its seat.
 
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage};
 use huddle_wire::{Time, probe};
 
@@ -106,7 +107,7 @@ impl Replica {
             // Another disk has taken this seat up, and may have saved more than the former holder's.
             self.state.floor = None;
         }
-        has_later_life
+        has_later_life && !planted::is_on(Bug::IgnoreLaterLife)
     }
 
     fn has_forked(&self, has_missed_readmission: bool, lineage: Option<Lineage>) -> bool {
