@@ -39,8 +39,8 @@ to the cluster's keys, and each displaced key costs a move for its tombstone.
 Each cell counts the keys that it owns, for each database. An item between two cells is counted by
 neither, so the sum can be short by the items in flight. Counting each cell's creations less its
 deletions would be exact, since moves change neither. But a drained cell would have to hand its
-balance to another, by a protocol of its own. So `INFO` gives the sum, and `DBSIZE` does too if the
-cluster has over 20,000 keys. Below that it scans, and is exact.
+balance to another, by a protocol of its own. So `INFO` gives the sum. `DBSIZE` scans, and is
+exact ([bug 93](bugs/93-dbsize-while-items-move.md)).
 
 ## Databases
 

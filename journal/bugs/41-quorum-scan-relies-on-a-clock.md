@@ -6,11 +6,11 @@
 
 **Cause.** A leader lists under its lease, and the router asked no witness. `DBSIZE` above 20,000 keys took the leaders' running counts on the same grounds.
 
-**Fix.** Under quorum reads a page counts only once another replica has given the same quorum stamp. For the running counts, the client first finds a leader that
-has such a witness, and then asks only that one. The statistics in `INFO`, which may be old anyway, still rest on leases.
+**Fix.** Under quorum reads a page counts only once another replica has given the same quorum stamp. `DBSIZE` now always scans
+([bug 93](93-dbsize-while-items-move.md)). The statistics in `INFO`, which may be old anyway, still rest on leases.
 
-**Test.** `crates/node/tests/cluster/frozen_clocks.rs`, and `crates/client/tests/scripted`.
+**Test.** `crates/node/tests/cluster/frozen_clocks.rs`.
 
-**Cost.** Only under quorum reads: one more round trip for each page, and three new connections to each cell for a `DBSIZE` above 20,000 keys. No format changes.
+**Cost.** Only under quorum reads: one more round trip for each page. No format changes.
 
 **Review.** A review ran `KEYS`, `DBSIZE` and `FLUSHDB` through a quorum gateway on servers of 0.3 and of 0.4, with a leader and a follower frozen. All were right.

@@ -22,7 +22,7 @@ pub(crate) const REQUEST_ID: RequestId = RequestId(0);
 /// Guessed.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause after no seat of a group turned out to lead. Guessed.
-pub(crate) const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// A move of scattered keys asks many servers, so many moves at once need many connections to
 /// each. This many are kept for the next, for about this long. Guessed.
 const IDLE_CONNECTIONS_MAX: usize = 64;

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::driver::Call;
-use crate::{Change, Client, Error, Reads, Written, glob_matches};
+use crate::{Change, Client, Error, Written, glob_matches};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 const PAGE_KEYS: usize = 1024;
@@ -22,8 +22,6 @@ const PAGE_KEYS: usize = 1024;
 pub(crate) const CALL_KEYS_MAX: usize = 2 * PAGE_KEYS;
 /// One step of a scan ends after this many pages, even if they were empty. Guessed.
 const STEP_PAGES_MAX: usize = 64;
-/// Up to this many keys in the whole cluster, counting them one by one is quick. Guessed.
-const EXACT_COUNT_KEYS_MAX: u64 = 20_000;
 
 /// Which keys a scan returns, and how many at a time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,36 +80,29 @@ impl Client {
         }
     }
 
-    /// How many keys this database has. In a small cluster they are counted by a scan. In a large
-    /// one this is the figure of [`Self::key_counts`], which under [`Reads::Quorum`] has witnesses.
+    /// How many keys a whole scan of this database gives. It keeps one page at a time, and takes as
+    /// long as that scan. [`Self::key_counts`] is quick, and not exact.
     pub async fn key_count(&self) -> Result<u64, Error> {
-        let is_large = |counts: &[KeyCount]| {
-            counts.iter().map(|count| count.keys).sum::<u64>() > EXACT_COUNT_KEYS_MAX
-        };
-        let mut counts = self.key_counts().await?;
-        if is_large(&counts) && self.inner.reads == Reads::Quorum {
-            counts = self.sum_key_counts(Reads::Quorum).await?;
+        let (mut count, mut cursor) = (0, 0);
+        loop {
+            let page = self.scan(cursor, &ScanOptions::default()).await?;
+            (count, cursor) = (count + page.keys.len() as u64, page.cursor);
+            if cursor == 0 {
+                return Ok(count);
+            }
         }
-        if is_large(&counts) {
-            return Ok(counts[self.database.number()].keys);
-        }
-        Ok(self.keys(Bytes::from_static(b"*")).await?.len() as u64)
     }
 
     /// The sum of the cells' running counts, for each database. It is off by the items that are
     /// between two cells, and includes those whose expiry has only just passed. Leaders give
     /// them under their leases.
     pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
-        self.sum_key_counts(Reads::Leader).await
-    }
-
-    async fn sum_key_counts(&self, reads: Reads) -> Result<[KeyCount; DATABASES], Error> {
         let mut asking = JoinSet::new();
         // A founding cell takes writes before this client's map shows that it has started.
         let may_hold_keys =
             |entry: &CellEntry| entry.stage != CellStage::New || entry.founding_slots.is_some();
         for (cell, _) in self.map().live_cells().filter(|(_, entry)| may_hold_keys(entry)) {
-            asking.spawn(self.clone().key_counts_of(cell, reads));
+            asking.spawn(self.clone().key_counts_of(cell));
         }
         let mut totals = [KeyCount::default(); DATABASES];
         for counts in asking.join_all().await {
@@ -130,19 +121,8 @@ impl Client {
         self.flush(Some(self.database)).await
     }
 
-    async fn key_counts_of(
-        self,
-        cell: CellId,
-        reads: Reads,
-    ) -> Result<[KeyCount; DATABASES], Error> {
-        let control = Control::CountKeys { id: REQUEST_ID };
-        let answer = match reads {
-            Reads::Quorum => self.ask_witnessed_leader(cell, &control).await,
-            Reads::Leader | Reads::AnyReplica => {
-                self.ask_cell(cell, &control, ANSWER_TIMEOUT).await
-            }
-        };
-        match answer {
+    async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
+        match self.ask_cell(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT).await {
             Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
             _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),

@@ -14,7 +14,6 @@ mod rebuilding;
 mod rediscovery;
 mod types;
 mod unsaved;
-mod witnessing;
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -74,7 +73,6 @@ struct Inner {
     admin: Arc<AdminConnections>,
     moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
-    reads: Reads,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
 }
@@ -87,14 +85,14 @@ impl Client {
         options.router.hint_bytes_max = options.router.hint_bytes_max.min(HINT_BYTES_MAX);
         let seeds: Vec<String> = seeds.iter().map(|seed| seed.as_ref().to_owned()).collect();
         let (dialer, map) = Dialer::discover(&seeds, &options).await?;
-        let RouterOptions { deadline, reads, .. } = options.router;
+        let deadline = options.router.deadline;
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
         let router = Router::new(id, options.router, map, clock::now());
 
         let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, moves, deadline, reads, _first: None });
+        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
         Ok(Self { inner, database: Database::default(), is_hasty: false })
     }
 
@@ -107,12 +105,11 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, moves, deadline, reads, .. } = &*self.inner;
+        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
-        let inner =
-            Inner { task, admin, moves, deadline: *deadline, reads: *reads, _first: Some(first) };
+        let inner = Inner { task, admin, moves, deadline: *deadline, _first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 

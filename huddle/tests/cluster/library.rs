@@ -186,6 +186,25 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
 }
 
 #[test]
+fn many_keys_are_counted_exactly_while_some_of_them_move() {
+    let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let moving = fill(&client, &runtime, 21_000, &"v".into())[..200].to_vec();
+    let mover = client.clone();
+    let moves = runtime.spawn(async move {
+        for target in [0, 1].repeat(10) {
+            drop(mover.admin().move_to(CellId(target), moving.clone()).await);
+        }
+    });
+    loop {
+        assert_eq!(eventually("a count", || runtime.block_on(client.key_count()).ok()), 21_000);
+        if moves.is_finished() {
+            break;
+        }
+    }
+}
+
+#[test]
 fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
     let (cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
     let first = connect(&cluster, &runtime, RouterOptions::default());
