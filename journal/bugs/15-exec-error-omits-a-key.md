@@ -11,8 +11,8 @@ error replaced.
 
 **Fix.** `crates/gateway/src/chunk/unwritten.rs`. A write that passes a limit of Huddle's own is always `FULL`. When `EXEC` gives
 an error, it also names each key whose writes all came to nothing, even if the gateway refused their arguments. They come under a
-word that says that nothing was changed, since clients that parse these errors would take a new word for a key. A key with one
-write that took effect is written, and isn't named; if there is no other reason, the first hidden error is given in brackets.
+word that says that nothing was changed, since clients that parse these errors would take a new word for a key. A key with one such write
+beside one that changed it comes under `UNKNOWN`. If there is no other reason, the first hidden error is given in brackets.
 
 **Test.** `the_error_of_a_transaction_names_every_key_that_was_not_written`, in `huddle/tests/cluster/transactions.rs`.
 

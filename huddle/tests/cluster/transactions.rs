@@ -259,7 +259,12 @@ fn the_error_of_a_transaction_names_every_key_that_was_not_written() {
     talk.script(&transaction(&unmet, &format!("-FULL a text lock none {reason}")));
     let malformed =
         ["SET b 1 EX 0", "INCRBY a x", large, "GETEX text EX 0", "MSET c 1 d", "SET d 1"];
-    talk.script(&transaction(&malformed, &format!("-FULL a b text c {reason}")));
+    talk.script(&transaction(&malformed, &format!("-UNKNOWN d FULL a b text c {reason}")));
+    let moot = [large, "INCR text", "PERSIST text", "INCRBY absent x", "DEL absent"];
+    talk.script(&transaction(&moot, &format!("-FULL a text absent {reason}")));
+    let counter = ["INCR n", "EXPIRE n 999 NX"];
+    let half = [&[large, "SETNX lock mine", "EXPIRE lock 999"][..], &counter, &counter].concat();
+    talk.script(&transaction(&half, &format!("-UNKNOWN lock FULL a {reason}")));
 
     let mut in_cell = |cell: &str| {
         let mut names = (0..).map(|number| format!("k{number}"));
@@ -274,6 +279,6 @@ fn the_error_of_a_transaction_names_every_key_that_was_not_written() {
         (format!("INCR {up}"), format!("GET {down}"), format!("APPEND {up} y"));
     let unwritten = format!("-UNAVAILABLE {up} {down} ({up}: ERR value is not an integer...");
     talk.script(&transaction(&[&count, &get], &unwritten));
-    let in_part = format!("-UNAVAILABLE {down} ({up}: ERR value is not an integer...");
+    let in_part = format!("-UNKNOWN {up} UNAVAILABLE {down} ({up}: ERR value is not an integer...");
     talk.script(&transaction(&[&count, &keep, &get], &in_part));
 }

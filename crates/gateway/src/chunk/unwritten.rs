@@ -2,15 +2,29 @@
 //!
 //! That error takes the place of every command's reply, and tells the client that the keys which it
 //! doesn't name were written. So it also names those whose writes all came to nothing, for one of Redis's
-//! own errors or for a condition such as `NX`. This module does no I/O.
+//! own errors or for a condition such as `NX`. A key with one such write beside one that changed it is
+//! neither written nor unchanged, and is called unknown. This module does no I/O.
 
 use bytes::Bytes;
 use huddle_client::{Condition, ItemError, Operation, Value};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::replies::Taken;
 use crate::failure::{Failure, name_key};
 use crate::step::{Access, Transaction};
+
+/// What became of one write.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    /// Its key is named already.
+    Named,
+    Done,
+    /// There was nothing to remove, so its key is as it asked.
+    Moot,
+    /// It set no expiry. Beside a write that was done, that is usual: `INCR`, then `EXPIRE` with `NX`.
+    Skipped,
+    Refused,
+}
 
 /// Turns into failures those of `taken`, one for each key of each access, that the reply must name.
 /// If there are any, it adds one outcome for each of the transaction's refused keys.
@@ -28,23 +42,27 @@ pub fn mark(transaction: &Transaction, taken: &mut Vec<Taken>) -> Option<String>
     }
     let gravest = taken.iter().filter_map(|taken| taken.as_ref().err().copied()).min()?;
     // Both of the words that this can give say that nothing was changed.
-    let unwritten = Err(gravest.max(Failure::Unavailable));
-    let written_or_named: FxHashSet<_> = writes(transaction, taken)
-        .filter(|(_, operation, taken)| {
-            taken.as_ref().map_or(true, |it| took_effect(operation, it))
-        })
-        .map(|(key, ..)| key)
+    let unwritten = gravest.max(Failure::Unavailable);
+    let mut fates = FxHashMap::<_, Vec<_>>::default();
+    for (key, operation, taken) in writes(transaction, taken) {
+        fates.entry(key).or_default().push(fate(operation, taken));
+    }
+    for key in &transaction.refused_keys {
+        fates.entry(key).or_default().push(Fate::Refused);
+    }
+    let failures: FxHashMap<_, _> = fates
+        .into_iter()
+        .filter_map(|(key, fates)| Some((key, failure(&fates, unwritten)?)))
         .collect();
     for (key, _, taken) in writes(transaction, taken) {
         if let Ok(Value::Error(error)) = *taken {
             reason.get_or_insert_with(|| blame(key, error));
         }
-        if !written_or_named.contains(key) {
-            *taken = unwritten.clone();
+        if let Some(&failure) = failures.get(key) {
+            *taken = Err(failure);
         }
     }
-    let outcome =
-        |key| if written_or_named.contains(key) { Ok(Value::Absent) } else { unwritten.clone() };
+    let outcome = |key| failures.get(key).map_or(Ok(Value::Absent), |&failure| Err(failure));
     taken.extend(transaction.refused_keys.iter().map(outcome));
     reason
 }
@@ -63,20 +81,42 @@ fn writes<'a, 'b>(
     all.filter_map(|(write, taken)| write.map(|(key, operation)| (key, operation, taken)))
 }
 
-/// Whether its key is now as it asked. That holds for a delete which found nothing.
-fn took_effect(operation: &Operation, value: &Value) -> bool {
-    use Operation::{AddField, Expire, GetExpire, Set};
+/// The word to add for a key whose writes have ended so, if any.
+fn failure(fates: &[Fate], unwritten: Failure) -> Option<Failure> {
+    let has = |fate| fates.contains(&fate);
+    if has(Fate::Named) {
+        None
+    } else if has(Fate::Done) {
+        has(Fate::Refused).then_some(Failure::Unknown)
+    } else {
+        (has(Fate::Refused) || has(Fate::Skipped)).then_some(unwritten)
+    }
+}
+
+fn fate(operation: &Operation, taken: &Taken) -> Fate {
+    use Operation::{
+        AddField, Delete, DeleteFields, Expire, GetDelete, GetExpire, Persist, PopMembers,
+        RemoveMembers, Set,
+    };
+    let Ok(value) = taken else { return Fate::Named };
     match (operation, value) {
-        (_, Value::Error(_)) => false,
-        (Set { get: true, condition, .. }, old) => match condition {
-            Condition::Always => true,
-            Condition::Absent => *old == Value::Absent,
-            Condition::Present => *old != Value::Absent,
-            Condition::Equals(expected) => matches!(old, Value::Bytes(old) if old == expected),
-        },
-        (Set { .. } | AddField { .. } | Expire { .. }, done) => *done == Value::Integer(1),
-        (GetExpire(_), old) => *old != Value::Absent,
-        _ => true,
+        (_, Value::Error(_)) => Fate::Refused,
+        (Set { get: true, condition, .. }, old) if !held(condition, old) => Fate::Refused,
+        (Set { get: false, .. } | AddField { .. }, Value::Integer(0)) => Fate::Refused,
+        (Expire { .. }, Value::Integer(0)) | (GetExpire(_), Value::Absent) => Fate::Skipped,
+        (Delete | Persist | DeleteFields(_) | RemoveMembers(_), Value::Integer(0))
+        | (GetDelete | PopMembers { .. }, Value::Absent) => Fate::Moot,
+        _ => Fate::Done,
+    }
+}
+
+/// Whether `condition` was true of a key that had the value `old`.
+fn held(condition: &Condition, old: &Value) -> bool {
+    match condition {
+        Condition::Always => true,
+        Condition::Absent => *old == Value::Absent,
+        Condition::Present => *old != Value::Absent,
+        Condition::Equals(expected) => matches!(old, Value::Bytes(old) if old == expected),
     }
 }
 
