@@ -8,21 +8,30 @@ use bytes::Bytes;
 /// Splits a line at spaces, undoing quotes. Returns none if the quotes don't pair up.
 pub fn split_words(line: &[u8]) -> Option<Vec<Bytes>> {
     let mut words = Vec::new();
-    let mut rest = line.trim_ascii_start();
+    let mut rest = skip_spaces(line);
     while !rest.is_empty() {
-        let is_plain = |byte: &&u8| !byte.is_ascii_whitespace() && !b"\"'".contains(byte);
+        let is_plain = |byte: &&u8| !b" \t\r\n\"'".contains(byte);
         let (plain, mut after) = rest.split_at(rest.iter().take_while(is_plain).count());
         let mut word = plain.to_vec();
         if let [quote @ (b'"' | b'\''), quoted @ ..] = after {
             after = unquote(quoted, *quote, &mut word)?;
         }
-        if after.first().is_some_and(|byte| !byte.is_ascii_whitespace()) {
+        if after.first().is_some_and(|byte| !is_space(byte)) {
             return None;
         }
         words.push(Bytes::from(word));
-        rest = after.trim_ascii_start();
+        rest = skip_spaces(after);
     }
     Some(words)
+}
+
+/// As in Redis, more bytes may stand between words than can end one.
+fn is_space(byte: &u8) -> bool {
+    matches!(byte, b' ' | b'\t'..=b'\r')
+}
+
+fn skip_spaces(bytes: &[u8]) -> &[u8] {
+    &bytes[bytes.iter().take_while(|byte| is_space(byte)).count()..]
 }
 
 /// Adds to `word` what comes before the closing `quote`. Returns what follows it.
@@ -92,6 +101,11 @@ mod tests {
     fn quotes_may_begin_inside_a_word() {
         assert_eq!(split_words(br#"a"b c" d'e'"#).unwrap(), ["ab c", "de"]);
         assert_eq!(split_words(b"it's"), None);
+    }
+
+    #[test]
+    fn a_form_feed_or_a_vertical_tab_is_space_only_between_words() {
+        assert_eq!(split_words(b"\x0ba\x0cb \x0c'c'\x0b").unwrap(), ["a\x0cb", "c"]);
     }
 
     #[test]
