@@ -9,7 +9,7 @@
 
 **Fix.** A draft notes whether it has shown the time: by `TIME`, by `PEXPIRETIME`, or by the `PTTL` of a stored expiry, or an
 `EXPIRE ... LT` of one. If so, the swap carries the expiry that the script worked out, and no duration. Since bug 13, that is by
-the leader's clock.
+the leader's clock. `TIME` alone doesn't do that to a life of up to 30 s for a key that had no expiry.
 
 **Test.** `a_time_to_live_that_was_worked_out_from_the_clock_does_not_start_again_at_the_swap`, in
 `crates/gateway/src/script/tests.rs`, and `huddle/tests/cluster/script_times.rs`.

@@ -28,8 +28,10 @@ pub struct Draft<'a> {
     pub(super) is_changed: bool,
     /// Whether the expiry was last set as a time from now.
     pub(super) is_expiry_relative: bool,
-    /// Whether somebody has learned what time it is, or how long a given time is from now.
+    /// Whether somebody has learned how long a given time is from now.
     pub(super) has_shown_time: bool,
+    /// Whether somebody has learned what time it is.
+    pub(super) has_shown_clock: bool,
     pub(super) allowance: Allowance,
 }
 
@@ -109,6 +111,7 @@ impl<'a> Draft<'a> {
             is_changed: false,
             is_expiry_relative: false,
             has_shown_time: false,
+            has_shown_clock: false,
             allowance,
         }
     }
@@ -120,7 +123,8 @@ impl<'a> Draft<'a> {
 
     /// The time of day that operations see. Whoever asks may work out an expiry from it.
     pub fn show_time(&mut self) -> UnixMillis {
-        self.has_shown_time = true;
+        self.has_shown_clock = true;
+        self.has_shown_time |= self.expires_at.is_some() && !self.is_expiry_relative;
         self.wall_time
     }
 

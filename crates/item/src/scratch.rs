@@ -7,6 +7,7 @@
 //! nothing. They see one time of day, the snapshot's, which is the leader's. A time to live that they set
 //! runs from the swap, so it is never cut short by their own delay. But if they have seen the time, or
 //! the item's expiry, it runs from the snapshot: one that is read and written back would otherwise grow.
+//! The exception is a short life for a key that had no expiry, which always runs from the swap.
 
 use bytes::Bytes;
 use huddle_wire::UnixMillis;
@@ -15,6 +16,10 @@ use huddle_wire::guard::{Snapshot, Swap};
 use serde::{Deserialize, Serialize};
 
 use crate::{Draft, Stored};
+
+/// A life up to this long could be over before its swap. The key would then stay absent, and every other
+/// gateway's script that had found it so would succeed too. Guessed: several of a gateway's deadlines.
+const SHORT_LIFE_MILLIS_MAX: i64 = 30_000;
 
 /// A snapshot, with the changes so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +51,9 @@ impl Scratch {
 
     /// What a draft has become. None if it is unchanged.
     pub fn changed_to(draft: &Draft<'_>) -> Option<Self> {
-        let &Draft { wall_time, has_shown_time, .. } = draft;
+        let wall_time = draft.wall_time;
+        let lives_long = draft.expires_at > Some(wall_time.plus(SHORT_LIFE_MILLIS_MAX));
+        let has_shown_time = draft.has_shown_time || draft.has_shown_clock && lives_long;
         // Even a script that only reads can fix an expiry, which an earlier one has set.
         let is_changed = draft.is_changed || draft.is_expiry_relative && has_shown_time;
         let is_expiry_relative = draft.is_expiry_relative && !has_shown_time;

@@ -48,6 +48,14 @@ local lacking = {
 local function lacks(_, name) note_lack(tostring(name)) end
 setmetatable(redis, {__index = lacks})
 setmetatable(cjson, {__index = lacks})
+local raw_get, globals, redis, cjson = rawget, _G, redis, cjson
+function rawget(from, name)
+  local value = raw_get(from, name)
+  if value == nil and (from == redis or from == cjson or from == globals and lacking[name]) then
+    lacks(from, name)
+  end
+  return value
+end
 
 setmetatable(_G, {
   __index = function(_, name)

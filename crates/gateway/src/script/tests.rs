@@ -182,6 +182,28 @@ fn a_time_to_live_that_was_worked_out_from_the_clock_does_not_start_again_at_the
     assert_eq!(lifetime_after(own), Some(70));
 }
 
+/// If it ran from the snapshot, a late swap would save a lock that has expired. Every gateway that had
+/// found the key absent would then take it too.
+#[test]
+fn a_short_life_of_a_new_key_runs_from_the_swap_even_after_time_was_read() {
+    let lifetime = |millis: i64| {
+        let text = format!("redis.call('SET', 'k', redis.call('TIME')[1], 'NX', 'PX', {millis})");
+        let Ending::Replied { changed, .. } = run(&text) else { panic!() };
+        let Some(Edit::Swap(swap)) = changed.unwrap().into_swap(&ABSENT) else { panic!() };
+        swap.lifetime_millis
+    };
+    assert_eq!([100, 3000, 3_600_000].map(lifetime), [Some(100), Some(3000), None]);
+}
+
+#[test]
+fn a_library_that_was_looked_for_with_rawget_is_lacking_too() {
+    for lacking in ["rawget(_G, 'bit').band(1, 1)", "rawget(redis, 'setresp')(3)"] {
+        let ending = run(&format!("redis.call('SET', 'k', 1) {lacking}"));
+        assert!(matches!(ending, Ending::Stopped(_)), "{lacking}: {ending:?}");
+    }
+    assert_eq!(reply("return {rawget({7}, 1), type(rawget(_G, 'mine'))}").0, "*2 :7 $3 nil");
+}
+
 #[test]
 fn no_construct_hides_a_passed_limit() {
     let hiding = [
