@@ -16,3 +16,8 @@ run scripts while servers' clocks differ.
 
 **Cost.** Scripts that only read lose follower reads, and wait out an election. `TIME` still steps when the leader changes or the
 item moves, by as much as the two clocks differ, as expiries do. No format changes.
+
+**Review.** A review ran new gateways beside servers of 0.4, and gateways of 0.4 beside new servers, with a follower two minutes
+ahead. No script and no `TTL` went by that clock. A follower of 0.4 still answers if a router takes it for the leader. With clocks
+up to 0.4 s apart, moves and paused servers, a token bucket kept its limit, and a lock of 1 s ended up to 0.3 s early, as a plain
+key does. `skewed_followers` fails on 0.4.

@@ -14,3 +14,6 @@ only if the reply was the list of its commands' replies. Wrong passwords count e
 **Test.** `a_transaction_that_gives_no_replies_leaves_its_connection_as_it_was`, in `huddle/tests/cluster/transactions.rs`.
 
 **Cost.** Commands that are pipelined behind such a transaction wait for it. Other transactions are as before.
+
+**Review.** A review compared `SELECT`, `HELLO`, `CLIENT SETNAME` and `SETINFO` in aborted, refused and pipelined transactions
+with Redis 7.0. None left a trace.

@@ -18,3 +18,8 @@ beside one that changed it comes under `UNKNOWN`. If there is no other reason, t
 
 **Cost.** A key may be named under `UNAVAILABLE` or `FULL` for another key's trouble. A lone write beyond a limit now gives
 `FULL`, and not an element.
+
+**Review.** A review sent random writes to 600 keys beside a dead cell, and compared each key with the error. No key under
+`UNAVAILABLE` or `FULL` had changed. But two kinds were left out, and now are named. One had a failed write beside a `DEL` or
+`PERSIST` that found nothing. The other was written in part: after `SETNX lock; EXPIRE lock`, a lock that somebody else held
+passed for taken.

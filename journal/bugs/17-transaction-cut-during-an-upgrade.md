@@ -16,3 +16,5 @@ the audit's `upgrade_with_faults`.
 
 **Cost.** While servers are upgraded from 0.3, a new gateway refuses common transactions, such as `HSET` with `EXPIRE`: it can't
 know the item's size. The guide upgrades gateways last, which avoids that. Upgrades from 0.4 aren't affected.
+
+**Review.** A review read which operations can pass a limit, and reran the case. It found nothing.

@@ -16,3 +16,9 @@ the leader's clock. `TIME` alone doesn't do that to a life of up to 30 s for a k
 
 **Cost.** Such a script's new time to live begins at its read, and so a little sooner, though never before it was sent. No format
 changes.
+
+**Review.** A review found that the first fix caused a bug. A script that read `TIME` and took a lock of 100 ms saved it already
+expired if its swap came later than that. The key stayed absent, so four gateways took the lock at the same `TIME`. Such a life
+runs from the swap again, as in 0.4, and so may end late by that delay
+(`a_short_life_of_a_new_key_runs_from_the_swap_even_after_time_was_read`). A longer one could only meet this with a deadline of
+over 30 s.

@@ -16,3 +16,5 @@ get different microseconds from one gateway; from two they may, rarely, get the 
 **Test.** `each_script_on_a_key_sees_a_later_time_than_the_one_before`, in `huddle/tests/cluster/script_times.rs`.
 
 **Cost.** A batch that reads `TIME` takes up to 2 ms longer, by the timer's rounding. No format changes.
+
+**Review.** A review read the order of snapshots, waits and swaps, and reran the case. It found nothing.

@@ -17,3 +17,7 @@ counts as a limit of Huddle's own.
 
 **Cost.** Scripts that used coroutines now fail. One that overflows its stack changes nothing, where Redis keeps its earlier
 writes.
+
+**Review.** A review compared 25 more ways to pass a limit after a write with Redis 7.0. One kept half a script: a library that
+was looked for with `rawget` wasn't noted as lacking. It is now (`a_library_that_was_looked_for_with_rawget_is_lacking_too`). A
+script that catches what it lacks, and succeeds, keeps its writes, and is counted.

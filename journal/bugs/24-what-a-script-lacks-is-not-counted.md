@@ -16,3 +16,5 @@ command that scripts may not call, a second key and a passed limit count as `eva
 `huddle/tests/cluster/watching_clients.rs`.
 
 **Cost.** None.
+
+**Review.** A review found that a name that was looked for with `rawget` wasn't counted. See bug 20.

@@ -14,3 +14,5 @@ again.
 `huddle/tests/cluster/watching.rs`.
 
 **Cost.** One more try for that transaction.
+
+**Review.** A review read each order of failed, refused and repeated watches, and reran the case. It found nothing.

@@ -16,3 +16,5 @@ unknown.
 `a_script_behind_another_fails_at_its_own_deadline`, in `crates/gateway/src/script/turns.rs`.
 
 **Cost.** Slow scripts on a contended key share fewer writes.
+
+**Review.** A review reran the three cases on a busy machine. They pass.

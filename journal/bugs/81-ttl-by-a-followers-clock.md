@@ -12,3 +12,5 @@
 
 **Cost.** They lose follower reads, and wait out an election. So do the reads that share their request: those of the same query in
 the same cell.
+
+**Review.** As for bug 13.

@@ -11,3 +11,5 @@
 **Test.** `a_handler_gets_a_commands_error_as_a_table`, in `crates/gateway/src/script/tests.rs`.
 
 **Cost.** None.
+
+**Review.** A review compared handlers of several kinds of error with Redis 7.0. They get the same types.

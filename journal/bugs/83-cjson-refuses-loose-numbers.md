@@ -13,3 +13,6 @@ numbers are now limits, so the script stops and changes nothing.
 **Test.** `json_may_have_the_loose_numbers_that_redis_takes`, in `crates/gateway/src/script/tests.rs`.
 
 **Cost.** Text that isn't JSON is read twice.
+
+**Review.** A review compared over 40 odd texts and 3,000 floats with Redis 7.0. Wherever Huddle differs, the script stops and
+changes nothing.

@@ -11,3 +11,5 @@
 **Test.** `the_version_is_also_a_number`, in `crates/gateway/src/script/tests.rs`.
 
 **Cost.** None.
+
+**Review.** A review found nothing.

@@ -11,3 +11,6 @@
 **Test.** `a_seed_gives_the_numbers_that_it_gives_in_redis`, in `crates/gateway/src/script/tests.rs`.
 
 **Cost.** None.
+
+**Review.** A review compared eight seeds with Redis 7.0. They differ only where C's own arithmetic overflows: for a seed beyond
+2^63, or a range wider than 2^31.

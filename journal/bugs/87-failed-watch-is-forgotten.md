@@ -13,3 +13,5 @@ had changed since the read.
 `huddle/tests/cluster/watching.rs`.
 
 **Cost.** One more try for that transaction.
+
+**Review.** As for bug 64.

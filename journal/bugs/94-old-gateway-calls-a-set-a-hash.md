@@ -15,3 +15,5 @@ right answer left is to refuse all of its scans once a set exists.
 is left, and is expected to fail.
 
 **Cost.** Through a gateway of 0.3, `EXISTS` or `TOUCH` of one set gives `WRONGTYPE` too, since it asks as `TYPE` does.
+
+**Review.** A review reran the case, and found no way to tell that program's filtered scans from its others.
