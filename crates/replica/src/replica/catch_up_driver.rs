@@ -26,6 +26,9 @@ impl Replica {
         if self.receiver.is_idle() {
             return;
         }
+        if !self.format_version.is_at_least_0_4() {
+            self.receiver.renumber_repeated_start(self.now);
+        }
         let (synced, table_is_full) = (self.table.synced(), self.table_is_full());
         let (retry_wait, token_of) =
             (self.config.timing.renew, |source| self.fencing.outgoing_token(source));

@@ -1,6 +1,7 @@
 //! Servers that restart with their own disk, an old one or none, and servers that take over a seat.
 
 use huddle_wire::replica::{Body, Pull, Pulled, RaftMessage, ReplicaMessage};
+use huddle_wire::version::FormatVersion;
 
 use crate::group::Group;
 
@@ -307,6 +308,19 @@ fn a_first_page_that_waited_out_a_long_pause_is_not_joined_to_later_ones() {
     group.servers[2].paused = false;
     group.run(1);
     group.deliver(old_page);
+    group.settle();
+}
+
+#[test]
+fn beside_a_giver_of_0_3_no_transfer_is_begun_twice() {
+    let mut group = Group::started_in(FormatVersion(5));
+    group.write(500);
+    group.run(6000);
+    group.wipe(2);
+    group.start(2);
+    let pulls = group.run_losing(3000, (2, 0), is_pull);
+    assert!(pulls.len() > 2 && pulls.windows(2).all(|pair| pair[0] != pair[1]), "{pulls:?}");
+    group.heal();
     group.settle();
 }
 
