@@ -53,6 +53,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |
+| [frozen-clocks](frozen-clocks.md) | How does a read stay right when a paused machine's clock stands still? |
 | [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
 | [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |

@@ -67,6 +67,10 @@ impl Fault {
 impl World {
     pub fn inject_fault(&mut self) -> Checked {
         self.take_a_backup();
+        if self.has_freezes && self.random.random() {
+            self.freeze_some();
+            return Ok(());
+        }
         if self.scenario.upgrades && self.random.random() {
             self.upgrade_one();
         }
@@ -133,7 +137,7 @@ impl World {
     }
 
     /// Any server, but as often as not a leader.
-    fn victim(&mut self) -> usize {
+    pub fn victim(&mut self) -> usize {
         let leading = self.nodes().filter(|(_, node)| {
             node.cell().is_some_and(|cell| cell.replica().leads())
                 || node.coordinator().is_some_and(|coordinator| coordinator.leads())

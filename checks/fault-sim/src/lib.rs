@@ -26,6 +26,7 @@ mod faults;
 mod folder;
 mod foreign;
 mod founding;
+mod freezes;
 mod network;
 mod operator;
 mod reading_threads;
@@ -106,6 +107,8 @@ pub struct Options {
     pub reading_threads: bool,
     /// Whether routers read at mirrors.
     pub mirrors: bool,
+    /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `wide` or `death`.
+    pub freezes: bool,
     /// Whether one server dies for good.
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.

@@ -26,6 +26,9 @@ struct Args {
     /// Let routers read at mirrors.
     #[arg(long)]
     mirrors: bool,
+    /// Pause servers, mirrors and routers with their clocks, alone and together.
+    #[arg(long, conflicts_with_all = ["wide", "death"])]
+    freezes: bool,
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         workload: args.workload,
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
+        freezes: args.freezes,
         death: args.death,
         wide: args.wide,
         surges: args.surges,

@@ -17,7 +17,7 @@ pub(crate) struct RouterHost {
     pub paused_until: Micros,
     /// Its open links, and those that it is opening.
     pub links: BTreeMap<(ServerId, Port), usize>,
-    clock: Clock,
+    pub clock: Clock,
     wake_at: Option<Micros>,
 }
 

@@ -38,7 +38,8 @@ const RECOVERY_PHASE_MAX: Micros = 90 * SECOND;
 /// A run that takes more steps than this is spinning.
 const STEPS_MAX: u64 = 5_000_000;
 
-/// A process's clock. It runs at a steady rate, within the stated bound of every other.
+/// A process's clock. It runs at a steady rate, within the stated bound of every other, unless
+/// its machine is frozen.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     /// What it read at the true time `since`.
@@ -60,8 +61,16 @@ impl Clock {
         Self { origin: uptime, since: now, ..self }
     }
 
+    /// The same clock, if it stands still from `now` to `until`.
+    pub fn stopped(self, now: Micros, until: Micros) -> Self {
+        Self { origin: self.read(now).micros, since: until.max(self.since), ..self }
+    }
+
     pub fn read(self, now: Micros) -> Time {
-        Time { micros: self.origin + (now - self.since) * self.parts_per_million / 1_000_000 }
+        Time {
+            micros: self.origin
+                + now.saturating_sub(self.since) * self.parts_per_million / 1_000_000,
+        }
     }
 
     /// When the clock will have reached `time`, if that is within a day.
@@ -121,6 +130,7 @@ pub(crate) struct World {
     /// Whether every reply says that its server is fully busy.
     pub seems_busy: bool,
     pub has_reading_threads: bool,
+    pub has_freezes: bool,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
     pub is_injecting_founding_faults: bool,
@@ -136,6 +146,13 @@ impl World {
         let Options { workload, trace, .. } = options;
         let mut random = SmallRng::seed_from_u64(seed);
         let mut scenario = Scenario::choose(&mut random);
+        // Of three seeds, one has routers that all trust clocks, and one has both kinds.
+        for (at, router) in (0..).zip(&mut scenario.routers) {
+            router.trusts_clocks = [true, false, at > 0][seed as usize % 3];
+        }
+        if options.freezes {
+            crate::freezes::plan(&mut scenario, &mut random);
+        }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
         // A wide run has one more machine, for a stand-in.
@@ -165,6 +182,7 @@ impl World {
             ends_with_surge: options.surges
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
+            has_freezes: options.freezes,
             death,
             wide,
             is_injecting_founding_faults: false,

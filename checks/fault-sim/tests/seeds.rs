@@ -185,6 +185,30 @@ fn no_write_is_lost_when_disks_go_bad_beside_replacements_stand_ins_and_upgrades
 }
 
 #[test]
+fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
+    for (seeds, workload, mirrors) in [
+        (300, Workload::Strings, false),
+        (300, Workload::Strings, true),
+        (150, Workload::Scripts, true),
+    ] {
+        let tally = run(seeds, Options { workload, mirrors, freezes: true, ..Options::default() });
+        assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+        let probes = [
+            "sim: a server froze",
+            "sim: a router froze",
+            "sim: a server and a router froze",
+            "sim: many froze together",
+            "router: a copy wasn't confirmed",
+        ];
+        for probe in probes.into_iter().chain(mirrors.then_some("sim: a mirror froze with copies"))
+        {
+            let ran = tally.probes.contains_key(probe);
+            assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
@@ -216,9 +240,20 @@ fn every_planted_bug_is_caught() {
     const WIDE_BUGS: [Bug; 3] =
         [Bug::ForgetFormerHolder, Bug::TrustEmptiedServer, Bug::IgnoreLaterLife];
     for bug in Bug::ALL {
+        let freezes = matches!(
+            bug,
+            Bug::ReadWithoutCheck
+                | Bug::RenewWithoutCheck
+                | Bug::UseUnconfirmedCopy
+                | Bug::MirrorUsesUnconfirmedCopy
+        );
         let broken: &[Promise] = match bug {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
             Bug::ReadOnExpiredLease
+            | Bug::ReadWithoutCheck
+            | Bug::RenewWithoutCheck
+            | Bug::UseUnconfirmedCopy
+            | Bug::MirrorUsesUnconfirmedCopy
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
             | Bug::VouchForShorterLog
@@ -262,7 +297,13 @@ fn every_planted_bug_is_caught() {
         let options = Options {
             workload,
             reading_threads,
-            mirrors: matches!(bug, Bug::MirrorKeepsRevoked | Bug::MirrorBeyondCapacity),
+            mirrors: matches!(
+                bug,
+                Bug::MirrorKeepsRevoked
+                    | Bug::MirrorBeyondCapacity
+                    | Bug::MirrorUsesUnconfirmedCopy
+            ),
+            freezes,
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,

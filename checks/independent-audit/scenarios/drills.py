@@ -25,6 +25,7 @@ MARKING_SECONDS = 0.7  # guessed: every connection that is in use sends somethin
 WAIT_SECONDS = 60
 RECOVERY_SECONDS = 30  # whether it recovers at all: `one_down` checks the 2 s, which needs a quiet machine
 NEWS_DELAY_SECONDS = 0.1  # guessed: far longer than a read takes, and well within a lease
+TRUST_CLOCKS = "--gateway-arg=--trust-clocks"
 
 
 class Drill:
@@ -115,12 +116,12 @@ def write_and_read(drill, key, seconds):
         drill.read(key)
 
 
-def drill_follower_reads(run):
+def drill_follower_reads(run, *arguments):
     """A follower is asked for a key as soon as a write to it has been acknowledged, and before it can hear of that.
 
     The leader waits for a follower that holds a lease. The news of the commit is then delayed, and the read is not.
     """
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run, "--copies", 0, *arguments)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for _ in range(ROUNDS):
@@ -142,9 +143,9 @@ def drill_follower_races(run):
         drill.mended()
 
 
-def drill_stranded(run):
+def drill_stranded(run, *arguments):
     """A follower, or a leader, is cut off from its cell. Its key is written, and it is asked for that key at once."""
-    drill = Drill(run, "--copies", 0)
+    drill = Drill(run, "--copies", 0, *arguments)
     drill.start_load()
     key, other = drill.keys_by_cell()[0][:2]
     for seat in [1] * ROUNDS + [0]:
@@ -156,9 +157,9 @@ def drill_stranded(run):
         drill.mended()
 
 
-def drill_stale_copy(run):
+def drill_stale_copy(run, *arguments):
     """A gateway that has a copy is cut off. The key is written, and that gateway is asked for it at once."""
-    drill = Drill(run)
+    drill = Drill(run, *arguments)
     drill.start_load()
     shared, sets = "drill:shared", [[f"drill:{first}:{n}" for n in range(8)] for first in range(12)]
     for number, keys in enumerate(sets):
@@ -180,6 +181,21 @@ def drill_stale_copy(run):
                 drill.write_surely(shared)
                 drill.read(shared)
             drill.mended()
+
+
+def drill_leased_follower(run):
+    """`drill_follower_reads`, through gateways that trust clocks. Only their reads rest on leases."""
+    drill_follower_reads(run, TRUST_CLOCKS)
+
+
+def drill_leased_stranded(run):
+    """`drill_stranded`, through such gateways."""
+    drill_stranded(run, TRUST_CLOCKS)
+
+
+def drill_leased_copy(run):
+    """`drill_stale_copy`, through such gateways."""
+    drill_stale_copy(run, TRUST_CLOCKS)
 
 
 def drill_moves(run):
@@ -330,5 +346,5 @@ def drill_lost_replies(run):
 ALL = [
     drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_stale_copy, drill_moves,
     drill_lost_replies, drill_old_disk, drill_unsynced, drill_one_down, drill_two_down, drill_two_silent,
-    drill_capacity, drill_scans,
+    drill_capacity, drill_scans, drill_leased_follower, drill_leased_stranded, drill_leased_copy,
 ]  # fmt: skip

@@ -10,7 +10,8 @@ use huddle_wire::{ConnectionId, RequestId, ServerId, Time, probe};
 
 use crate::copies::Change;
 use crate::proposal::Requester;
-use crate::{Cell, evidence, hints, listing};
+use crate::reading::Question;
+use crate::{Cell, evidence, hints};
 
 impl Cell {
     /// Takes a message from another server.
@@ -64,7 +65,13 @@ impl Cell {
             }
             RequestBody::Read(read) => self.reading().read(now, requester, read),
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
-            RequestBody::List(list) => listing::list(now, &mut self.context, requester, list),
+            // A follower may not have applied the entry that created a key.
+            RequestBody::List(_) if !self.context.replica.leads() => {
+                self.context.refuse(requester, Refusal::NotLeader)
+            }
+            RequestBody::List(list) => {
+                self.reading().answer_after_check(now, Question::List(requester, list))
+            }
             RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }
     }
@@ -93,8 +100,8 @@ impl Cell {
                 self.reachability.handle_complaint(now, context, me, leader, silent_for);
             }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
-                let times = (now, self.wall_clock.at(now));
-                self.copies.renew(times, context, connection, router, asked_at);
+                let renewal = Question::RenewCopies { connection, router, asked_at };
+                self.reading().answer_after_check(now, renewal);
             }
             (Control::Refill { router, keys }, Some(_)) => {
                 self.copies.request_refills(router, keys)
@@ -108,12 +115,14 @@ impl Cell {
             (Control::Explain { id, key }, Some(leader)) => {
                 context.notify(connection, leader.explain(id, &key));
             }
-            (Control::CountKeys { id }, Some(_)) if context.replica.may_read(now) => {
-                let counts = Box::new(context.state.totals.key_counts);
-                context.notify(connection, Notice::KeyCounts { id, counts });
+            (Control::CountKeys { id }, Some(_)) => {
+                let count = Question::CountKeys(Requester { connection, id });
+                self.reading().answer_after_check(now, count);
             }
-            (Control::Move { id, .. } | Control::Explain { id, .. }, None)
-            | (Control::CountKeys { id }, _) => {
+            (
+                Control::Move { id, .. } | Control::Explain { id, .. } | Control::CountKeys { id },
+                None,
+            ) => {
                 context.notify_not_leader(connection, Some(id));
             }
             _ => context.notify_not_leader(connection, None),

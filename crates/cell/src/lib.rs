@@ -72,8 +72,8 @@
 //!
 //! One thread owns a [`Cell`], so nothing changes during a call. The caller must read its clock
 //! *after* it received the input that it hands in: a lease that holds at `now` then shows that the
-//! state was current at an instant when the request was already waiting. Other threads may answer
-//! reads from a [`Reader`].
+//! state was current at an instant when the request was already waiting, if clocks are trusted. Other threads may answer
+//! such reads from a [`Reader`].
 //!
 //! Only `state` is durable, and only it upholds the promises. Everything in `leader` may be lost or
 //! wrong: a new leader works it out again, and each entry is judged when it is applied. The crate
@@ -125,7 +125,7 @@ use leader::Leader;
 use pending::Pending;
 use reachability::Reachability;
 pub use reading::{Reader, Served, WaitCounts};
-use reading::{Reading, Traffic, WaitingReads};
+use reading::{Reading, Traffic, Unchecked, WaitingReads};
 use turns::Turns;
 use writing::Writing;
 
@@ -151,6 +151,7 @@ pub struct Cell {
     copies: Copies,
     feed: Feed,
     traffic: Traffic,
+    unchecked: Unchecked,
     waiting_reads: WaitingReads,
     expiry: Expiry,
     wall_clock: WallClock,
@@ -169,6 +170,7 @@ impl Cell {
             feed: Feed::new(replica.applied()),
             context: Context::new(config, replica, map.clone()),
             traffic: Traffic::new(now),
+            unchecked: Unchecked::default(),
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             turns: Turns::default(),
@@ -255,6 +257,7 @@ impl Cell {
         (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.copies.poll_timeout())
+            .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
@@ -285,6 +288,7 @@ impl Cell {
         Reading {
             context: &mut self.context,
             pending: &self.pending,
+            unchecked: &mut self.unchecked,
             waiting_reads: &mut self.waiting_reads,
             expiry: &mut self.expiry,
             copies: &mut self.copies,

@@ -13,7 +13,7 @@ use huddle_wire::data::{Redirect, Refusal, ReplyBody};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{KeyHash, SlotRange, Time};
+use huddle_wire::{KeyHash, SlotRange};
 
 use crate::context::Context;
 use crate::proposal::Requester;
@@ -25,21 +25,14 @@ const PAGE_RECORDS_MAX: usize = 1024;
 /// leaves a quarter of the frame for lengths and headers.
 const COLLIDING_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
-/// Answers a request for one page.
-pub(crate) fn list(now: Time, context: &mut Context, requester: Requester, list: List) {
-    let body = listing(now, context, list).unwrap_or_else(ReplyBody::Refused);
+/// Answers a request for one page. A check must have confirmed this replica's lead since it came.
+pub(crate) fn list(context: &mut Context, requester: Requester, list: List) {
+    let body = listing(context, list).unwrap_or_else(ReplyBody::Refused);
     context.reply(requester, body);
 }
 
-fn listing(now: Time, context: &Context, list: List) -> Result<ReplyBody, Refusal> {
+fn listing(context: &Context, list: List) -> Result<ReplyBody, Refusal> {
     let from = list.from.first_hash().ok_or(Refusal::Invalid)?;
-    // A follower may not have applied the entry that created a key.
-    if !context.replica.leads() {
-        return Err(Refusal::NotLeader);
-    }
-    if !context.replica.may_read(now) {
-        return Err(Refusal::NotReady);
-    }
     let slots = &context.state.slots;
     let run = slots.held().map(|(run, _)| run).find(|run| run.contains(from.slot()));
     Ok(ReplyBody::List(match (run, slots.role(from.slot())) {

@@ -59,6 +59,7 @@ mod recovery;
 mod seat_assignment;
 mod spread;
 mod state;
+mod unconfirmed;
 mod upgrading;
 
 use std::collections::VecDeque;
@@ -75,6 +76,7 @@ use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Settings, Time
 use crate::leader::{Context, Leader};
 pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
+use crate::unconfirmed::Unconfirmed;
 
 /// How often servers send heartbeats, and cells reports, when they have no news. Guessed.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -101,6 +103,7 @@ pub struct Coordinator {
     replica: Replica,
     state: State,
     leader: Option<Leader>,
+    unconfirmed: Unconfirmed,
     outputs: VecDeque<Output>,
 }
 
@@ -108,7 +111,14 @@ impl Coordinator {
     /// Starts from what the replica's table holds.
     pub fn new(config: Config, replica: Replica) -> Self {
         let state = State::load(replica.table());
-        Self { config, replica, state, leader: None, outputs: VecDeque::new() }
+        Self {
+            config,
+            replica,
+            state,
+            leader: None,
+            unconfirmed: Unconfirmed::default(),
+            outputs: VecDeque::new(),
+        }
     }
 
     /// Takes a message from another of the coordinator's replicas.
@@ -119,7 +129,9 @@ impl Coordinator {
     /// Takes a server's heartbeat. Only the leader acts on it.
     pub fn handle_heartbeat(&mut self, now: Time, heartbeat: Heartbeat) {
         if let Some((leader, mut context)) = self.leading(now) {
+            let first = context.outputs.len();
             leader.handle_heartbeat(&mut context, heartbeat);
+            self.unconfirmed.hold(now, &mut self.replica, &mut self.outputs, first);
         }
     }
 
@@ -174,12 +186,15 @@ impl Coordinator {
         if self.state.format_version() != version_before {
             return;
         }
+        self.unconfirmed.advance(now, &mut self.replica, &mut self.outputs);
         if self.leader.is_none() && self.replica.leads() {
             let leader = Leader::new(now, self.replica.term(), &self.state, &mut self.outputs);
             self.leader = Some(leader);
         }
-        let decisions =
-            self.leading(now).and_then(|(leader, mut context)| leader.advance(&mut context));
+        let Some((leader, mut context)) = self.leading(now) else { return };
+        let first = context.outputs.len();
+        let decisions = leader.advance(&mut context);
+        self.unconfirmed.hold(now, &mut self.replica, &mut self.outputs, first);
         if let Some(decisions) = decisions {
             let position =
                 self.replica.propose(decisions.encode(self.state.format_version()).into());

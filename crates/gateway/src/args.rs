@@ -57,6 +57,9 @@ pub struct Args {
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
+    /// Reads on leases alone: faster, but a machine that was paused with its clock may give old values
+    #[arg(long)]
+    pub trust_clocks: bool,
     /// The zone that this gateway is in, as the servers' --domain names it; reads prefer its replicas
     #[arg(long, value_name = "NAME")]
     pub domain: Option<String>,
@@ -109,11 +112,11 @@ pub struct Args {
 /// [`Reads`], as the command line spells it.
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum ReadsOption {
-    /// Each cell's leader, under its lease
+    /// Each cell's leader
     Leader,
-    /// The least loaded replica, under its lease
+    /// The least loaded replica
     Any,
-    /// The leader and a witness: twice the fan-out, and no reliance on clocks
+    /// The leader and a witness: twice the fan-out, and no reliance on clocks even at servers of 0.4
     Quorum,
 }
 
@@ -132,6 +135,7 @@ impl Args {
                 ReadsOption::Any => Reads::AnyReplica,
                 ReadsOption::Quorum => Reads::Quorum,
             }),
+            trusts_clocks: self.trust_clocks,
             domain: self.domain.clone(),
             copies: self.copies,
             mirrors: self.mirrors,

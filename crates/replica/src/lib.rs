@@ -63,8 +63,9 @@
 //! Without the cut, C would have reported entry 8 a few milliseconds after 210, and nobody would
 //! have waited. The price of follower reads is thus one wait of half a second when a follower dies.
 //!
-//! A replica without a lease, as during an election, can still answer for keys that aren't pending, at the price of
-//! a round trip: it asks a peer where its log ends (`read_checks`).
+//! A lease is void if a clock stands still while its machine is paused. With or without one, a replica can answer for
+//! keys that aren't pending at the price of a round trip: it asks a peer where its log ends (`read_checks`).
+//! Cells do that for every read, unless its router trusts clocks.
 //!
 //! # Why an old disk is safe: rejoining
 //!
@@ -107,7 +108,7 @@
 //! | `consensus` | the Raft library, which no other file uses |
 //! | `leases` | a leader's lease and grants; a follower's promise and read lease |
 //! | `election_timer`, `resignation` | when to campaign; how far a graceful stop has got |
-//! | `read_checks` | reads without a lease, for which a peer vouches |
+//! | `read_checks` | reads that rely on no clock, for which a peer vouches |
 //! | `stragglers` | how long followers take to sync, and whether one is late |
 //! | `fencing` | incarnations and tokens |
 //! | `lineage` | lives and eras, which show a superseded process and a revived old group |

@@ -1,8 +1,8 @@
-//! Reads without a lease: two replicas vouch for each other, as in Paxos quorum reads.
+//! Reads that rely on no lease: two replicas vouch for each other, as in Paxos quorum reads.
 //!
-//! When a leader dies, its followers' leases end before another is elected. A replica without a
-//! lease therefore makes a *check*: it asks both peers where their logs end. The check passes once
-//! its own log is as up to date as either answer, in the order that Raft uses for votes.
+//! A lease is worthless if the clock stood still while the machine was paused, and during an election
+//! there is none. A replica therefore makes a *check*: it asks both peers where their logs end. The
+//! check passes once its own log is as up to date as either answer, in the order that Raft uses for votes.
 //!
 //! # Why that is safe
 //!
@@ -32,16 +32,27 @@
 //!
 //! It leaves out the keys of unapplied entries. A leader that is only cut off may have applied them,
 //! or may still be serving their old values, so their readers wait for the next leader.
+//!
+//! # A leader learns more
+//!
+//! If the peer's term is no higher than a leader's own, then two of the three had voted in no later
+//! term when the check was sent. So nobody else had applied anything that this leader hasn't, and
+//! its table alone is the latest. That *confirms its lead*, as in Raft's read index.
+//!
+//! 0.3 knows no such question. Beside it only a leader makes checks, and it asks with a ping.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_wire::Time;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Incarnation, Position};
 
-/// How long a check may take. After that, reads are refused at once until one passes, so that a
-/// replica which is cut off delays no more of them. Guessed: twice a router's shortest hedge.
+/// How long a check may take. After that, a replica without a lease refuses reads at once until one
+/// passes, so that being cut off it delays no more of them. Guessed: twice a router's shortest hedge.
 pub const READ_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
+/// Derived: more checks than time out within one lease.
+const PINGS_MAX: usize = 16;
 
 /// Numbers one replica's checks, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +64,10 @@ pub(crate) struct ReadChecks {
     sent: ReadCheck,
     sent_at: Time,
     passed: ReadCheck,
+    /// The last check that confirmed this replica's lead.
+    confirmed: ReadCheck,
+    /// The unanswered checks that were sent as pings, oldest first, each after its ping's time.
+    pings: VecDeque<(Time, ReadCheck)>,
     is_next_wanted: bool,
     /// The latest check that has been answered, and the lowest end of a log among its answers.
     answer: Option<(ReadCheck, Position)>,
@@ -64,14 +79,17 @@ impl ReadChecks {
     /// A peer may answer an earlier process's check with this one's token, so their numbers must differ.
     pub fn new(first: Incarnation) -> Self {
         let start = ReadCheck(first.0 / 2);
-        Self { sent: start, passed: start, ..Self::default() }
+        Self { sent: start, passed: start, confirmed: start, ..Self::default() }
     }
 
-    /// The check that a read arriving now must wait for, unless checks are failing.
-    pub fn request(&mut self, now: Time) -> Option<ReadCheck> {
+    /// The check that a read arriving now must wait for.
+    pub fn request(&mut self) -> ReadCheck {
         self.is_next_wanted = true;
-        let is_failing = self.unpassed_since.is_some_and(|since| now - since >= READ_CHECK_TIMEOUT);
-        (!is_failing).then_some(ReadCheck(self.sent.0 + 1))
+        ReadCheck(self.sent.0 + 1)
+    }
+
+    pub fn are_failing(&self, now: Time) -> bool {
+        self.unpassed_since.is_some_and(|since| now - since >= READ_CHECK_TIMEOUT)
     }
 
     /// When the next check is to be sent.
@@ -92,6 +110,29 @@ impl ReadChecks {
         })
     }
 
+    /// The check just taken goes out as a ping with this time, which no earlier ping had.
+    pub fn note_sent_as_ping(&mut self, sent: Time) {
+        self.pings.push_back((sent, self.sent));
+        if self.pings.len() > PINGS_MAX {
+            self.pings.pop_front();
+        }
+    }
+
+    /// A follower has answered the ping with this time, in this leader's term.
+    pub fn note_pong(&mut self, now: Time, sent: Time) {
+        while let Some((_, check)) = self.pings.pop_front_if(|it| it.0 <= sent) {
+            self.confirm_lead(now, check);
+        }
+    }
+
+    /// A peer was in no later term than this leader, after `check` was sent.
+    pub fn confirm_lead(&mut self, now: Time, check: ReadCheck) {
+        if check <= self.sent {
+            self.confirmed = self.confirmed.max(check);
+            self.note_passed(now, check);
+        }
+    }
+
     /// A peer's log ended at `last` after `check` was sent.
     pub fn note_answer(&mut self, check: ReadCheck, last: Position) {
         let is_better = |(known, known_last)| known < check || known == check && last < known_last;
@@ -107,9 +148,19 @@ impl ReadChecks {
         else {
             return false;
         };
-        self.passed = check;
-        self.unpassed_since = (check < self.sent).then_some(now);
+        self.note_passed(now, check);
         true
+    }
+
+    fn note_passed(&mut self, now: Time, check: ReadCheck) {
+        if self.passed < check {
+            self.passed = check;
+            self.unpassed_since = (check < self.sent).then_some(now);
+        }
+    }
+
+    pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {
+        check <= self.confirmed
     }
 
     pub fn has_passed(&self, check: ReadCheck) -> bool {

@@ -15,6 +15,9 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
+    /// Whether servers, mirrors and copies may answer on a lease alone. That saves a round trip. But a
+    /// machine whose clock stood still while it was paused may then answer with old values.
+    pub trusts_clocks: bool,
     /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
     /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
@@ -40,6 +43,7 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(3),
             reads: Reads::AnyReplica,
+            trusts_clocks: false,
             domain: None,
             copies: 10_000,
             mirrors: Mirrors::Auto,
@@ -54,11 +58,11 @@ impl Default for Options {
 /// Which servers answer reads. Each way returns the latest saved value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reads {
-    /// Each cell's leader, under its lease.
+    /// Each cell's leader.
     Leader,
-    /// Whichever replica is least loaded, under its lease.
+    /// Whichever replica is least loaded.
     AnyReplica,
-    /// The leader and then a witness. It doubles the fan-out, and assumes nothing about clocks.
+    /// The leader and then a witness. It doubles the fan-out, and relies on no clock even at servers of 0.4.
     Quorum,
 }
 

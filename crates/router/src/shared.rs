@@ -64,6 +64,11 @@ impl Shared {
             && copies.wants(now, cell, hash)
     }
 
+    /// Whether to ask servers and mirrors to answer on their leases. Before 0.5 there was no way to.
+    pub fn asks_for_leases(&self) -> bool {
+        self.options.trusts_clocks && self.cluster.map().format_version.is_at_least_0_5()
+    }
+
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
         self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))

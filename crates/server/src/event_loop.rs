@@ -190,7 +190,7 @@ impl Server {
         while let Some(output) = next {
             match (output, &self.readers) {
                 (Output::Reply(to, reply), Some(readers)) => readers.reply(to, reply),
-                (Output::Reply(to, reply), None) => self.inbound.push(to, &reply),
+                (Output::Reply(to, reply), None) => self.inbound.push_reply(to, reply),
                 (Output::Notice(to, notice), _) => self.inbound.push(to, &notice),
                 (Output::Peer(to, message), _) => self.send(to, &message),
             }

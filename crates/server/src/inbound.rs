@@ -18,10 +18,13 @@ use std::task::{Context, Poll, Waker};
 use huddle_net::FrameWriter;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
+use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use rustc_hash::FxHashMap;
 
 /// A client with this much unsent isn't read from. Guessed.
 const BACKLOG_BYTES: usize = 2 << 20;
+/// A client with this much unsent has its reads refused, if they were taken earlier. Guessed.
+const REFUSING_BYTES: usize = 3 * BACKLOG_BYTES;
 /// A client with this much unsent is cut off. Guessed.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
 /// What all clients together may hold, in unsent frames and in frames partly received. Guessed.
@@ -139,6 +142,21 @@ impl Inbound {
         let after = connection.writer.queued_bytes();
         self.note_held(before, after);
         self.shed();
+    }
+
+    /// Queues a reply of the node's. Reads that have waited together are answered together, too late
+    /// for backpressure. Refusing some spares their router the loss of its connection.
+    pub fn push_reply(&mut self, id: ConnectionId, mut reply: Reply) {
+        let is_full = |inbound: &Self| {
+            inbound.open.get(&id).is_some_and(|it| it.writer.queued_bytes() >= REFUSING_BYTES)
+        };
+        if is_full(self) && matches!(reply.body, ReplyBody::Read { .. } | ReplyBody::Mirror(_)) {
+            self.flush(id);
+            if is_full(self) {
+                reply.body = ReplyBody::Refused(Refusal::Overloaded);
+            }
+        }
+        self.push(id, &reply);
     }
 
     /// Writes what each socket will take of the messages queued since the last call.

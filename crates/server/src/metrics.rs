@@ -145,7 +145,7 @@ impl Figures {
 
     fn add_cell(&mut self, waits: WaitCounts, cell: &CellStatus) {
         self.counters.extend([
-            ("reads_vouched", "Reads without a lease, for which a peer vouched", waits.vouched),
+            ("reads_vouched", "Reads for which a peer vouched", waits.vouched),
             ("reads_met_write", "Reads of a key with a pending write", waits.met_write),
             (
                 "reads_sent_to_leader",

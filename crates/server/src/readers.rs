@@ -191,7 +191,7 @@ async fn run(
         let inbound = &mut thread.borrow_mut().inbound;
         for message in std::iter::once(first).chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
             match message {
-                ToThread::Reply(connection, reply) => inbound.push(connection, &reply),
+                ToThread::Reply(connection, reply) => inbound.push_reply(connection, reply),
                 ToThread::AskIfFlushed(answer) => _ = answer.send(inbound.is_flushed()),
             }
         }

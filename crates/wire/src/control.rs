@@ -1,6 +1,6 @@
 //! What routers and operators say to a server on its peer port, and what it tells them.
 //!
-//! Nothing here is sent on behalf of a query, so nothing here counts toward fan-out.
+//! Nothing here is sent on behalf of one query, so nothing here counts toward fan-out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +36,8 @@ pub enum Control {
     /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
     /// upward.
     GetHints { list: HintList, from: KeyHash },
-    /// Asks a leader to start or extend the router's lease on copies.
+    /// Asks a leader to start or extend the router's lease on copies. From 0.5 it answers only once it
+    /// has made sure that it still leads.
     RenewCopies { router: RouterId, asked_at: Time },
     /// Confirms that every revocation up to `stamp` has been carried out.
     Revoked { router: RouterId, stamp: CopyStamp },

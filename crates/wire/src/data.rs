@@ -66,12 +66,14 @@ impl Read {
 /// What lets a server answer a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadMode {
-    /// Its lease.
-    Lease,
+    /// That a peer has vouched for it since the read came. Up to 0.4, servers went by their lease.
+    Checked,
     /// That it believes it leads. The answer counts only if a witness reports the same stamp.
     Quorum,
     /// Nothing: as a *witness* to a leader's answer, it only reports its stamp.
     Witness,
+    /// Its lease, for a router that trusts every clock. From 0.5.
+    Lease,
 }
 
 /// One key of a read.

@@ -19,6 +19,14 @@ pub enum Bug {
     VouchForShorterLog,
     /// A replica serves reads after its lease has run out.
     ReadOnExpiredLease,
+    /// A replica answers on its lease, although the router doesn't trust clocks.
+    ReadWithoutCheck,
+    /// A leader renews a lease on copies without making sure that it still leads.
+    RenewWithoutCheck,
+    /// A router that doesn't trust clocks uses a copy on its lease alone.
+    UseUnconfirmedCopy,
+    /// A mirror does, for such a router.
+    MirrorUsesUnconfirmedCopy,
     /// Release ignores that an item was written after it was offered.
     ReleaseChangedItem,
     /// A source tells the target that a move is cancelled while its Release is in the log.
@@ -85,12 +93,16 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 36] = [
+    pub const ALL: [Self; 40] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
         Self::VouchForShorterLog,
         Self::ReadOnExpiredLease,
+        Self::ReadWithoutCheck,
+        Self::RenewWithoutCheck,
+        Self::UseUnconfirmedCopy,
+        Self::MirrorUsesUnconfirmedCopy,
         Self::ReleaseChangedItem,
         Self::CancelBeforeDecision,
         Self::DropStagedOnTimeout,

@@ -19,7 +19,7 @@ fn read_request() -> Request {
     let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
     let projections = vec![vec![], vec![Projection::Fields(vec!["size".into()]), Projection::Kind]];
     let read =
-        Read { router, mode: ReadMode::Lease, wants_values: true, lookups, projections, summary };
+        Read { router, mode: ReadMode::Checked, wants_values: true, lookups, projections, summary };
     Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
 }
 
@@ -69,7 +69,10 @@ fn check<M: Message + Debug + PartialEq>(message: M) {
 #[test]
 fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
     let keys = vec![(CellId(300), "colour".into()), (CellId(0), "".into())];
-    check(Request { body: RequestBody::Mirror(MirrorRead { width: 200, keys }), ..read_request() });
+    for trusts_clocks in [false, true] {
+        let read = MirrorRead { width: 200, trusts_clocks, keys: Vec::clone(&keys) };
+        check(Request { body: RequestBody::Mirror(read), ..read_request() });
+    }
     let value = |length| MirrorAnswer::Value(vec![length as u8; length].into());
     let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
     check(reply(ReplyBody::Mirror(MirrorReply { width_max: 300, answers })));

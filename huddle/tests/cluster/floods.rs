@@ -25,6 +25,15 @@ fn metric(server: &ServerEntry, name: &str) -> u64 {
 
 #[tokio::test]
 async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
+    flood_without_reading(ReadMode::Lease).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_reads_are_answered_together_after_a_check() {
+    flood_without_reading(ReadMode::Checked).await;
+}
+
+async fn flood_without_reading(mode: ReadMode) {
     const READS: u64 = 300;
     let cluster = TestCluster::start(3);
     cluster.redis().set::<_, _, ()>("large", vec![7; VALUE_BYTES_MAX]).unwrap();
@@ -34,9 +43,8 @@ async fn a_caller_that_doesnt_read_is_made_to_wait_and_loses_nothing() {
     let mut caller = call(server).await;
     for id in (1..=READS).map(RequestId) {
         let lookups = vec![Lookup { key: "large".into(), proof: None, wants_copy: false }];
-        let (router, mode) = (RouterId(1), ReadMode::Lease);
         let read = Read {
-            router,
+            router: RouterId(1),
             mode,
             wants_values: true,
             lookups,

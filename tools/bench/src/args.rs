@@ -42,6 +42,9 @@ pub struct Args {
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
+    /// Lets those routers read on leases alone, as a gateway's option of this name does.
+    #[arg(long, requires = "direct")]
+    pub trust_clocks: bool,
     /// Memory for each of those routers' hints [default: the library's choice].
     #[arg(long, value_name = "BYTES", requires = "direct")]
     pub hint_bytes: Option<usize>,
@@ -153,9 +156,9 @@ pub enum Load {
 /// Which servers answer reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum ReadsFrom {
-    /// Each cell's leader, under its lease.
+    /// Each cell's leader.
     Leader,
-    /// Any replica, under its lease.
+    /// Any replica.
     Any,
     /// The leader and a witness, with no lease.
     Quorum,

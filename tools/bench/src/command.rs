@@ -140,6 +140,7 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let mirrors = args.mirrors.or_else(|| cluster.mirrors.as_ref()?.parse().ok());
     options.router.mirrors = mirrors.unwrap_or(options.router.mirrors);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
+    options.router.trusts_clocks = args.trust_clocks;
     options.router.reads = match args.reads {
         None => options.router.reads,
         Some(ReadsFrom::Leader) => Reads::Leader,

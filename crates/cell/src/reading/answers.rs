@@ -25,16 +25,21 @@ impl ReadAuthority {
         Self { lease_until, leads: replica.leads(), joined: replica.joined() }
     }
 
+    /// A read that is [`ReadMode::Checked`] needs its check as well.
     pub fn admit(self, now: Time, read: &Read) -> Result<(), Refusal> {
         if !is_within_limits(read) {
             return Err(Refusal::Invalid);
         }
         match read.mode {
-            ReadMode::Lease if self.lease_until.is_some_and(|until| now < until) => Ok(()),
+            ReadMode::Lease | ReadMode::Checked
+                if self.lease_until.is_some_and(|until| now < until) =>
+            {
+                Ok(())
+            }
             ReadMode::Quorum if self.leads => Ok(()),
             ReadMode::Witness if self.joined => Ok(()),
             ReadMode::Quorum => Err(Refusal::NotLeader),
-            ReadMode::Lease | ReadMode::Witness => Err(Refusal::NotReady),
+            ReadMode::Lease | ReadMode::Checked | ReadMode::Witness => Err(Refusal::NotReady),
         }
     }
 }
@@ -181,7 +186,7 @@ fn lent_bytes_max(read: &Read) -> usize {
     if needs_value { REPLY_BYTES_MAX } else { HEADS_ONLY }
 }
 
-fn value_bytes(answer: &Answer) -> usize {
+pub(super) fn value_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Value { value, .. } => value.len(),
         Answer::Projected(values) => values.iter().map(Value::size_bytes).sum(),

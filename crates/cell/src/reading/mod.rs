@@ -1,7 +1,8 @@
 //! Serving one cell's share of a query.
 //!
-//! A leader applies an entry before any other replica may, so its state is always the latest. A
-//! follower with a lease has every entry that the leader has applied, but may not have applied it
+//! A read first waits until a peer has vouched for this replica (`checks`), unless its router trusts
+//! clocks and a lease holds. A leader applies an entry before any other replica may, so its state is then the latest. A
+//! follower then has every entry that the leader has applied, but may not have applied it
 //! yet: a read of such an item waits a moment (`waiting_reads`), and is then sent to the leader. A
 //! server never forwards a read. One also waits while its expired items are deleted (`expiry`).
 //!
@@ -9,6 +10,7 @@
 //! `answers`, which changes nothing.
 
 mod answers;
+mod checks;
 mod reader;
 mod refilling;
 mod waiting_reads;
@@ -19,6 +21,7 @@ use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, R
 use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
+pub(crate) use self::checks::{Question, Unchecked};
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 pub use self::waiting_reads::WaitCounts;
@@ -53,6 +56,7 @@ enum PendingKeys {
 pub(crate) struct Reading<'a> {
     pub context: &'a mut Context,
     pub pending: &'a Pending,
+    pub unchecked: &'a mut Unchecked,
     pub waiting_reads: &'a mut WaitingReads,
     pub expiry: &'a mut Expiry,
     pub copies: &'a mut Copies,
@@ -96,6 +100,7 @@ impl Cell {
         let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
         self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed()
+            || !self.unchecked.is_empty()
             || !self.waiting_reads.is_empty()
             || self.leader.as_ref().is_some_and(has_bids)
     }
@@ -110,6 +115,7 @@ impl Reading<'_> {
     /// Goes on with the reads whose wait is over, sweeps, and sends refills. `pending` must be up
     /// to date.
     pub fn advance(&mut self, now: Time) {
+        self.advance_checks(now);
         self.advance_waiting_reads(now);
         let term = self.leader.as_ref().map(|leader| leader.term);
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
@@ -124,8 +130,9 @@ impl Reading<'_> {
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         match (authority.admit(now, &read), read.mode) {
-            (Err(Refusal::NotReady), ReadMode::Lease) => {
-                self.read_after_check(now, requester, read)
+            (Ok(()), ReadMode::Checked)
+            | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
+                self.answer_after_check(now, Question::Read(requester, read))
             }
             (Err(refusal), _) => self.context.refuse(requester, refusal),
             (Ok(()), ReadMode::Witness) => {
@@ -146,6 +153,7 @@ impl Reading<'_> {
         let results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
         let is_held = !results.due.is_empty()
             && self.leader.is_some()
+            && pending_keys == PendingKeys::Answer
             && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
         if !is_held {
             self.answer(now, requester, read, results);
@@ -183,6 +191,7 @@ impl Reading<'_> {
             value_bytes(&answers),
             self.leader.is_some(),
         );
+        self.unchecked.count_answers(&answers);
         self.context.reply(requester, ReplyBody::Read { answers, grant });
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(

@@ -12,7 +12,7 @@
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
 //! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
-//! wait: for a pending write, or for want of a lease. What was served reaches the ledger later.
+//! wait: for a pending write, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -127,6 +127,7 @@ impl Reader {
     /// Answers a read, or returns none if only the cell itself can.
     pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
         match self.authority.admit(now, read) {
+            Ok(()) | Err(Refusal::NotReady) if read.mode == ReadMode::Checked => return None,
             Ok(()) => {}
             Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
             Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),

@@ -1,24 +1,20 @@
 //! Reads that wait a moment, rather than send their router to another replica.
 //!
 //! A read that is refused or sent to the leader costs a second visit, at the busiest of the three.
-//! So a read waits here for two things, in this order:
+//! So if unapplied entries touch its keys, a read waits here for the last of them to be applied.
 //!
-//! 1. If the replica has no lease: for a peer to vouch for it (`huddle-replica`'s read checks).
-//! 2. If unapplied entries touch its keys: for the last of them to be applied.
-//!
-//! After the first, or under a lease, the replica holds every entry that had been applied anywhere
-//! when the read arrived. After the second, its table has all of those that touch the keys, and it
+//! After a check (`checks`), or under a lease, the replica holds every entry that had been applied anywhere
+//! when the read arrived. After this wait, its table has all of those that touch the keys, and it
 //! never has anything that the leader hadn't applied. So the answer was the latest at some instant
 //! while the read waited. It needs no lease by then, and entries that came later don't delay it.
 //!
-//! Both waits are short. An entry that takes longer is held up by something, so until it has been
+//! The wait is short. An entry that takes longer is held up by something, so until it has been
 //! applied, its readers are sent to the leader at once. But only so many a second are: what holds the
 //! entry up may be a full leader, which the readers of a loud set would keep full. The rest wait on.
 
 use std::time::Duration;
 
-use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
-use huddle_wire::data::{Read, Refusal};
+use huddle_wire::data::Read;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, Time, TokenBucket, probe};
 
@@ -34,11 +30,8 @@ const ENTRY_WAIT_MAX: Duration = Duration::from_millis(300);
 /// leader can answer.
 const REDIRECT_INTERVAL: Duration = Duration::from_millis(5);
 const REDIRECT_BURST: Duration = Duration::from_millis(250);
-/// Any more are refused, or sent to the leader. Guessed: a tenth of a second of a full server's reads.
+/// Any more are sent to the leader. Guessed: a tenth of a second of a full server's reads.
 const WAITING_READS_MAX: usize = 1024;
-/// So many more may wait for a check, or the readers of one unapplied write could keep all others out.
-/// Guessed: those of one round trip.
-const EXTRA_CHECKS_MAX: usize = 128;
 
 #[derive(Debug, Default)]
 pub(crate) struct WaitingReads {
@@ -52,7 +45,7 @@ pub(crate) struct WaitingReads {
 /// How many reads have met each wait, since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WaitCounts {
-    /// Those that came without a lease, and for which a peer vouched.
+    /// Those for which a peer vouched.
     pub vouched: u64,
     /// Those that had a key with a pending write.
     pub met_write: u64,
@@ -64,14 +57,10 @@ pub struct WaitCounts {
 struct WaitingRead {
     requester: Requester,
     read: Read,
-    awaits: Awaited,
+    /// The entry that it waits for.
+    index: u64,
+    since: Time,
     until: Time,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Awaited {
-    Check(ReadCheck),
-    Entry { index: u64, since: Time },
 }
 
 impl WaitingReads {
@@ -91,8 +80,8 @@ impl WaitingReads {
         self.reads.len() < WAITING_READS_MAX
     }
 
-    fn has_room_for_check(&self) -> bool {
-        self.reads.len() < WAITING_READS_MAX + EXTRA_CHECKS_MAX
+    pub fn count_vouched(&mut self) {
+        self.counts.vouched += 1;
     }
 
     fn may_redirect(&self, now: Time) -> bool {
@@ -101,16 +90,6 @@ impl WaitingReads {
 }
 
 impl Reading<'_> {
-    /// Takes a read that no lease covers.
-    pub(super) fn read_after_check(&mut self, now: Time, requester: Requester, read: Read) {
-        let check = self.context.replica.request_read_check(now);
-        let Some(check) = check.filter(|_| self.waiting_reads.has_room_for_check()) else {
-            return self.context.refuse(requester, Refusal::NotReady);
-        };
-        let (awaits, until) = (Awaited::Check(check), now + READ_CHECK_TIMEOUT);
-        self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
-    }
-
     /// Takes a read for which the replica holds every entry that matters, applied or pending.
     pub(super) fn read_after_pending(&mut self, now: Time, requester: Requester, read: Read) {
         let Some(index) = self.last_pending_entry(&read) else {
@@ -122,35 +101,24 @@ impl Reading<'_> {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (awaits, until) = (Awaited::Entry { index, since: now }, now + ENTRY_WAIT);
-        self.waiting_reads.reads.push(WaitingRead { requester, read, awaits, until });
+        let (since, until) = (now, now + ENTRY_WAIT);
+        self.waiting_reads.reads.push(WaitingRead { requester, read, index, since, until });
     }
 
     /// Goes on with the reads whose wait is over. `pending` must be up to date.
     pub(super) fn advance_waiting_reads(&mut self, now: Time) {
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
-            let (requester, replica) = (waiting.requester, &self.context.replica);
-            match waiting.awaits {
-                Awaited::Check(check) if replica.has_passed(check) => {
-                    self.waiting_reads.counts.vouched += 1;
-                    self.read_after_pending(now, requester, waiting.read);
-                }
-                Awaited::Entry { index, .. } if index <= replica.applied() => {
-                    self.serve(now, requester, &waiting.read, PendingKeys::Answer);
-                }
-                _ if now < waiting.until => self.waiting_reads.reads.push(waiting),
-                Awaited::Check(_) => self.context.refuse(requester, Refusal::NotReady),
-                Awaited::Entry { since, .. }
-                    if now - since < ENTRY_WAIT_MAX && !self.waiting_reads.may_redirect(now) =>
-                {
-                    probe::hit("cell: a read waited on, to spare the leader");
-                    let until = now + ENTRY_WAIT;
-                    self.waiting_reads.reads.push(WaitingRead { until, ..waiting });
-                }
-                Awaited::Entry { index, .. } => {
-                    self.waiting_reads.held_up_index = index;
-                    self.serve_all_but_pending(now, requester, &waiting.read);
-                }
+            let WaitingRead { requester, index, since, until, .. } = waiting;
+            if index <= self.context.replica.applied() {
+                self.serve(now, requester, &waiting.read, PendingKeys::Answer);
+            } else if now < until {
+                self.waiting_reads.reads.push(waiting);
+            } else if now - since < ENTRY_WAIT_MAX && !self.waiting_reads.may_redirect(now) {
+                probe::hit("cell: a read waited on, to spare the leader");
+                self.waiting_reads.reads.push(WaitingRead { until: now + ENTRY_WAIT, ..waiting });
+            } else {
+                self.waiting_reads.held_up_index = index;
+                self.serve_all_but_pending(now, requester, &waiting.read);
             }
         }
     }

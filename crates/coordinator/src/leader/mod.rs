@@ -39,7 +39,7 @@ const CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// What the leader borrows for one call.
 pub(crate) struct Context<'a> {
     pub now: Time,
-    /// Whether the replica holds its lease, so that no later leader can exist.
+    /// Whether the replica holds its lease. No later leader exists then, unless its clock stood still.
     pub leased: bool,
     pub seats: Seats,
     /// The index that the next proposal gets.
@@ -299,7 +299,8 @@ impl Leader {
         self.next_cycle = self.next_cycle.min(self.last_cycle + self.cycle_gap);
     }
 
-    /// A reply lets a new cell bootstrap, so it must describe the present: hence the lease.
+    /// A reply lets a new cell bootstrap, so it must describe the present: hence the lease, and
+    /// `unconfirmed`.
     fn reply(&self, context: &mut Context<'_>, heartbeat: &Heartbeat) {
         if !context.leased || self.is_outdated(context.now, context.state) {
             return;

@@ -11,12 +11,16 @@ use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
 use crate::harness::{Cluster, Packet};
 use crate::shop::{ITEMS, Shop, key};
 
+/// Long enough for a leader to make sure that it leads, which it does before it grants a lease.
+const RENEWAL: Duration = Duration::from_millis(5);
+
 #[test]
 fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
     let mut shop = Shop::open(3, 3);
     let (cell, router, asked_at) = (CellId(0), RouterId(77), shop.now);
     let leader = shop.leader_of(cell).unwrap();
     shop.tell(leader, Control::RenewCopies { router, asked_at });
+    shop.run(RENEWAL);
 
     let (absent, copied, other) = (ITEMS.end, 0, 1);
     let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: item == copied };
@@ -52,8 +56,10 @@ fn with_many_holders_of(items: u32) -> Shop {
     let mut shop = Shop::open(3, 3);
     let (cell, asked_at) = (CellId(0), shop.now);
     let leader = shop.leader_of(cell).unwrap();
-    for router in (1000..1000 + HOLDERS).map(RouterId) {
-        shop.tell(leader, Control::RenewCopies { router, asked_at });
+    let routers = (1000..1000 + HOLDERS).map(RouterId);
+    routers.clone().for_each(|router| shop.tell(leader, Control::RenewCopies { router, asked_at }));
+    shop.run(RENEWAL);
+    for router in routers {
         let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: true };
         let read = Read {
             router,

@@ -149,6 +149,7 @@ impl Replica {
             return;
         }
         let is_first_answer = leases.note_pong(peer, sent, asked);
+        self.read_checks.note_pong(self.now, sent);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);
             self.consensus.note_held(peer, last.index);
@@ -205,7 +206,7 @@ impl Replica {
                 misses_third,
                 ..self.plain_ping(peer)
             };
-            self.send(peer, Body::Ping(ping));
+            self.send_ping(peer, ping);
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
     }
@@ -217,12 +218,17 @@ impl Replica {
             let Some(leases) = &mut self.leader_leases else { return };
             if leases.take_question(now, peer, last_index) {
                 probe::hit("replica: a late follower is asked what it holds");
-                self.send(peer, Body::Ping(self.plain_ping(peer)));
+                self.send_ping(peer, self.plain_ping(peer));
             }
         }
     }
 
-    fn plain_ping(&self, peer: Seat) -> Ping {
+    pub(super) fn send_ping(&mut self, peer: Seat, ping: Ping) {
+        self.pinged_at = self.pinged_at.max(ping.sent);
+        self.send(peer, Body::Ping(ping));
+    }
+
+    pub(super) fn plain_ping(&self, peer: Seat) -> Ping {
         Ping {
             sent: self.now,
             committed: self.consensus.committed_index().min(self.consensus.matched_index(peer)),

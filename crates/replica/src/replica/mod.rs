@@ -95,6 +95,8 @@ pub struct Replica {
     stragglers: Stragglers,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
+    /// When it last sent a ping, in any term.
+    pinged_at: Time,
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
     resignation: Resignation,
@@ -120,6 +122,7 @@ impl Replica {
             phase: Phase::Unseated,
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
+            pinged_at: now,
             receiver: Receiver::new(fencing.incarnation()),
             follower_leases: FollowerLeases::new(fencing.incarnation()),
             fencing,
@@ -223,7 +226,7 @@ impl Replica {
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
-            Body::LogEnd { check, last } => self.read_checks.note_answer(ReadCheck(check), last),
+            Body::LogEnd { check, last } => self.handle_log_end(term, ReadCheck(check), last),
         }
     }
 
@@ -277,7 +280,7 @@ impl Replica {
             self.peers_timeout(),
             self.succession_timeout(),
             self.solitude_ends,
-            self.read_checks.timeout(),
+            self.read_check_timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
             self.sender.timeout(),

@@ -1,26 +1,44 @@
-//! Making and answering the checks that let a replica read without a lease. The rules, and why they
+//! Making and answering the checks that let a replica read without a clock. The rules, and why they
 //! are safe, are in [`crate::read_checks`].
 
-use huddle_wire::replica::Body;
+use std::time::Duration;
+
+use huddle_wire::replica::{Body, Position};
 use huddle_wire::{Time, probe};
 
 use super::Replica;
 use crate::{ReadCheck, Seat};
 
 impl Replica {
-    /// Begins to find out whether a read that has just arrived may be answered without a lease.
-    /// None if that is unlikely to succeed within [`READ_CHECK_TIMEOUT`](crate::READ_CHECK_TIMEOUT).
+    /// Begins to find out whether a read that has just arrived may be answered, whatever the clocks
+    /// have done. None if that is unlikely to succeed. A lease makes it likely, and proves nothing.
     pub fn request_read_check(&mut self, now: Time) -> Option<ReadCheck> {
-        let may_check = self.format_version.is_at_least_0_4()
+        let has_lease = self.may_read(now);
+        let may_check = (self.format_version.is_at_least_0_4() || self.leads())
             && self.has_known_leader
-            && !self.resignation.has_begun();
-        may_check.then(|| self.read_checks.request(now))?
+            && (has_lease || !self.resignation.has_begun());
+        let check = may_check.then(|| self.read_checks.request())?;
+        (has_lease || !self.read_checks.are_failing(now)).then_some(check)
     }
 
     /// Whether this replica holds every entry that had been applied anywhere when the check was
     /// requested: in its table, or among the unapplied entries up to [`Replica::vouched_index`].
     pub fn has_passed(&self, check: ReadCheck) -> bool {
         self.read_checks.has_passed(check)
+    }
+
+    /// Whether this replica leads, and its table has every entry that had been applied anywhere when
+    /// the check was requested.
+    pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {
+        self.leads() && self.read_checks.has_confirmed_lead(check)
+    }
+
+    pub(super) fn handle_log_end(&mut self, term: u64, check: ReadCheck, last: Position) {
+        if self.leads() && term <= self.state.term {
+            self.read_checks.confirm_lead(self.now, check);
+        } else {
+            self.read_checks.note_answer(check, last);
+        }
     }
 
     pub(super) fn answer_read_check(&mut self, peer: Seat, check: u64) {
@@ -36,8 +54,23 @@ impl Replica {
             // The other two may have committed entries that this one has not acknowledged.
             self.vouched_index = self.vouched_index.max(self.last_index());
         }
-        if let Some(ReadCheck(check)) = self.read_checks.take_due(self.now) {
+        if self.now < self.read_check_timeout() {
+            return;
+        }
+        let Some(ReadCheck(check)) = self.read_checks.take_due(self.now) else { return };
+        if self.format_version.is_at_least_0_4() {
             self.peers().into_iter().for_each(|peer| self.send(peer, Body::AskLogEnd { check }));
+        } else if self.leads() {
+            self.read_checks.note_sent_as_ping(self.now);
+            self.peers().into_iter().for_each(|peer| self.send_ping(peer, self.plain_ping(peer)));
+        }
+    }
+
+    /// A pong names its ping only by its time, so a check that goes as a ping needs a new one.
+    pub(super) fn read_check_timeout(&self) -> Time {
+        match self.format_version.is_at_least_0_4() {
+            true => self.read_checks.timeout(),
+            false => self.read_checks.timeout().max(self.pinged_at + Duration::from_micros(1)),
         }
     }
 }

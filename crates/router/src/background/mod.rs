@@ -1,7 +1,7 @@
 //! What a router does between queries, all on peer ports: it keeps its map, prices, hints and
 //! leases fresh. None of it counts toward fan-out.
 //!
-//! It only sends when a timer is due or a notice arrives, and no query waits for it. The
+//! It sends when a timer is due, a notice arrives, or queries wait for their copies to be confirmed. The
 //! connections themselves are in `subscriptions` and `relay`, and `notices` takes what comes on them.
 //! Of a gateway's routers only the first does this work, for them all (`common`).
 
@@ -90,8 +90,8 @@ impl Background {
             for (cell, keys) in copies.take_fills() {
                 subscriptions.send(cell, Control::Refill { router: shared.id, keys }, cluster);
             }
-            for cell in copies.leases_to_renew(now) {
-                let renewal = Control::RenewCopies { router: shared.id, asked_at: now };
+            for (cell, asked_at) in copies.leases_to_renew(now) {
+                let renewal = Control::RenewCopies { router: shared.id, asked_at };
                 subscriptions.send(cell, renewal, cluster);
             }
         }

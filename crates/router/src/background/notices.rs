@@ -89,8 +89,9 @@ impl Background {
 fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Shared) {
     match notice {
         Notice::CopyLease { cell, stamp, asked_at, span } => {
-            let until = asked_at.min(now) + span;
-            if shared.common.copies().handle_lease(now, cell, stamp, until) {
+            let has_missed =
+                shared.common.copies().handle_lease(now, cell, stamp, (asked_at, span));
+            if has_missed {
                 confirm_revocations(from, stamp, shared);
             }
         }

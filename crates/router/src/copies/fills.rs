@@ -59,8 +59,8 @@ impl Copies {
         self.chooser.set_crowds_owner(hash)
     }
 
-    /// Has `signal` raised at the next refill of any item.
-    pub fn raise_at_next_refill(&mut self, signal: &Arc<Signal>) {
+    /// Has `signal` raised at the next refill or renewal.
+    pub fn raise_at_next_news(&mut self, signal: &Arc<Signal>) {
         if !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }
@@ -121,6 +121,10 @@ impl Copies {
         {
             self.keep(cell, hash, key, &value);
         }
+        self.wake_waiting_routers();
+    }
+
+    pub(super) fn wake_waiting_routers(&mut self) {
         self.waiting_routers.drain(..).for_each(|signal| signal.raise());
     }
 }

@@ -12,6 +12,7 @@ use huddle_wire::{CellId, KeyHash, Time, probe};
 use rustc_hash::FxHashMap;
 
 use super::Copies;
+use super::confirming::Confirmation;
 use super::fills::Refill;
 
 /// A lease isn't renewed once none of its copies has been used or wanted for this long. Guessed.
@@ -42,7 +43,8 @@ pub(super) struct Lease {
     pub stamp: Option<CopyStamp>,
     pub until: Time,
     /// None while the lease isn't being kept up.
-    ask_at: Option<Time>,
+    pub ask_at: Option<Time>,
+    pub confirmation: Confirmation,
     useful_at: Time,
     /// What its copies had saved by `useful_at`, or would have, less what it cost.
     credit_visits: f32,
@@ -84,7 +86,13 @@ impl Copies {
 
     /// Starts or extends a lease. Says whether its stamp showed missed revocations: the leader is
     /// then waiting for their acknowledgement.
-    pub fn handle_lease(&mut self, now: Time, cell: CellId, stamp: CopyStamp, until: Time) -> bool {
+    pub fn handle_lease(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        stamp: CopyStamp,
+        (asked_at, span): (Time, Duration),
+    ) -> bool {
         let Some(lease) = self.leases.get(&cell) else { return false };
         if lease.stamp > Some(stamp) {
             return false;
@@ -93,13 +101,15 @@ impl Copies {
         if skipped || lease.until <= now {
             self.flush(cell);
         }
+        self.wake_waiting_routers();
         let lease = self.leases.entry(cell).or_default();
         lease.stamp = Some(stamp);
-        lease.until = lease.until.max(until);
+        lease.until = lease.until.max(asked_at.min(now) + span);
         self.held.write().leased_until.insert(cell, lease.until);
+        let is_next_wanted = lease.confirmation.note_answer(now, asked_at);
         if let Some(ask_at) = &mut lease.ask_at {
-            let left = lease.until - now;
-            *ask_at = now + left.saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 2);
+            let pause = (lease.until - now).saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 2);
+            *ask_at = if is_next_wanted { now } else { now + pause };
             self.due = self.due.min(*ask_at);
         }
         let missed_revocations = skipped && stamp.revocations > 0;
@@ -109,8 +119,10 @@ impl Copies {
         missed_revocations
     }
 
-    /// The cells to ask for a lease now. It also drops the copies whose lease has run out.
-    pub fn leases_to_renew(&mut self, now: Time) -> Vec<CellId> {
+    /// The cells to ask for a lease now, each with the time to put in the request. It also drops the
+    /// copies whose lease has run out.
+    pub fn leases_to_renew(&mut self, now: Time) -> Vec<(CellId, Time)> {
+        let asked_at = self.next_renewal_time(now);
         let (mut asking, mut over) = (Vec::new(), Vec::new());
         self.due = Time::NEVER;
         for (&cell, lease) in &mut self.leases {
@@ -120,7 +132,10 @@ impl Copies {
             // Asking a little early lets one wake-up serve many cells.
             if lease.ask_at.is_some_and(|ask_at| ask_at <= now + RENEW_AHEAD / 5) {
                 lease.ask_at = (!idle).then_some(now + ASK_AGAIN_AFTER);
-                asking.extend((!idle).then_some(cell));
+                if !idle {
+                    lease.confirmation.note_asked(now);
+                    asking.push((cell, asked_at));
+                }
             }
             if !lease.items.is_empty() && (lease.until <= now || lease.ask_at.is_none()) {
                 over.push(cell);

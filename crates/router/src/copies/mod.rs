@@ -11,9 +11,10 @@
 //!   item.
 //!
 //! Which items are worth copying is decided by placement's [`CopyChooser`]. `leases` starts and
-//! renews the leases, and `fills` fetches values without a query. Queries read `held`, and note what
+//! renews the leases, `confirming` makes them safe without clocks, and `fills` fetches values without a query. Queries read `held`, and note what
 //! they read in `uncounted`.
 
+mod confirming;
 mod fills;
 mod held;
 mod leases;
@@ -31,6 +32,7 @@ use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, Time, probe};
 
 use crate::common::{Lock, Signal};
+pub(crate) use confirming::Mark;
 use held::Copy;
 pub(crate) use held::Held;
 use leases::Lease;
@@ -55,7 +57,9 @@ pub(crate) struct Copies {
     held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
     lease_visits_per_second: f32,
-    /// The siblings with a query that waits for a refill.
+    /// The time in the last renewal, to any cell.
+    renewed_at: Time,
+    /// The siblings with a query that waits for a refill or a confirmation.
     waiting_routers: Vec<Arc<Signal>>,
     due: Time,
 }
@@ -69,6 +73,7 @@ impl Copies {
             held_bytes: 0,
             leases: BTreeMap::new(),
             lease_visits_per_second: 0.0,
+            renewed_at: Time::ZERO,
             waiting_routers: Vec::new(),
             due: Time::NEVER,
         }
@@ -123,13 +128,22 @@ impl Copies {
         self.chooser.loudness()
     }
 
-    /// The item's value, if [a copy holds](Held::get). The hit is counted.
+    /// The item's value, if [a copy holds](Held::get), and has been confirmed since the mark. A
+    /// read that trusts clocks has no mark. The hit is counted.
     #[inline]
-    pub fn get(&mut self, now: Time, hash: KeyHash, key: &Bytes) -> Option<Bytes> {
+    pub fn get(
+        &mut self,
+        now: Time,
+        mark: Option<Mark>,
+        hash: KeyHash,
+        key: &Bytes,
+    ) -> Option<Bytes> {
         let (cell, value) =
             self.held.read().get(now, hash, key).map(|copy| (copy.cell, copy.value.clone()))?;
-        self.count_hit(now, cell, hash);
-        Some(value)
+        mark.is_none_or(|mark| self.is_confirmed(cell, mark)).then(|| {
+            self.count_hit(now, cell, hash);
+            value
+        })
     }
 
     /// A copy from `cell` has answered a read. The chooser may make that its last.
@@ -224,6 +238,7 @@ impl Copies {
     fn flush(&mut self, cell: CellId) {
         let Some(lease) = self.leases.get_mut(&cell) else { return };
         lease.until = Time::ZERO;
+        lease.confirmation.forget();
         self.held.write().leased_until.remove(&cell);
         for hash in std::mem::take(&mut lease.items) {
             self.forget(hash);

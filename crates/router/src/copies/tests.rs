@@ -19,7 +19,7 @@ fn stamp(revocations: u64) -> CopyStamp {
 fn with_a_copy() -> Copies {
     let mut copies = Copies::new(10);
     copies.advised(NOW, CELL, KeyHash::of(&KEY));
-    copies.handle_lease(NOW, CELL, stamp(0), NOW + LEASE);
+    copies.handle_lease(NOW, CELL, stamp(0), (NOW, LEASE));
     copies.keep(CELL, KeyHash::of(&KEY), &KEY, &0_u64.to_le_bytes());
     copies
 }
@@ -54,7 +54,7 @@ fn no_thread_reads_a_copy_once_its_revocation_could_be_confirmed() {
             };
             written.store(write, SeqCst);
             let acknowledged = copies.leases[&CELL].stamp.unwrap_or(stamp(0));
-            copies.handle_lease(NOW, CELL, acknowledged, NOW + LEASE);
+            copies.handle_lease(NOW, CELL, acknowledged, (NOW, LEASE));
             copies.keep(CELL, hash, &KEY, &write.to_le_bytes());
         }
         is_over.store(true, SeqCst);
@@ -67,7 +67,7 @@ fn readers_see_a_lease_end_and_a_later_lease_brings_no_copy_back() {
     let mut copies = with_a_copy();
     let (held, end) = (copies.held(), NOW + LEASE);
     assert_eq!((version(&held, NOW), version(&held, end)), (Some(0), None));
-    copies.handle_lease(end, CELL, stamp(0), end + LEASE);
+    copies.handle_lease(end, CELL, stamp(0), (end, LEASE));
     assert_eq!(version(&held, end), None);
 }
 

@@ -19,12 +19,14 @@
 //!
 //! # Invariants
 //!
-//! - It answers only from a copy whose lease holds, at a time read after the request came.
+//! - It answers only from a copy whose lease holds, at a time read after the request came. Unless
+//!   the router trusts clocks, the copy must also have been confirmed since (`unconfirmed_reads`).
 //! - It ignores whatever was meant for an earlier incarnation, whose clock was another.
 //! - Its copies never take more than the room that the server's own items leave.
 
 mod leaders;
 mod open_reads;
+mod unconfirmed_reads;
 
 use std::collections::VecDeque;
 
@@ -39,7 +41,8 @@ use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, prob
 
 use self::leaders::Leaders;
 use self::open_reads::{Asker, OpenRead, Waiting};
-use crate::copies::{Copies, Revoked};
+use self::unconfirmed_reads::{UnconfirmedRead, UnconfirmedReads};
+use crate::copies::{Copies, Mark, Revoked};
 
 /// The most memory for copies. Guessed.
 const BYTES_MAX: u64 = 64 << 20;
@@ -71,6 +74,7 @@ pub struct Mirror {
     id: RouterId,
     copies: Copies,
     leaders: Leaders,
+    unconfirmed: UnconfirmedReads,
     waiting: Waiting,
     upkeep: MirrorUpkeep,
     room_bytes: u64,
@@ -85,6 +89,7 @@ impl Mirror {
             id,
             copies: Copies::new(MIRROR_COPIES_MAX),
             leaders: Leaders::default(),
+            unconfirmed: UnconfirmedReads::default(),
             waiting: Waiting::default(),
             upkeep: MirrorUpkeep::default(),
             room_bytes: 0,
@@ -109,12 +114,25 @@ impl Mirror {
         if read.keys.len() > REQUEST_KEYS_MAX || !read.keys.iter().all(fits) {
             return Err(Refusal::Invalid);
         }
+        if read.trusts_clocks || planted::is_on(Bug::MirrorUsesUnconfirmedCopy) {
+            self.look_up(now, asker, read, None);
+        } else if let Some(read) = self.unconfirmed.add(now, asker, read, &mut self.copies) {
+            self.stop_waiting(now, read);
+        }
+        Ok(())
+    }
+
+    fn stop_waiting(&mut self, now: Time, waited: UnconfirmedRead) {
+        self.look_up(now, waited.asker, waited.read, Some(waited.mark));
+    }
+
+    fn look_up(&mut self, now: Time, asker: Asker, read: MirrorRead, mark: Option<Mark>) {
         self.copies.count_visit();
         let mut work = ReadWork { visits: 1, ..ReadWork::default() };
         let (mut answers, mut awaited) = (Vec::with_capacity(read.keys.len()), Vec::new());
         for (position, (owner, key)) in read.keys.into_iter().enumerate() {
             let hash = KeyHash::of(&key);
-            answers.push(match self.copies.get(now, hash, &key) {
+            answers.push(match self.copies.get(now, mark, hash, &key) {
                 _ if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
                 Some(value) => {
                     probe::hit("mirror: answered from a copy");
@@ -127,12 +145,15 @@ impl Mirror {
                     }
                     MirrorAnswer::Missing
                 }
+                None if self.copies.source_of(now, hash, &key).is_some() => {
+                    probe::hit("mirror: a copy wasn't confirmed");
+                    MirrorAnswer::Missing
+                }
                 None => self.miss(now, owner, hash, &key),
             });
         }
         self.upkeep.record_read(read.width, work);
-        self.waiting.add(now, OpenRead { asker, answers, awaited });
-        Ok(())
+        self.waiting.add(now, OpenRead { asker, mark, answers, awaited });
     }
 
     /// The next reply to a router.
@@ -181,9 +202,15 @@ impl Mirror {
         match notice {
             Notice::CopyLease { stamp, asked_at, span, .. } => {
                 self.leaders.heard_from(cell, Some(from));
-                self.upkeep.record_renewal();
-                if self.copies.handle_lease(now, cell, stamp, asked_at.min(now) + span) {
+                // Confirmations come with the reads, so fewer mirrors would hardly save any.
+                if !self.copies.is_confirmation_wanted(cell) {
+                    self.upkeep.record_renewal();
+                }
+                if self.copies.handle_lease(now, cell, stamp, (asked_at, span)) {
                     self.tell(cell, Control::Revoked { router: self.id, stamp });
+                }
+                for read in self.unconfirmed.take_confirmed(&self.copies) {
+                    self.stop_waiting(now, read);
                 }
             }
             Notice::Revoke { stamp, items, .. } => self.revoke(now, cell, stamp, &items),
@@ -191,10 +218,12 @@ impl Mirror {
                 let copy = copy.filter(|(_, value)| self.has_room_for(&key, value));
                 self.counters.fills += u64::from(copy.is_some());
                 self.copies.refilled(now, cell, &key, copy);
-                self.waiting.refilled(&key, || self.copies.get(now, KeyHash::of(&key), &key));
+                self.waiting
+                    .refilled(&key, |mark| self.copies.get(now, mark, KeyHash::of(&key), &key));
             }
             Notice::NotLeader { leader, .. } if self.leaders.heard_from(cell, leader) => {
-                self.renew(now, cell);
+                let asked_at = self.copies.next_renewal_time(now);
+                self.renew(cell, asked_at);
             }
             _ => {}
         }
@@ -215,20 +244,23 @@ impl Mirror {
 
     /// Renews leases, and asks for the copies that it has missed.
     pub fn advance(&mut self, now: Time) {
+        while let Some(read) = self.unconfirmed.pop_overdue(now) {
+            self.stop_waiting(now, read);
+        }
         if now < self.copies.due() {
             return;
         }
         for (cell, keys) in self.copies.take_fills() {
             self.tell(cell, Control::Refill { router: self.id, keys });
         }
-        for cell in self.copies.leases_to_renew(now) {
+        for (cell, asked_at) in self.copies.leases_to_renew(now) {
             self.leaders.note_renewal(cell);
-            self.renew(now, cell);
+            self.renew(cell, asked_at);
         }
     }
 
-    fn renew(&mut self, now: Time, cell: CellId) {
-        self.tell(cell, Control::RenewCopies { router: self.id, asked_at: now });
+    fn renew(&mut self, cell: CellId, asked_at: Time) {
+        self.tell(cell, Control::RenewCopies { router: self.id, asked_at });
     }
 
     fn tell(&mut self, cell: CellId, control: Control) {
@@ -248,7 +280,7 @@ impl Mirror {
 
     /// When [`Self::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
-        self.copies.due().min(self.waiting.poll_timeout())
+        self.copies.due().min(self.unconfirmed.poll_timeout()).min(self.waiting.poll_timeout())
     }
 
     /// Its size and totals.

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use huddle_wire::mirror::MirrorAnswer;
 use huddle_wire::{ConnectionId, RequestId, Time, probe};
 
+use crate::copies::Mark;
+
 /// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
 /// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
 /// A router that tires of waiting sooner goes there by itself.
@@ -25,6 +27,8 @@ pub type Asker = (ConnectionId, RequestId);
 #[derive(Debug)]
 pub(super) struct OpenRead {
     pub asker: Asker,
+    /// Copies count only if they are confirmed after this. None if its router trusts clocks.
+    pub mark: Option<Mark>,
     pub answers: Vec<MirrorAnswer>,
     /// The positions and keys whose refill is awaited. Their answer is "missing" until then.
     pub awaited: Vec<(usize, Bytes)>,
@@ -47,11 +51,15 @@ impl Waiting {
     }
 
     /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.
-    pub fn refilled(&mut self, key: &Bytes, mut look_up: impl FnMut() -> Option<Bytes>) {
+    pub fn refilled(
+        &mut self,
+        key: &Bytes,
+        mut look_up: impl FnMut(Option<Mark>) -> Option<Bytes>,
+    ) {
         for (until, mut read) in std::mem::take(&mut self.reads) {
             for (position, _) in read.awaited.extract_if(.., |(_, awaited)| awaited == key) {
                 read.answers[position] =
-                    look_up().map_or(MirrorAnswer::Missing, MirrorAnswer::Value);
+                    look_up(read.mark).map_or(MirrorAnswer::Missing, MirrorAnswer::Value);
             }
             match read.awaited.is_empty() {
                 true => self.ended.push_back(read),

@@ -49,7 +49,7 @@ pub(super) enum Reason {
     Redirect,
     /// It is the home, asked because the hinted cell can't be reached.
     Fallback,
-    /// No cell was asked: the router or a mirror had a copy.
+    /// No cell was asked: the router or a mirror had a copy. It may yet have to be confirmed.
     Copy,
 }
 

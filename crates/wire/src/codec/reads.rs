@@ -12,7 +12,7 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
-use super::mirror_reads::{self, MIRROR_READ};
+use super::mirror_reads::{self, MIRROR_READ, TRUSTING_MIRROR_READ};
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
 
@@ -63,7 +63,7 @@ impl Message for Request {
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        if frame.first() == Some(&MIRROR_READ) {
+        if let Some(&(MIRROR_READ | TRUSTING_MIRROR_READ)) = frame.first() {
             return mirror_reads::take_request(&frame);
         }
         let mut cursor = Cursor(&frame);

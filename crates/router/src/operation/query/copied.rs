@@ -5,13 +5,15 @@
 //! the keys of a query that finds several such. If its set would crowd its owner, it waits longer, and
 //! for first fills too, or its readers would fill the links that those need. None waits past half its deadline.
 //!
-//! A copy that holds at a time read after the query began was the latest value at some instant of the
+//! Any copy waits to be confirmed (`copies/confirming.rs`), while the query's other keys are asked for.
+//! Only if clocks are trusted does it answer at once: one that holds at a time read after the query began was the latest value at some instant of the
 //! query: then, or when it was granted.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_placement::CopyChooser;
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{Time, probe};
 
 use super::{Query, projections_of};
@@ -38,19 +40,53 @@ impl Query {
         if self.want != Want::Values || shared.options.copies == 0 && !shared.may_use_mirrors() {
             return;
         }
-        self.take_held(now, shared);
+        let trusts_clocks = shared.options.trusts_clocks || planted::is_on(Bug::UseUnconfirmedCopy);
+        match trusts_clocks {
+            true => self.take_held(now, shared),
+            false => self.set_held_aside(now, shared),
+        }
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
         let may_wait = self.may_wait_for_refills();
         let workload = shared.cluster.workload(now);
-        let copies = match may_wait || shared.uncounted.is_full() {
-            true => Some(shared.common.copies()),
-            false => shared.common.copies_if_free(),
-        };
+        let copies =
+            match may_wait || !self.awaiting_copies.is_empty() || shared.uncounted.is_full() {
+                true => Some(shared.common.copies()),
+                false => shared.common.copies_if_free(),
+            };
         let Some(mut copies) = copies else { return };
         shared.uncounted.count(now, workload, &mut copies);
         if may_wait || self.meets_fill(now, &copies) {
             self.await_refills(now, &mut copies, &shared.signal);
         }
+        if !trusts_clocks {
+            self.ask_to_confirm(now, &mut copies);
+        }
+    }
+
+    fn set_held_aside(&mut self, now: Time, shared: &Shared) {
+        let held = shared.common.held.read();
+        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
+            if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
+                key_search.direct_to(copy.cell, Reason::Copy);
+                // `ask_to_confirm` says for how long.
+                key_search.stage = Stage::Ready(Time::NEVER);
+                self.awaiting_copies.push(position as u32);
+            }
+        }
+    }
+
+    fn ask_to_confirm(&mut self, now: Time, copies: &mut Copies) {
+        self.mark = Some(copies.mark());
+        self.awaiting_copies.retain(|&position| {
+            let key_search = &mut self.search.per_key[position as usize];
+            let until = copies.ask_to_confirm(now, key_search.cell);
+            match (until, key_search.stage) {
+                (Some(until), Stage::Ready(Time::NEVER)) => key_search.stage = Stage::Ready(until),
+                (Some(until), Stage::Ready(at)) => key_search.stage = Stage::Ready(until.max(at)),
+                _ => ask_owner(key_search),
+            }
+            until.is_some()
+        });
     }
 
     /// Whether a copy of its middle key is on the way. One key stands for a set that has no copies
@@ -102,39 +138,50 @@ impl Query {
         for (position, key_search) in awaited {
             probe::hit("router: a read waited for a refill");
             key_search.stage = Stage::Ready(now + wait);
-            self.awaiting_refills.push(position as u32);
-            copies.raise_at_next_refill(signal);
+            self.awaiting_copies.push(position as u32);
+            copies.raise_at_next_news(signal);
         }
     }
 
-    /// Takes the refills that have come, and lets the keys go whose refill won't.
-    pub(super) fn read_refills(&mut self, now: Time, shared: &mut Shared) {
-        if self.awaiting_refills.is_empty() {
+    /// Takes the copies that have been confirmed or refilled, and lets the keys go whose copy won't be.
+    pub(super) fn read_awaited_copies(&mut self, now: Time, shared: &mut Shared) {
+        if self.awaiting_copies.is_empty() {
             return;
         }
         // The owner must still have time to answer.
         let has_time = self.search.deadline - now > shared.options.deadline / 2;
         let mut copies = shared.common.copies();
-        self.awaiting_refills.retain(|&position| {
+        self.awaiting_copies.retain(|&position| {
             let (position, key_search) =
                 (position as usize, &mut self.search.per_key[position as usize]);
             let Stage::Ready(until) = key_search.stage else { return false };
-            if let Some(value) = copies.get(now, key_search.hash, &self.keys[position]) {
+            if let Some(value) = copies.get(now, self.mark, key_search.hash, &self.keys[position]) {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(value);
                 self.unanswered -= 1;
                 shared.counters.copy_hits += 1;
                 return false;
             }
+            let KeySearch { cell, hash, .. } = *key_search;
             let waits = has_time
                 && now < until
-                && copies.is_refilling(now, key_search.cell, key_search.hash);
+                && (copies.is_refilling(now, cell, hash)
+                    || copies.source_of(now, hash, &self.keys[position]) == Some(cell));
             match waits {
-                true => copies.raise_at_next_refill(&shared.signal),
-                false => key_search.stage = Stage::NOW,
+                true => copies.raise_at_next_news(&shared.signal),
+                false => ask_owner(key_search),
             }
             waits
         });
+    }
+}
+
+/// The key's copy won't answer after all.
+fn ask_owner(key_search: &mut KeySearch) {
+    key_search.stage = Stage::NOW;
+    if key_search.reason == Reason::Copy {
+        probe::hit("router: a copy wasn't confirmed");
+        key_search.reason = Reason::Hint;
     }
 }
 

@@ -75,7 +75,9 @@ impl Query {
         };
         let key =
             |&at: &u32| (self.search.per_key[at as usize].cell, self.keys[at as usize].clone());
-        let read = MirrorRead { width: width as u16, keys: positions.iter().map(key).collect() };
+        let keys = positions.iter().map(key).collect();
+        let read =
+            MirrorRead { width: width as u16, trusts_clocks: shared.asks_for_leases(), keys };
         let part = SubRequest { cell, server, positions };
         self.search.send(now, part, Purpose::Mirror, RequestBody::Mirror(read), shared);
     }

@@ -23,6 +23,7 @@ use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, ServerId, Time};
 
 use self::mirroring::Mirroring;
+use crate::copies::Mark;
 use crate::in_flight::UnconfirmedRead;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::projections::Projections;
@@ -51,8 +52,10 @@ pub(crate) struct Query {
     /// Those of them that are no longer searched for.
     given_up: usize,
     has_given_way: bool,
-    /// The positions of those that wait for a refill of their copy.
-    awaiting_refills: Vec<u32>,
+    /// The positions of those that wait for their copy to be confirmed or refilled.
+    awaiting_copies: Vec<u32>,
+    /// Copies count only if they are confirmed after this. None if clocks are trusted.
+    mark: Option<Mark>,
     has_awaited_refill: bool,
     hashed_fanout: u32,
     value_bytes: usize,
@@ -97,7 +100,8 @@ impl Query {
             unanswered: 0,
             given_up: 0,
             has_given_way: false,
-            awaiting_refills: Vec::new(),
+            awaiting_copies: Vec::new(),
+            mark: None,
             has_awaited_refill: false,
             hashed_fanout,
             value_bytes: 0,

@@ -30,7 +30,7 @@ const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
-        self.read_refills(now, shared);
+        self.read_awaited_copies(now, shared);
         self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
         if let Some(sampling) = &mut self.sampling {
@@ -77,16 +77,17 @@ impl Query {
             self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
         lookups.iter_mut().for_each(|lookup| lookup.wants_copy &= may_copy);
         drop(copies);
-        let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
+        // Beside 0.3, no peer can vouch for a follower.
+        let needs_leader = !shared.cluster.map().format_version.is_at_least_0_4()
+            || lookups.iter().any(|lookup| lookup.wants_copy)
             || self.has_key_for_leader(&positions, shared)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
+        let mode = if shared.asks_for_leases() { ReadMode::Lease } else { ReadMode::Checked };
         let (need, mode, except) = match shared.options.reads {
             Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
-            Reads::AnyReplica if !needs_leader && spares_leader => {
-                (Need::Follower, ReadMode::Lease, slow)
-            }
-            Reads::AnyReplica if !needs_leader => (Need::Any, ReadMode::Lease, slow),
-            Reads::AnyReplica | Reads::Leader => (Need::Leader, ReadMode::Lease, slow),
+            Reads::AnyReplica if !needs_leader && spares_leader => (Need::Follower, mode, slow),
+            Reads::AnyReplica if !needs_leader => (Need::Any, mode, slow),
+            Reads::AnyReplica | Reads::Leader => (Need::Leader, mode, slow),
         };
         let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
         if shared.cluster.server(server).is_at_concurrency_limit() {

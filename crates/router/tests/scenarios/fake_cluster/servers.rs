@@ -34,9 +34,11 @@ impl FakeCluster {
             RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
                 ReadMode::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
-                ReadMode::Lease if !has_lease => ReplyBody::Refused(Refusal::NotReady),
+                ReadMode::Lease | ReadMode::Checked if !has_lease => {
+                    ReplyBody::Refused(Refusal::NotReady)
+                }
                 ReadMode::Quorum if !leads => ReplyBody::Refused(Refusal::NotLeader),
-                ReadMode::Lease | ReadMode::Quorum => {
+                ReadMode::Lease | ReadMode::Checked | ReadMode::Quorum => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
                     ReplyBody::Read { answers, grant: self.stamp }

@@ -1,0 +1,83 @@
+//! Machines that are paused with their clocks, as a virtual machine may be: one alone, or several
+//! servers, mirrors and routers together. They wake with leases and copies that seem to hold.
+
+use huddle_router::Reads;
+use huddle_wire::probe;
+use huddle_wire::version::FormatVersion;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::faults::Fault;
+use crate::network::Process;
+use crate::scenario::{Scenario, pick};
+use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
+
+/// Makes sure that a run has a router with copies, and one that relies on others'. Some runs
+/// stay at an earlier format version while the faults last.
+pub(crate) fn plan(scenario: &mut Scenario, random: &mut SmallRng) {
+    if random.random_bool(0.2) && cfg!(debug_assertions) {
+        scenario.older_build = Some(FormatVersion(pick(random, &[5, 6])));
+        (scenario.upgrades, scenario.replaces) = (false, false);
+        // Another cluster's folders have the present format, which these servers couldn't open.
+        scenario.faults.retain(|&fault| fault != Fault::ForeignDisk);
+    }
+    for (router, copies) in scenario.routers.iter_mut().zip([100, 0]) {
+        (router.reads, router.copies) = (Reads::AnyReplica, copies);
+    }
+    scenario.routers.iter_mut().for_each(|router| router.trusts_clocks = false);
+}
+
+impl World {
+    pub fn freeze_some(&mut self) {
+        let frozen = self.choose_frozen();
+        let until = self.now + self.random.random_range(300 * MILLISECOND..3 * SECOND);
+        self.note(format_args!("{frozen:?} freeze until {until}"));
+        self.tally.faults += 1;
+        frozen.iter().for_each(|&process| self.freeze(process, until));
+        // What would tell them that time has passed may be slow to come.
+        let deaf_until = until + pick(&mut self.random, &[0, 100, 400]) * MILLISECOND;
+        for other in (0..self.servers.len()).map(Process::Server) {
+            let deaf = frozen.iter().filter(|_| !frozen.contains(&other));
+            self.network.cuts.extend(deaf.map(|&it| ((other, it), deaf_until)));
+        }
+        for key in 0..self.clients.keys.len() {
+            let at = until + self.random.random_range(0..100 * MILLISECOND);
+            self.schedule(at, Event::FollowUpRead(key));
+        }
+    }
+
+    fn choose_frozen(&mut self) -> Vec<Process> {
+        let server = Process::Server(self.victim());
+        let router = Process::Router(self.random.random_range(0..self.routers.len()));
+        let (name, frozen) = match self.random.random_range(0..5) {
+            0 => ("sim: a server froze", vec![server]),
+            1 => ("sim: a router froze", vec![router]),
+            2 => ("sim: a server and a router froze", vec![server, router]),
+            3 => ("sim: a server and a holder of copies froze", vec![server, Process::Router(0)]),
+            _ => {
+                let mut some = self.processes();
+                some.retain(|_| self.random.random_bool(0.4));
+                ("sim: many froze together", some)
+            }
+        };
+        probe::hit(name);
+        frozen
+    }
+
+    fn freeze(&mut self, process: Process, until: Micros) {
+        let (clock, paused_until) = match process {
+            Process::Server(server) => {
+                let host = &mut self.servers[server];
+                if host.node.as_ref().is_some_and(|node| node.mirror_counters().copies > 0) {
+                    probe::hit("sim: a mirror froze with copies");
+                }
+                (&mut host.clock, &mut host.paused_until)
+            }
+            Process::Router(router) => {
+                let host = &mut self.routers[router];
+                (&mut host.clock, &mut host.paused_until)
+            }
+        };
+        (*clock, *paused_until) = (clock.stopped(self.now, until), until.max(*paused_until));
+    }
+}

@@ -1,0 +1,195 @@
+//! Questions that wait until a peer has vouched for this replica (`huddle-replica`'s read checks).
+//!
+//! A machine may be paused with its clock, and then wakes with a lease that only seems to hold. So
+//! nothing is answered on a lease, but the reads of a router that trusts clocks. All that waits
+//! here shares one check. Timers only decide when to give up.
+//!
+//! A read needs a check that has passed. The rest is answered from a leader's table alone, and needs
+//! one that has confirmed its lead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
+use huddle_wire::control::Notice;
+use huddle_wire::data::{Answer, Read, Refusal, ReplyBody};
+use huddle_wire::item::Projection;
+use huddle_wire::keyspace::List;
+use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::planted::{self, Bug};
+use huddle_wire::{ConnectionId, RouterId, Time, probe};
+
+use super::{PendingKeys, Reading, answers};
+use crate::listing;
+use crate::proposal::Requester;
+
+/// How long a question waits at a replica that has a lease, whose peers are thus only slow.
+/// Derived: a lease. Routers ask elsewhere much sooner.
+const WAIT_MAX: Duration = Duration::from_millis(600);
+/// Any more are refused. Guessed: a tenth of a second of a full server's reads.
+const WAITING_MAX: usize = 1024;
+/// The most bytes of keys and projections that wait. Guessed: several of the largest reads.
+const WAITING_BYTES_MAX: usize = 32 << 20;
+/// A turn answers no more once its answers have this much, so that the shell sends those first, and
+/// peers' messages don't wait. Derived: one full reply.
+const TURN_BYTES_MAX: usize = REPLY_BYTES_MAX;
+/// So many more renewals may wait, since copies are what relieves a server of its reads. Guessed.
+const EXTRA_RENEWALS_MAX: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) enum Question {
+    Read(Requester, Read),
+    List(Requester, List),
+    CountKeys(Requester),
+    RenewCopies { connection: ConnectionId, router: RouterId, asked_at: Time },
+}
+
+/// Oldest first, and so in the order of their checks.
+#[derive(Debug, Default)]
+pub(crate) struct Unchecked {
+    questions: VecDeque<Waiting>,
+    bytes: usize,
+    /// What the answers have come to, since the last turn began.
+    answered_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    question: Question,
+    bytes: usize,
+    check: ReadCheck,
+    since: Time,
+    /// When to ask the peers again, or give up.
+    until: Time,
+}
+
+impl Question {
+    fn size_bytes(&self) -> usize {
+        let Self::Read(_, read) = self else { return 0 };
+        let keys = read.lookups.iter().map(|lookup| size_of_val(lookup) + lookup.key.len());
+        keys.chain(read.projections.iter().flatten().map(Projection::size_bytes)).sum()
+    }
+}
+
+impl Unchecked {
+    pub fn poll_timeout(&self) -> Time {
+        self.questions.front().map_or(Time::NEVER, |waiting| waiting.until)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.questions.is_empty()
+    }
+
+    pub fn count_answers(&mut self, answers: &[Answer]) {
+        let bytes = answers.iter().map(|it| size_of_val(it) + answers::value_bytes(it));
+        self.answered_bytes = self.answered_bytes.saturating_add(bytes.sum());
+    }
+
+    fn has_room_for(&self, question: &Question) -> bool {
+        match question {
+            Question::RenewCopies { .. } => self.questions.len() < WAITING_MAX + EXTRA_RENEWALS_MAX,
+            _ => self.questions.len() < WAITING_MAX && self.bytes < WAITING_BYTES_MAX,
+        }
+    }
+
+    fn pop(&mut self) -> Option<Question> {
+        let Waiting { question, bytes, .. } = self.questions.pop_front()?;
+        self.bytes -= bytes;
+        Some(question)
+    }
+}
+
+impl Reading<'_> {
+    pub fn answer_after_check(&mut self, now: Time, question: Question) {
+        let is_renewal = matches!(question, Question::RenewCopies { .. });
+        let bug = if is_renewal { Bug::RenewWithoutCheck } else { Bug::ReadWithoutCheck };
+        if planted::is_on(bug) && self.context.replica.may_read(now) {
+            return self.answer_checked(now, question, self.context.replica.leads());
+        }
+        if !self.unchecked.has_room_for(&question) {
+            return self.give_up(question, Refusal::Overloaded);
+        }
+        match (self.context.replica.request_read_check(now), question) {
+            (Some(check), question) => {
+                let (bytes, since, until) = (question.size_bytes(), now, now + READ_CHECK_TIMEOUT);
+                self.unchecked.bytes += bytes;
+                self.unchecked.questions.push_back(Waiting {
+                    question,
+                    bytes,
+                    check,
+                    since,
+                    until,
+                });
+            }
+            (None, Question::Read(requester, read)) if self.context.replica.may_read(now) => {
+                probe::hit("cell: beside 0.3, a follower left a read to the leader");
+                let answers = vec![Answer::AskLeader; read.lookups.len()];
+                self.context.reply(requester, ReplyBody::Read { answers, grant: None });
+            }
+            (None, question) => self.give_up(question, Refusal::NotReady),
+        }
+    }
+
+    /// Goes on with the questions whose wait is over. `pending` must be up to date.
+    pub(super) fn advance_checks(&mut self, now: Time) {
+        self.unchecked.answered_bytes = 0;
+        while let Some(waiting) = self.unchecked.questions.front_mut() {
+            let replica = &mut self.context.replica;
+            let (has_passed, is_lead_confirmed) =
+                (replica.has_passed(waiting.check), replica.has_confirmed_lead(waiting.check));
+            if has_passed && self.unchecked.answered_bytes >= TURN_BYTES_MAX {
+                waiting.until = now;
+                return;
+            }
+            if !has_passed && now < waiting.until {
+                return;
+            }
+            if !has_passed && replica.may_read(now) && now - waiting.since < WAIT_MAX {
+                // The question or its answers may have been lost, and a later check does as well.
+                replica.request_read_check(now);
+                waiting.until = now + READ_CHECK_TIMEOUT;
+                return;
+            }
+            let question = self.unchecked.pop().expect("it is at the front");
+            match has_passed {
+                true => self.answer_checked(now, question, is_lead_confirmed),
+                false => self.give_up(question, Refusal::NotReady),
+            }
+        }
+    }
+
+    fn answer_checked(&mut self, now: Time, question: Question, is_lead_confirmed: bool) {
+        match question {
+            Question::Read(requester, read) => {
+                self.waiting_reads.count_vouched();
+                match is_lead_confirmed {
+                    true => self.serve(now, requester, &read, PendingKeys::Answer),
+                    false => self.read_after_pending(now, requester, read),
+                }
+            }
+            question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
+            Question::List(requester, list) => listing::list(self.context, requester, list),
+            Question::CountKeys(Requester { connection, id }) => {
+                let counts = Box::new(self.context.state.totals.key_counts);
+                self.context.notify(connection, Notice::KeyCounts { id, counts });
+            }
+            Question::RenewCopies { connection, router, asked_at } => {
+                let times = (now, self.wall_clock.at(now));
+                self.copies.renew(times, self.context, connection, router, asked_at);
+            }
+        }
+    }
+
+    fn give_up(&mut self, question: Question, refusal: Refusal) {
+        match question {
+            Question::Read(requester, _) | Question::List(requester, _) => {
+                self.context.refuse(requester, refusal);
+            }
+            Question::CountKeys(Requester { connection, id }) => {
+                self.context.notify_not_leader(connection, Some(id));
+            }
+            // The holder asks again by itself.
+            Question::RenewCopies { .. } => {}
+        }
+    }
+}

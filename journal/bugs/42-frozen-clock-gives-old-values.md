@@ -1,0 +1,17 @@
+# 42. A machine that was paused with its clock gives old values
+
+**Fixed.**
+
+**How it showed.** A leader and a gateway were stopped for 3 s with their clocks, and the other two servers saved a new value. The first reads after the thaw gave the old one (`frozen_clock` in `checks/promises`).
+
+**Cause.** Servers, mirrors and gateways answered on leases, which they judged by their own clocks. So did scans, counts of keys, and the coordinator's replies.
+
+**Fix.** A server answers only once a peer has vouched for it since the read came. A copy answers only once its cell's leader has renewed the lease since the query began, which it does only after such a check.
+[The journal](../frozen-clocks.md) has the argument. A gateway's `--trust-clocks` keeps the old way. A frozen cell that is then written off is [bug 98](98-frozen-written-off-cell-serves.md).
+
+**Test.** `crates/node/tests/cluster/frozen_clocks.rs`. The simulation's `--freezes`, with the planted bugs `ReadWithoutCheck`, `RenewWithoutCheck`, `UseUnconfirmedCopy` and `MirrorUsesUnconfirmedCopy`.
+
+**Cost.** [Speed](../frozen-clocks.md#what-it-costs): a round trip inside the cell for each read, two for each copy, and one thread for a server's reads. A copy isn't used while its cell's leader is out of reach.
+At format 5 only leaders answer reads. Format 7 has a new read mode and a new mirror's frame, both only for `--trust-clocks`. Programs of 0.4 and 0.3 trust their clocks until they are upgraded.
+
+**What failed.** At first, large reads that shared a check overflowed their connection, which was closed with its writes. The excess is now refused (`huddle/tests/cluster/floods.rs`). A fixed wait of 50 ms for a confirmation added reads to a full network, and now follows the delay. Comparing two machines' clocks was ruled out on paper, since they may freeze together.

@@ -1,0 +1,80 @@
+# How does a read stay right when a clock stands still?
+
+**The problem.** A virtual machine that is frozen, or moved, may wake with its clock where it was. Its leases and copies then seem to hold,
+although its cell has long gone on without it ([bug 42](bugs/42-frozen-clock-gives-old-values.md)). Quorum reads are safe, but they double the fan-out, and keep no copies.
+
+## What any cure must do
+
+Two servers of a cell must be able to save a write while all else is paused. They tell nobody outside. Take a read that begins afterwards, and hears from neither of
+them, directly or through others. If everybody that it does hear from was frozen meanwhile, it can't tell this run from one with no pause and no write.
+
+So for every key, a copied one too, word from two of its cell's three servers must reach the query after it began. What we can choose is who asks, and how many reads share the question.
+
+## The cure
+
+**A server answers once a peer has vouched for it.** The [read checks](reads-without-a-leader.md) of elections now serve every read. One is under way at a time, and all reads that
+arrive meanwhile share the next. The router still asks one server of each cell.
+
+*Why it is safe.* A write that was acknowledged before the read arrived is on two servers, so on this one or on the peer that answered. The check passes only if this log
+is as up to date as that peer's, so this one holds the write. A read of a key that an unapplied entry touches waits for that entry.
+
+**A leader's check can say more.** If the peer is in no later term, no later leader had been elected, and the table alone is the latest. Scans, counts of keys and
+renewals of copies' leases wait for that. So do the coordinator's replies to heartbeats, and to orders that change nothing.
+
+**A copy answers once its cell has confirmed it.** A query notes which renewal its gateway sent last, and uses a copy only after a later one has been answered. A mirror does the same. Again one is under way for each cell, and all queries share it.
+The query's other keys are asked for meanwhile. After three times what confirmations have lately taken, from 50 to 300 ms, it asks the owner instead, and no other query waits for that cell until it answers.
+
+*Why it is safe.* The leader answered after the query began, and had made sure that it still led. It applies a write to a copied item only after a revocation, or after the lease has
+run out by its own clock. The answer counts the revocations, and a lease that has run out is replaced and not renewed. In either case the holder drops the copy before it looks. A frozen leader only waits longer.
+
+Neither argument reads a clock. Renewals, and pings beside 0.3, are told apart by the times in them, which their sender keeps rising even if its clock stands.
+
+**During an upgrade** the same messages do. A read of 0.4 gets a check, and only `--trust-clocks` needs format 7: below it, servers and mirrors check all the same. 0.3 knows no read checks, so at format 5
+followers send readers to the leader, which checks with a ping. An old *program* still trusts its own clock.
+
+## What else rests on clocks
+
+| what | when a clock stands still |
+|---|---|
+| writes, moves, `WATCH`, a script's result | They are judged in the log, so no clock matters. A script's snapshot is a read. |
+| the move budget | A permit cools by the coordinator's clock, which is then slow, so fewer items move. |
+| the roll call | **Not cured.** A pass runs by its holder's clock, so a cell that was frozen and written off [serves for up to 8 s](bugs/98-frozen-written-off-cell-serves.md). A thawed leader also vouches for other cells on its lease. |
+| rejoining | **Not cured.** A server with an empty disk takes a peer's lease as proof that it leads. A thawed leader says so for one lease. We have not shown harm from that. |
+| expiry | A leader whose time of day is behind expires keys late, as with any wrong clock. |
+| `huddle status` and the dashboard | A thawed coordinator's leader may show its old figures for one lease. |
+| gateways with `--trust-clocks` | They may give old values. No other gateway does for that. |
+
+## What it costs
+
+These are rough: one run each, of a debug build, side by side on one overloaded machine, with 18 servers and one gateway.
+
+| `tallow` | fan-out | p50 and p99 at 1,500 a second (ms) | rate of 32 clients that wait | their p99 (ms) |
+|---|---|---|---|---|
+| before | 1.39 | 1.1, 18 | 5,200 | 29 |
+| now | 1.45 | 1.7, 20 | 3,000 | 37 |
+| now, with `--trust-clocks` | 1.41 | 1.1, 19 | 5,800 | 29 |
+
+    huddle up --servers 18 --dir shop --port 6400 [--gateway-arg=--trust-clocks]
+    huddle bench builtin:tallow,scale=0.1 --gateway 127.0.0.1:6400 --rate 1500 --warmup 30 --seconds 10
+    huddle bench builtin:tallow,scale=0.1 --gateway 127.0.0.1:6400 --warmup 2 --seconds 10
+
+- A read waits for one or two round trips inside its cell. A copy waits for twice that, and so needs its cell's leader to be up. With `--domain`, these cross zones.
+- Reads that share a check are answered together. A router with 6 MiB of replies unsent is refused the rest, and asks again.
+- A server's node thread answers all such reads, whatever its `--threads`.
+- Of 900 simulated surges (`--surges --first 150 --seeds 900`), 4 missed an aim, one of them with clocks trusted. Bug 77 is such a miss, and may have become likelier.
+- A leader answers up to one renewal in each round trip for each holder. That is far less than the reads, unless there are many gateways that each ask seldom.
+- The reported fan-out leaves out the vouching peer and the confirming leader, which get no keys and work for no one query. A query that copies answer still reports 0, although it has waited for servers.
+
+## What lost
+
+- **Replies that carry the server's clock.** Two machines that froze together agree, and so do any number. It narrows the fault and can't close it, by the argument above.
+- **Copies that count after any server's reply.** The same: only the item's own cell knows.
+- **Watching the time of day for a jump.** It may stand still too.
+- **Writes that wait for a paused holder.** That is safe, but one paused gateway would stop them for good.
+- **Quorum reads by default.** They double the fan-out.
+
+## Tests
+
+`crates/node/tests/cluster/frozen_clocks.rs` thaws a leader. The simulation freezes servers, routers and mirrors, alone and together, also at formats 5 and 6, and finds old values with each of four planted bugs.
+
+    cargo run --profile checked -p huddle-fault-sim -- --freezes --mirrors --plant UseUnconfirmedCopy
