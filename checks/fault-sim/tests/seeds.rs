@@ -10,7 +10,11 @@ const WIDE_SEEDS: u64 = 800;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
-    run_all(0..seeds, std::thread::available_parallelism().map_or(1, usize::from), options)
+    run_all(0..seeds, threads(), options)
+}
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 #[test]
@@ -311,8 +315,15 @@ fn every_planted_bug_is_caught() {
             stop_at_first: true,
             trace: false,
         };
-        let tally = run(SEEDS, options);
-        let caught = tally.violations.values().any(|found| broken.contains(&found.promise));
-        assert!(caught, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
+        // A bug may break another promise first, which stops the run. Later seeds are then tried.
+        let mut first = 0;
+        loop {
+            let tally = run_all(first..SEEDS, threads(), options);
+            if tally.violations.values().any(|found| broken.contains(&found.promise)) {
+                break;
+            }
+            first += tally.seeds;
+            assert!(first < SEEDS, "{bug:?} should break {broken:?}, but: {:?}", tally.violations);
+        }
     }
 }
