@@ -180,7 +180,10 @@ impl World {
                 format!("server {server} gave up its sound copy of {group:?} beside an older group")
             })?;
         }
-        revival.forked.iter().try_for_each(|&(server, group)| {
+        // If all three disks had the last command, the restored ones lost nothing, and may go on.
+        let has_lost =
+            |group: Group| revival.sound_copies.iter().filter(|it| it.1 == group).count() < 3;
+        revival.forked.iter().filter(|it| it.1 == Group::Coordinator || has_lost(it.1)).try_for_each(|&(server, group)| {
             ensure(self.replica(server, group).is_none_or(|it| !it.joined()), Promise::ComingBack, || {
                 format!("server {server} still takes part in {group:?}, after it followed an older group")
             })
