@@ -12,3 +12,6 @@ to those whose handshakes show a later program.
 **Test.** `most_cells_are_written_off_and_boot_first` and `a_written_off_cell_that_stopped_in_the_format_of_0_3_…`, in `crates/node/tests/cluster/write_offs.rs`.
 
 **Cost.** After a cold start no cell serves until every cell has a leader, is written off, or the override is used. The slowest cell sets the time. A roll call may now be sent while the format is 5.
+
+**Review.** A review found a hole. A server that was down while a cell was added asked only the cells of its old map. It got a pass, and shared it once its peers had booted. Now a server of
+its own cell must answer too, which brings the map up to date (`a_server_whose_map_lacks_the_cell_that_is_left_…`). That may add 0.1 s to a cold start.

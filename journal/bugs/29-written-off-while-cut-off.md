@@ -14,3 +14,7 @@ nine or more, or before the format is 7. `huddle admin write-off` says so in tho
 **Test.** `a_cell_that_is_only_cut_off_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left.
 
 **Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed. Each server sends up to 11 small messages every 2 s. Format 7 adds `SharedPass`.
+
+**Review.** A review found a hole. In a cluster of two cells, one server that was only cut off kept its pass for ever, and shared it when its written-off peers booted. Now a pass is renewed only
+while a server of the same cell answers (`one_server_that_was_only_cut_off_keeps_no_pass_…`). So a cell that has had two servers down for 8 s needs the other cells' word again, as after a restart.
+On real processes under load, a cell of three was written off while dead, paused and cut off, and then came back. No answer was wrong.

@@ -8,6 +8,8 @@
 //!   at most three ([`vouchers_needed`]). With two cells that is none.
 //! - To get a pass when it has none, one of those cells must itself be serving. If none is, *every*
 //!   other cell must vouch, since any one of them may have written off all the rest.
+//! - Either way a server of its own cell must answer too, and so bring its map up to date. Alone, it
+//!   may have missed the cell that wrote its own off, or keep a pass for peers that were stopped.
 //! - A server of its own cell may share what is left of its pass.
 //!
 //! A recovery makes no key absent until every surviving cell has logged the write-off, and a pass
@@ -49,6 +51,8 @@ pub(crate) struct RollCall {
     is_overridden: bool,
     /// The latest answer of each server of the map, while it can count.
     answers: BTreeMap<ServerId, Answer>,
+    /// When it asked the last question that a server of its own cell has answered.
+    peer_asked_at: Option<Time>,
     /// How many times it has asked since it last had a fresh pass.
     rounds: usize,
     /// How many times it has turned to other cells.
@@ -87,11 +91,16 @@ impl RollCall {
         }
     }
 
+    pub fn handle_peers_answer(&mut self, asked_at: Time) {
+        self.peer_asked_at = self.peer_asked_at.max(Some(asked_at));
+    }
+
     /// Extends the pass as far as the answers allow, and returns those that are to be asked now.
     /// Until every server `can_renew`, a pass runs out only while its own server is paused.
     pub fn advance(&mut self, now: Time, map: &Map, can_renew: bool) -> Vec<ServerId> {
         let is_due = now >= self.next_round;
-        let has_news = !self.answers.is_empty() && !self.has_pass(now);
+        let has_answers = !self.answers.is_empty() || self.peer_asked_at.is_some();
+        let has_news = has_answers && !self.has_pass(now);
         let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Vec::new() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
         self.count_answers(now, &others, can_renew);
@@ -118,6 +127,7 @@ impl RollCall {
 
     fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)], can_renew: bool) {
         self.answers.retain(|_, answer| now < answer.asked_at + PASS_SPAN);
+        self.peer_asked_at.take_if(|&mut asked_at| now >= asked_at + PASS_SPAN);
         let all = Vec::from_iter(others.iter().map(|(_, cell)| self.word_of(cell)));
         // One that is being added may be active by now, or a rebuilt coordinator may not know it.
         let known = others.iter().zip(&all).filter(|((_, cell), _)| !cell.is_being_added());
@@ -125,11 +135,13 @@ impl RollCall {
         let by_enough = |words: &[Option<Answer>]| {
             vouched_since(now, words, if can_renew { vouchers_needed(words.len() + 1) } else { 0 })
         };
-        let renewed = by_enough(&all).min(by_enough(&known));
+        let by_peer = if can_renew { self.peer_asked_at } else { Some(now) };
+        let renewed = by_enough(&all).min(by_enough(&known)).min(by_peer);
+        let by_all = vouched_since(now, &all, all.len()).min(self.peer_asked_at);
         let serving = all.iter().flatten().filter(|it| it.is_serving).map(|it| it.asked_at).max();
         let since = match self.has_pass(now) {
             true => renewed,
-            false => renewed.min(serving).max(vouched_since(now, &all, all.len())),
+            false => renewed.min(serving).max(by_all),
         };
         if since.is_some() && !self.has_pass(now) {
             probe::hit("node: passed its roll call without a serving peer");

@@ -83,6 +83,8 @@ impl Node {
                 .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders });
         } else if is_serving && !self.uses(FormatVersion::is_at_least_0_5) {
             self.roll_call.extend_pass(asked_at + PASS_SPAN);
+        } else {
+            self.note_peers_answer(now, asked_at);
         }
     }
 
@@ -94,6 +96,14 @@ impl Node {
     ) {
         if let Some(asked_at) = self.asked_at(now, question) {
             self.roll_call.extend_pass(asked_at + left.min(PASS_SPAN));
+            self.note_peers_answer(now, asked_at);
+        }
+    }
+
+    /// Until it has rejoined, it may have heard only from an empty disk, which has its own old map.
+    fn note_peers_answer(&mut self, now: Time, asked_at: Time) {
+        if self.roll_call.has_pass(now) || self.cell().is_some_and(|it| it.replica().joined()) {
+            self.roll_call.handle_peers_answer(asked_at);
         }
     }
 

@@ -353,6 +353,15 @@ fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let unseated = (3..6).find(|&server| server != leader).unwrap();
     isolate(&mut shop, unseated);
+    // It keeps its pass, without which it would answer nothing at all.
+    let is_isolated = std::mem::replace(&mut shop.loses, Box::new(|_| false));
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer {
+            message: PeerMessage::RollCall { .. } | PeerMessage::SharedPass { .. },
+            ..
+        } => false,
+        _ => is_isolated(packet),
+    });
     shop.run(seconds(10));
     shop.order(Order::Replace(ServerId(unseated))).unwrap();
     shop.run(seconds(2));

@@ -69,6 +69,31 @@ fn most_cells_are_written_off_and_boot_first() {
 }
 
 #[test]
+fn a_server_whose_map_lacks_the_cell_that_is_left_gets_no_pass_for_its_own() {
+    for (founders, lost) in [(3, &[0][..]), (6, &[0, 1])] {
+        let mut shop = Shop::open(founders + 3, founders);
+        shop.kill(2);
+        order(&mut shop, Order::AddCell).unwrap();
+        shop.wait_until("it is active", |it| {
+            it.map().live_cells().all(|(_, entry)| entry.stage == CellStage::Active)
+        });
+        shop.run(seconds(1));
+        (0..founders).for_each(|server| shop.kill(server));
+        shop.run(seconds(11));
+        rebuild_coordinator(&mut shop, [0, 1, 2].map(|seat| founders + seat)).unwrap();
+        shop.run(seconds(2));
+        write_off(&mut shop, lost);
+
+        (founders..founders + 3).for_each(|server| shop.kill(server));
+        // Its peers could tell it of the new cell, so they boot last.
+        (2..founders).for_each(|server| shop.start(server));
+        shop.run(seconds(3));
+        (0..2).for_each(|server| shop.start(server));
+        assert_serve_nothing(&mut shop, 0..founders);
+    }
+}
+
+#[test]
 fn a_written_off_cell_that_stopped_in_the_format_of_0_3_boots_first() {
     let mut shop = Shop::open(6, 6);
     for server in 3..6 {
@@ -132,6 +157,17 @@ fn one_cell_of_two_is_paused_and_written_off_and_wakes_alone() {
 
     cut_off(&mut shop, 3..6);
     (3..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
+    assert_serve_nothing(&mut shop, 3..6);
+}
+
+#[test]
+fn one_server_that_was_only_cut_off_keeps_no_pass_for_its_written_off_peers() {
+    let mut shop = Shop::open(6, 6);
+    (3..5).for_each(|server| shop.kill(server));
+    cut_off(&mut shop, 3..6);
+    write_off(&mut shop, &[1]);
+
+    (3..5).for_each(|server| shop.start(server));
     assert_serve_nothing(&mut shop, 3..6);
 }
 
