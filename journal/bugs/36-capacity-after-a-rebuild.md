@@ -6,7 +6,7 @@
 
 **Cause.** The cell had logged a serial that the rebuilt coordinator gave out again. Also, a lower capacity ignored the disks of written-off cells, and after a rebuild those of drained ones.
 
-**Fix.** A rebuilt map's serial is its version, which is above all earlier ones. A capacity is confirmed only once it is spread. A lower one is refused while a running server keeps such a disk. One that is down isn't seen.
+**Fix.** A rebuilt map's serial is its version, which is above all earlier ones. A capacity is confirmed only once it is spread. A lower one is refused while a running server keeps such a disk. For one that is down, see bug 96.
 
 **Test.** `a_cell_that_logged_a_forgotten_capacity_…` and `no_lower_capacity_is_confirmed_beside_a_written_off_disk`, in `crates/node/tests/cluster/rebuilds.rs`.
 

@@ -15,7 +15,7 @@
 //! promise is too. So a rebuilt coordinator forgets neither.
 
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::{CellId, Group, Map, MoveBudget, probe};
+use huddle_wire::{CellId, Group, Map, MoveBudget, ServerId, probe};
 
 use crate::layout::{Draft, Layout};
 use crate::orders::Observations;
@@ -95,10 +95,21 @@ impl Observations<'_> {
             let is_gone = map.seats(Group::Cell(cell)).is_none();
             map.losses.cells.contains(&cell) || (is_gone && map.is_rebuilt())
         };
-        self.liveness.cell_disks(self.now).find(is_unknown).map_or(Ok(()), |(server, cell)| {
+        if let Some((server, cell)) = self.liveness.cell_disks(self.now).find(is_unknown) {
+            return Err(NotYet(format!(
+                "server {server} still has a disk of cell {cell}, which may hold more: start that \
+                 server on an empty folder"
+            )));
+        }
+        // One that has a seat again got it without such a disk.
+        let is_unseen = |&server: &ServerId| {
+            self.liveness.alive(self.now, server).is_none() && map.cell_of(server).is_none()
+        };
+        let lost = map.losses.written_off().filter_map(|cell| map.cell(cell));
+        lost.flat_map(|entry| entry.seats.servers).find(is_unseen).map_or(Ok(()), |server| {
             Err(NotYet(format!(
-                "server {server} still has a disk of cell {cell}, which may hold more: stop that \
-                 server, and empty its folder"
+                "server {server} is down, and its written-off disk may hold more: start it on an \
+                 empty folder, on any machine if its own is gone"
             )))
         })
     }

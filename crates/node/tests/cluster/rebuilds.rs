@@ -14,7 +14,7 @@ use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 use crate::write_offs::cut_off;
 
-fn lose_coordinator(shop: &mut Shop) {
+pub fn lose_coordinator(shop: &mut Shop) {
     (0..3).for_each(|host| shop.kill(host));
     for host in 0..3 {
         shop.servers[host as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
@@ -129,6 +129,8 @@ fn a_cell_that_logged_a_forgotten_capacity_takes_the_rebuilt_coordinators() {
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(13));
     order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap();
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
     assert_eq!(order(&mut shop, Order::SetCapacity(500_000)), Ok(Effect::Done));
 
     let map = shop.map();
@@ -143,12 +145,19 @@ fn no_lower_capacity_is_confirmed_beside_a_written_off_disk() {
     (3..6).for_each(|server| shop.kill(server));
     shop.run(seconds(11));
     order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    let reason = order(&mut shop, Order::SetCapacity(1 << 20)).unwrap_err();
+    assert!(reason.contains("server 3"), "a server that is down may hold more: {reason}");
+    for server in 4..6 {
+        shop.wipe(server);
+        shop.start(server);
+    }
     shop.start(3);
     shop.run(seconds(3));
     let reason = order(&mut shop, Order::SetCapacity(1 << 20)).unwrap_err();
     assert!(reason.contains("server 3"), "{reason}");
 
     shop.wipe(3);
+    shop.start(3);
     shop.run(seconds(5));
     order(&mut shop, Order::SetCapacity(1 << 20)).unwrap();
 }
