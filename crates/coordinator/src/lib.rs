@@ -162,6 +162,13 @@ impl Coordinator {
         }
     }
 
+    /// Takes another server's map, which may have what a rebuild forgot. Only the leader acts on it.
+    pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
+        if let Some((leader, context)) = self.leading(now) {
+            leader.handle_map(&context, map);
+        }
+    }
+
     /// Takes an operator's order, and answers once it is committed or refused.
     pub fn handle_order(
         &mut self,

@@ -8,13 +8,16 @@
 //! - A disk may be of a cell that the map lacks, so only those of known former holders are deleted.
 //! - Every drain counts as final, since its cell may have sealed itself.
 //! - Slots stay where they are, unless their cell is leaving, or another has under half a share.
+//! - A cell's latest seats, or the end of its drain, come from its servers when they return.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use huddle_store::Table;
-use huddle_wire::{Group, Map, ServerId};
+use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::{CellStage, Group, Map, ServerId};
 
-use crate::layout::Layout;
+use crate::layout::{Draft, Layout};
 use crate::orders::{Observations, Refusal};
 use crate::permits::Permits;
 use crate::state::State;
@@ -23,6 +26,31 @@ use crate::state::State;
 pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
     let permits = Permits::all_spent(map.promised.move_budget);
     State { layout: Some(Layout::rebuild(map)), permits }.save(table);
+}
+
+/// Takes from an `earlier` map what the rebuild forgot of its cells, unless a server would then have
+/// two seats.
+pub(crate) fn recall_cells(draft: &mut Draft<'_>, earlier: &Map) {
+    let mut layout = Layout::clone(draft);
+    // Later steps count on the cells that took the first.
+    let may_remove = draft.map.losses.step <= Some(RecoveryStep::Stop);
+    for (cell, known) in draft.map.forgotten_cells(earlier) {
+        if known.stage != CellStage::Removed {
+            let entry = &mut layout.map_mut().cells[usize::from(cell.0)];
+            let former = std::mem::replace(&mut entry.seats, known.seats).servers;
+            layout.replaced.extend(former);
+            layout.replaced.retain(|server| !known.seats.servers.contains(server));
+            let unlisted =
+                known.seats.servers.into_iter().filter(|&it| draft.map.server(it).is_none());
+            unlisted.filter_map(|it| earlier.server(it)).for_each(|it| layout.register(it.clone()));
+        } else if may_remove && layout.final_drains.contains(&cell) {
+            layout.remove_cell(cell, 0);
+        }
+    }
+    let mut seated = BTreeSet::new();
+    if layout.map.live_cells().flat_map(|(_, it)| it.seats.servers).all(|it| seated.insert(it)) {
+        *draft.to_mut() = layout;
+    }
 }
 
 impl Layout {

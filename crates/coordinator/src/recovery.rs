@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellEntry, CellId, CellStage, Map, probe};
+use huddle_wire::{CellEntry, CellId, CellStage, Group, Map, probe};
 
 use crate::draining;
 use crate::layout::{self, Draft};
@@ -93,7 +93,7 @@ impl Observations<'_> {
 }
 
 /// A slot that a cell holds stays there. One that none holds goes to the cell that the map names,
-/// unless that cell is lost or may seal itself: then it goes where the goal puts it.
+/// unless that cell is gone or may seal itself: then it goes where the goal puts it.
 fn give_every_slot_a_home(draft: &mut Draft<'_>, reports: &[&Report]) {
     for report in reports {
         layout::follow_slots(draft, report);
@@ -101,7 +101,7 @@ fn give_every_slot_a_home(draft: &mut Draft<'_>, reports: &[&Report]) {
     let layout = draft.to_mut();
     let mut homes = layout.map.homes.clone();
     for (slots, home) in layout.map.homes.runs() {
-        if layout.map.losses.cells.contains(&home) || layout.final_drains.contains(&home) {
+        if layout.map.seats(Group::Cell(home)).is_none() || layout.final_drains.contains(&home) {
             layout
                 .goal
                 .runs_within(slots)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
+use huddle_wire::{CellEntry, CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::Config;
 use crate::identity::Identity;
@@ -159,6 +159,17 @@ impl Membership {
             }
         }
         is_later
+    }
+
+    /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell.
+    /// It then keeps its own, which may be the last that says so.
+    pub fn map_that_knows_better(&self, map: &Map) -> Option<&Arc<Map>> {
+        self.map.as_ref().filter(|held| {
+            let is_own = |(cell, known): (CellId, &CellEntry)| {
+                known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
+            };
+            map.version > held.version && map.forgotten_cells(held).any(is_own)
+        })
     }
 
     /// How soon `map` must be synced, by how it differs from the one held.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Map, Seats, ServerId};
+use crate::{CellEntry, CellId, CellStage, Map, Seats, ServerId};
 
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
 /// several elections, and less than a write-off takes anyway.
@@ -139,6 +139,30 @@ impl Map {
             && self.settings == other.settings
             && self.promised == other.promised
             && self.losses.cells == other.losses.cells
+    }
+
+    /// The cells that had new seats or had been drained in `earlier`, which a rebuild has forgotten
+    /// because no server that answered had heard of it. The entries are those of `earlier`.
+    pub fn forgotten_cells<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = (CellId, &'a CellEntry)> {
+        let cells = self.live_cells().filter(|_| self.is_rebuilt());
+        cells.filter_map(move |(cell, entry)| {
+            let known = earlier.cell(cell)?;
+            // The old coordinator may have given the same number to another cell.
+            let is_same = known.seats.servers.iter().any(|it| entry.seats.servers.contains(it));
+            let is_later = match known.stage {
+                CellStage::New => false,
+                CellStage::Active | CellStage::Draining => {
+                    known.seats.generation > entry.seats.generation
+                }
+                CellStage::Removed => {
+                    entry.stage == CellStage::Draining && !earlier.losses.cells.contains(&cell)
+                }
+            };
+            (is_same && is_later).then_some((cell, known))
+        })
     }
 
     /// Whether the coordinator has ever been rebuilt.

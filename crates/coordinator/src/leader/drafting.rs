@@ -8,7 +8,7 @@ use huddle_wire::{MoveBudget, ServerId, probe};
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
 use crate::orders::Observations;
-use crate::{SILENCE, draining, limits, upgrading};
+use crate::{SILENCE, draining, limits, rebuilding, upgrading};
 
 /// Every server must be sent each new map. So changes of slots' homes, which can wait, are batched
 /// for this long times the number of servers. Guessed, and measured only with
@@ -48,6 +48,9 @@ impl Leader {
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
         self.overrides.begin_recovery(&mut draft, &self.bids);
+        if let Some(earlier) = self.earlier_map.take() {
+            rebuilding::recall_cells(&mut draft, &earlier);
+        }
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }

@@ -67,6 +67,8 @@ pub(crate) struct Leader {
     pending_orders: PendingOrders,
     spread: Spread,
     overrides: Overrides,
+    /// A map from before a rebuild, for the next cycle to learn from.
+    earlier_map: Option<Arc<Map>>,
     /// The index of the cycle in flight.
     in_flight: Option<u64>,
     last_cycle: Time,
@@ -93,6 +95,7 @@ impl Leader {
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
             overrides: Overrides::default(),
+            earlier_map: None,
             in_flight: None,
             last_cycle: now,
             next_cycle: now + HEARTBEAT_INTERVAL,
@@ -200,6 +203,13 @@ impl Leader {
             Some(answer) => context
                 .send(from, PeerMessage::Cell { cell, message: CellMessage::Reconcile(answer) }),
             None => self.schedule_cycle_soon(),
+        }
+    }
+
+    pub fn handle_map(&mut self, context: &Context<'_>, earlier: Arc<Map>) {
+        if context.state.map().is_some_and(|map| map.forgotten_cells(&earlier).next().is_some()) {
+            self.earlier_map = Some(earlier);
+            self.schedule_cycle_soon();
         }
     }
 

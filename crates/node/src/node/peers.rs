@@ -1,6 +1,8 @@
 //! Messages from other servers. Only those from a member of the same cluster reach a replica: an
 //! empty server takes part only in its invitation, and any other sender is ignored.
 
+use std::sync::Arc;
+
 use super::Node;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
@@ -9,7 +11,7 @@ use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{CellId, Group, ServerEntry, ServerId, Time};
+use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId, Time};
 
 impl Node {
     /// Takes a message from another server.
@@ -133,7 +135,21 @@ impl Node {
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
-            PeerMessage::Map(map) => self.adopt(now, &map),
+            PeerMessage::Map(map) => self.handle_map(now, from, map),
+        }
+    }
+
+    /// The coordinator's leader greets every silent server, and so offers its map again and again.
+    fn handle_map(&mut self, now: Time, from: ServerId, map: Arc<Map>) {
+        match self.membership.map_that_knows_better(&map).cloned() {
+            Some(held) if map.coordinator.servers.contains(&from) => {
+                self.send(from, PeerMessage::Map(held));
+            }
+            Some(_) => {}
+            None => self.adopt(now, &map),
+        }
+        if let Some(coordinator) = &mut self.replicas.coordinator {
+            coordinator.handle_map(now, map);
         }
     }
 
