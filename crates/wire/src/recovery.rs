@@ -53,6 +53,13 @@ impl Losses {
         self.step = Some(RecoveryStep::Stop);
     }
 
+    /// Whether a server that knew only of `earlier` has missed the first step after an override. That
+    /// step waits for two servers of every cell, so at most one of a sound cell can miss it.
+    pub fn has_overridden_unseen_by(&self, earlier: &Self) -> bool {
+        let mut unseen = self.cells.iter().skip(earlier.cells.len());
+        self.step != Some(RecoveryStep::Stop) && unseen.any(|&cell| cell == Self::OVERRIDE)
+    }
+
     /// The cells that were written off, in order.
     pub fn written_off(&self) -> impl Iterator<Item = CellId> {
         self.cells.iter().copied().filter(|&cell| cell != Self::OVERRIDE)

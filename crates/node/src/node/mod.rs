@@ -210,8 +210,13 @@ impl Node {
         }
         let sync = self.membership.sync_needed(map);
         let (is_first, held_version) = (self.map().is_none(), self.membership.map_version());
+        let has_missed_override =
+            self.map().is_some_and(|held| map.losses.has_overridden_unseen_by(&held.losses));
         if !self.membership.adopt(map) {
             return;
+        }
+        if has_missed_override && self.cell().is_some() {
+            self.roll_call.note_missed_override(now);
         }
         if is_first {
             self.expect_mapped_addresses(now);

@@ -5,12 +5,14 @@ use std::ops::Range;
 use huddle_router::{Change, Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::write_offs::cut_off;
 
 /// Cell 1 goes on from the disk of server 3, which was killed earlier.
 fn override_with_old_disk(shop: &mut Shop) {
@@ -72,6 +74,63 @@ fn a_key_that_was_deleted_in_a_sound_cell_stays_deleted_after_the_override() {
 
     shop.read(ITEMS);
     assert_eq!(owners(&shop, item), []);
+}
+
+/// Overrides cell 1 beside servers 4 and 5, which are only cut off. A new machine stands in for 4.
+fn override_beside_two_that_run() -> Shop {
+    let mut shop = Shop::open(10, 9);
+    shop.wipe(9);
+    kill_one_of_cell_1(&mut shop);
+    cut_off(&mut shop, 4..6);
+    shop.run(seconds(11));
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[9].borrowed_id = Some(ServerId(4));
+    [3, 9].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    shop.write(ITEMS);
+    shop
+}
+
+/// Lets them reach all but the overridden server and its new peer.
+fn cut_off_the_old_pair(shop: &mut Shop) {
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => [(from, to), (to, from)]
+            .iter()
+            .any(|(a, b)| (4..6).contains(&a.0) && [3, 9].contains(&b.0)),
+        _ => false,
+    });
+}
+
+fn assert_old_pair_stays_silent(shop: &mut Shop) {
+    cut_off_the_old_pair(shop);
+    let end = shop.now + seconds(30);
+    while shop.now < end {
+        shop.step();
+        let now = shop.now;
+        assert!((4..6).all(|server| !shop.node(server).is_ready(now)), "the old pair serves");
+    }
+}
+
+#[test]
+fn two_servers_that_were_cut_off_during_the_override_serve_only_beside_the_third() {
+    let mut shop = override_beside_two_that_run();
+    assert_old_pair_stays_silent(&mut shop);
+    shop.kill(4);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(10));
+    shop.read(ITEMS);
+}
+
+// Expected to fail: bug 97. Their disks don't record that they missed the override.
+#[test]
+#[should_panic(expected = "the old pair serves")]
+fn two_servers_that_were_cut_off_during_the_override_stay_silent_after_a_restart() {
+    let mut shop = override_beside_two_that_run();
+    cut_off_the_old_pair(&mut shop);
+    shop.run(seconds(3));
+    (4..6).for_each(|server| shop.kill(server));
+    (4..6).for_each(|server| shop.start(server));
+    assert_old_pair_stays_silent(&mut shop);
 }
 
 // Expected to fail: bug 31. The recovery needs every cell, and the override must work without.
