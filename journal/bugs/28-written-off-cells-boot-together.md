@@ -15,3 +15,5 @@ to those whose handshakes show a later program.
 
 **Review.** A review found a hole. A server that was down while a cell was added asked only the cells of its old map. It got a pass, and shared it once its peers had booted. Now a server of
 its own cell must answer too, which brings the map up to date (`a_server_whose_map_lacks_the_cell_that_is_left_…`). That may add 0.1 s to a cold start.
+It also found that the only cell, written off for one that was added after its loss, served again at its next boot: it had nobody to ask. That write-off is now refused
+(`the_only_cell_is_not_written_off_…`). A cluster that has lost every cell must be founded again.

@@ -51,6 +51,7 @@ impl Observations<'_> {
         let reports = map.live_cells().filter_map(|(other, _)| self.bids.recent(self.now, other));
         let mut rooms = draining::rooms(map, reports.filter(|report| report.cell != cell));
         if rooms.is_empty() {
+            self.check_a_cell_is_left(map, cell)?;
             // It can't wait for the lost cell to hear of it. It gets nothing before the recovery,
             // which waits for all the others to.
             let heir = self.begun_cell(map).ok_or_else(|| {
@@ -62,6 +63,22 @@ impl Observations<'_> {
         probe::hit("coordinator: wrote off a cell");
         draft.to_mut().write_off(cell, &rooms);
         Ok(())
+    }
+
+    /// A lost cell asks only the cells that it knew of, so one of those must be left to stop it. A
+    /// rebuilt map may call a cell new that has slots.
+    fn check_a_cell_is_left(self, map: &Map, lost: CellId) -> Result<(), Refusal> {
+        let is_left = |(cell, entry): (CellId, &CellEntry)| {
+            let report = self.bids.recent(self.now, cell).filter(|_| cell != lost);
+            report.is_some_and(|it| !entry.is_being_added() || !it.slots.is_empty() || it.bytes > 0)
+        };
+        map.live_cells().any(is_left).then_some(()).ok_or_else(|| {
+            NotYet(
+                "no other cell that may hold data is up: start one, or if all are lost, found a \
+                 new cluster and restore a backup"
+                    .into(),
+            )
+        })
     }
 
     fn begun_cell(self, map: &Map) -> Option<CellId> {

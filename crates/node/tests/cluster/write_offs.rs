@@ -10,7 +10,7 @@ use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, CellStage, RequestId, ServerId};
 
-use crate::harness::Packet;
+use crate::harness::{Packet, REPLACE_AFTER};
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -244,6 +244,26 @@ fn a_new_cell_takes_the_place_of_the_last_active_one() {
     assert_eq!(shop.map().cells[2].stage, CellStage::Active);
     shop.write(ITEMS);
     shop.read(ITEMS);
+}
+
+#[test]
+fn the_only_cell_is_not_written_off_for_one_that_it_never_heard_of() {
+    let mut shop = Shop::open(9, 6);
+    (3..9).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[1]);
+    // These can take the coordinator's seats, but not the cell's.
+    (3..6).for_each(|server| shop.start(server));
+    for server in 0..3 {
+        shop.kill(server);
+        shop.run(REPLACE_AFTER + seconds(10));
+    }
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(5));
+    // At its next boot it would have nobody to ask, and so would serve.
+    let reason = order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap_err();
+    assert!(reason.contains("found a new cluster"), "{reason}");
 }
 
 // Expected to fail: bug 29. It can't tell this from the other cell's death, in which it must go on.
