@@ -110,5 +110,5 @@ So `disasters` loses cells and coordinators again and again, among all other ord
 
 - Every other cell must be up, or be written off too, for a recovery to end.
 - A home without room for its new pointers waits until the capacity is raised.
-- A rebuild forgets a change of seats, or the end of a drain, that reached none of the servers that answer.
-- Nothing is known of the bytes on a written-off server that is down, so a lower capacity ignores it.
+- A rebuild learns of a change of seats, or the end of a drain, only when that cell's servers return, if no others had heard of it.
+- Nothing is known of the bytes on a written-off server that is down, so the capacity can't be lowered meanwhile.

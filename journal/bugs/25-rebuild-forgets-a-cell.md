@@ -14,3 +14,5 @@ while a server has a disk of one that it doesn't know. That covers a cell that a
 
 **Cost.** An added cell stays new while another cell has two servers down. If no active cell is left, a write-off activates it. A rebuild is refused while no cell has a leader, and from a
 gateway of an earlier release. Every server syncs the map when a cell is added. After a rebuild, a server that was replaced before it, and not last, may keep its old disk.
+
+**Review.** A review followed the guide through a rebuild and a write-off on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. Every key was right. It reproduced a sibling, bug 95.

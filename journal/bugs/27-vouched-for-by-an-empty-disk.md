@@ -13,3 +13,5 @@ an earlier release's servers still count as they did, two for a cell.
 
 **Cost.** A cell without a leader vouches for nobody. With bug 28's fix, **one server that doesn't return from a power cut of the whole cluster keeps every cell waiting**, unless it had been
 excluded. The override, which its own cell needs anyway, ends that. [No rule avoids it](../recovery.md#what-no-rule-can-do).
+
+**Review.** A review reran the case, and upgraded five cells from real 0.3 and 0.4 under load, without a failed read. It found no way for an empty disk to vouch. For a server with an old map, see bug 28.

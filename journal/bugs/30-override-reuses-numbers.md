@@ -11,3 +11,5 @@
 **Test.** `the_override_uses_no_number_of_a_move_again`, in `crates/node/tests/cluster/overrides.rs`.
 
 **Cost.** As for bug 31. Before the format is 7, a cell that was ever overridden takes part in no move.
+
+**Review.** A review reran the case, and moved keys under load before and after three overrides. Every key could then be read, written and backed up.

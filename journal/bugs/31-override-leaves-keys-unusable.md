@@ -17,3 +17,5 @@ the overridden cell is a key's home, the key returns though it was deleted elsew
 passes over the keys twice. Format 7 adds four log entries, a record, and the messages `Overridden`, `Reconcile`, `Verify` and `Verified`. The map lists an override as the loss of cell 65535, which earlier gateways show.
 
 **What failed.** The first version kept the old disk's epochs. The random test then lost an item: its home kept a later pointer, of a forgotten move.
+
+**Review.** A review followed the guide through the override on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. It found bug 97, and nothing else.

@@ -11,3 +11,5 @@
 **Test.** `a_cell_that_logged_a_forgotten_capacity_…` and `no_lower_capacity_is_confirmed_beside_a_written_off_disk`, in `crates/node/tests/cluster/rebuilds.rs`.
 
 **Cost.** A higher capacity is in force at once, but is answered with `PENDING` while some cell has two servers down.
+
+**Review.** A review reran the case, and reproduced what was left, as bug 96.

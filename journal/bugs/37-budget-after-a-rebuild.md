@@ -12,3 +12,5 @@
 
 **Cost.** After a rebuild, moves pause until every cell has reported or is written off, and until the format is 7, which adds `ReportWithGrants`. `BUDGET` takes a few tenths of a second longer, and says
 `PENDING` while some cell has two servers down.
+
+**Review.** A review read the fix, and reran both cases. It found nothing.

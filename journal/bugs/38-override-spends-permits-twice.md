@@ -11,3 +11,5 @@
 **Test.** `the_override_spends_no_permit_twice`, in `crates/node/tests/cluster/overrides.rs`.
 
 **Cost.** Permits that it held unspent count as moves, in the budget and in the status. Otherwise as for bug 31.
+
+**Review.** A review read the fix, and reran the case. It found nothing.

@@ -11,3 +11,5 @@
 **Test.** `two_servers_are_left_and_a_new_one_helps_…`, in `huddle/tests/cluster/recovery.rs`.
 
 **Cost.** A new question, `GetNewcomers`, which servers of an earlier release don't answer.
+
+**Review.** A review read the fix, and reran the case. It found nothing.
