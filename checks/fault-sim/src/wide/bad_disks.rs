@@ -40,6 +40,7 @@ impl World {
         if self.wide.is_none() || self.has_revival() {
             return;
         }
+        self.watch_two_machines(machine);
         let (server, shares_id) = (self.id_of(machine), self.shares_id(machine));
         let (Some(node), Some(wide)) = (&self.servers[machine].node, &mut self.wide) else {
             return;
@@ -151,7 +152,8 @@ impl World {
         let past = backup.map.iter().flat_map(|map| {
             groups(map).map(|(group, _)| group).filter(|&group| is_seated(map, server, group))
         });
-        present.chain(past).collect()
+        let from_founding = backup.images.keys().copied().filter(|_| backup.map.is_none());
+        present.chain(past).chain(from_founding).collect()
     }
 
     /// Whether the group has started, and no disk but those of `excepted` is bad.
@@ -181,10 +183,13 @@ impl World {
     }
 
     fn is_spoilt(&self, server: usize, group: Group) -> bool {
-        let saved_map = self.servers[server].folder.borrow().synced_map.clone();
+        let folder = self.servers[server].folder.borrow();
+        let saved_map = folder.synced_map.clone();
+        // A backup from the founding has the coordinator's disk, and no map.
+        let is_from_founding = saved_map.is_none() && folder.disks.contains_key(&group);
         let matters = self.groups_affected(server, &Backup { map: saved_map, ..Backup::default() });
         self.wide().bad_disks.spoilt.contains(&(server, group))
-            && (matters.contains(&group) || self.shares_id(server))
+            && (matters.contains(&group) || is_from_founding || self.shares_id(server))
     }
 
     /// The former holder and the successor of a seat, until the successor has caught up.

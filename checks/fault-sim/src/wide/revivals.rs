@@ -41,8 +41,10 @@ struct Revival {
     map: Arc<Map>,
     /// The disks that had their group's last applied command, with that command.
     sound_copies: Vec<(usize, Group, LogEntry)>,
-    /// The replicas that have followed a leader of an older group.
+    /// The replicas that have taken an entry from a leader of an older group.
     forked: BTreeSet<(usize, Group)>,
+    /// The groups whose older self lacked an applied command. Another has lost nothing.
+    lacking: BTreeSet<Group>,
     /// Whether two old disks have lost the only peer that could prove them wrong.
     has_replaced_third: bool,
 }
@@ -81,7 +83,7 @@ impl World {
         if let Some(map) = node.map() {
             wide.revivals.believed_at.insert((machine, map.coordinator.generation), self.now);
         }
-        let mut led = Vec::new();
+        let (mut led, mut lacking) = (Vec::new(), Vec::new());
         let (mut is_revived, mut has_replaced_third) = (false, false);
         for (group, replica) in replicas(node).filter(|(_, it)| it.joined()) {
             let has_two_old_disks = self.goes_on_with_two_old_disks(machine, group, replica);
@@ -90,13 +92,17 @@ impl World {
             let third = self.third_beside_two_old_disks(machine, group);
             has_replaced_third |= third.is_some_and(|it| !holders(replica.seats()).contains(&it));
             let is_older = has_two_old_disks || self.is_outlived(group, replica.seats());
-            led.extend((is_older && replica.leader().is_some()).then_some((machine, group)));
+            let took_entry = replica.leader().is_some() && replica.last().term == replica.term();
+            let lacks_command = replica.last_index() < self.wide().entries.last_index(group);
+            lacking.extend((is_older && lacks_command).then_some(group));
+            led.extend((is_older && took_entry).then_some((machine, group)));
         }
         if is_revived && !self.has_revival() {
             self.begin_revival();
         }
         if let Some(revival) = &mut self.wide_mut().revivals.happened {
             revival.forked.extend(led);
+            revival.lacking.extend(lacking);
             revival.has_replaced_third |= has_replaced_third;
         }
     }
@@ -135,7 +141,9 @@ impl World {
         let version = self.servers[machine].folder.borrow().format_version;
         let has_waited = self.now >= revivals.started_at[&machine] + wait
             || version.is_some_and(|it| !it.is_at_least_0_5());
-        is_excluded && has_waited && !revivals.answered.contains(&(machine, group, third))
+        let is_replaced = !holders(replica.seats()).contains(&third);
+        ((is_excluded && has_waited) || is_replaced)
+            && !revivals.answered.contains(&(machine, group, third))
     }
 
     fn begin_revival(&mut self) {
@@ -152,6 +160,7 @@ impl World {
             sound_copies: sound_copies.collect(),
             map,
             forked: BTreeSet::new(),
+            lacking: BTreeSet::new(),
             has_replaced_third: false,
         };
         self.wide_mut().revivals.happened = Some(revival);
@@ -167,7 +176,7 @@ impl World {
             return Ok(());
         }
         if revival.has_replaced_third {
-            probe::hit("sim: two old disks had the third replaced before they heard it");
+            probe::hit("open bug 9: two old disks had the third replaced before they heard it");
             return Ok(());
         }
         for (server, group, entry) in &revival.sound_copies {
@@ -180,10 +189,8 @@ impl World {
                 format!("server {server} gave up its sound copy of {group:?} beside an older group")
             })?;
         }
-        // If all three disks had the last command, the restored ones lost nothing, and may go on.
-        let has_lost =
-            |group: Group| revival.sound_copies.iter().filter(|it| it.1 == group).count() < 3;
-        revival.forked.iter().filter(|it| it.1 == Group::Coordinator || has_lost(it.1)).try_for_each(|&(server, group)| {
+        let mut forked = revival.forked.iter().filter(|(_, group)| revival.lacking.contains(group));
+        forked.try_for_each(|&(server, group)| {
             ensure(self.replica(server, group).is_none_or(|it| !it.joined()), Promise::ComingBack, || {
                 format!("server {server} still takes part in {group:?}, after it followed an older group")
             })
