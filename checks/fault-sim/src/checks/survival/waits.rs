@@ -105,7 +105,9 @@ impl World {
         };
         let is_empty = |&server: &usize| {
             let is_bad = !self.checks.current_disks.contains(&(server, group));
-            server != dead && (is_bad || self.new_holder(group, seats) == Some(server))
+            // An old disk needs no confirmation.
+            (is_bad || self.new_holder(group, seats) == Some(server))
+                && self.replica(server, group).is_some_and(Replica::needs_confirmation)
         };
         group != Group::Coordinator
             && holders(seats).iter().any(is_empty)
@@ -127,7 +129,12 @@ impl World {
         }
         // A restarted disk may have forgotten what only the dead server has besides.
         let was_excluded = exclusions.iter().any(|it| it.1 == ExclusionStage::Excluded);
-        (!was_excluded && stayers.iter().any(|it| !it.joined())).then_some(Wait::FormerDisk)
+        let longest = stayers.iter().copied().chain(self.replica(successor, group));
+        let longest = longest.map(Replica::last).max()?;
+        let answer = self.death.as_ref()?.survival.answers.get(&(successor, group, dead));
+        let may_have_more = answer.is_none_or(|(_, said)| said.last > longest);
+        (!was_excluded && may_have_more && stayers.iter().any(|it| !it.joined()))
+            .then_some(Wait::FormerDisk)
     }
 
     /// The latest change's successor, until it has first taken part.
