@@ -74,9 +74,12 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
 
 - A seat moves only if its holder is silent, and the other two and the successor run 0.5. Refusing that too would let one death hold the upgrade back for ever.
   A coordinator whose leader is still of an earlier release doesn't know this rule.
-- A replica that has heard neither peer for 2.4 s rejoins, since a stand-in at another address is heard after 3 s. One that greets again after another has is
-  told so by a mark in its token, which a peer forgets when it restarts.
-- B's disk stands in only for N's first incarnation.
+- A stand-in at another address is heard after 3 s. So a replica that has heard neither peer for 2.4 s goes on only if a peer still has the same token for it, and otherwise rejoins.
+  One that greets again after another has is told so by a mark in its token, which a peer forgets when it restarts.
+- A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
+- A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. B's disk stands in only for its first incarnation.
+
+**Left open,** for want of lives and eras: two machines with one id that both run and both rejoin (bug 4), and bug 3's old group, if its backup is from before the upgrade's end. Nothing stops that one.
 
 ## What no running server can know
 
@@ -110,10 +113,11 @@ Each is in the server's log and in `huddle status`, and the override ends it. Fo
 
 ## How it is checked
 
-    cargo test -p huddle-replica --test group -- stand_ins:: successors:: forks::
+    cargo test -p huddle-replica --test group -- stand_ins:: successors:: forks:: upgrades::
     cargo test -p huddle-node --test cluster -- successors:: revivals::
     HUDDLE_SEEDS=0..5000 cargo test -p huddle-replica --test group beside_stand_ins
     cargo run --profile checked -p huddle-fault-sim -- --wide --seeds 4000
 
 The wide simulation broke our first draft in five ways, among them a leader that sent a woken process what its stand-in had acknowledged, and a confirmation
-from before the peer was restored.
+from before the peer was restored. A review then broke it in seven more, six of them during an upgrade. In the seventh, an era that nobody had used displaced the one that
+two sound disks had written in, and both stopped. So eras are merged as a set.

@@ -13,4 +13,5 @@ A server that gets its own seat back counts as a successor.
 `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
 
 **Cost.** A group waits for a former holder that is down and wasn't excluded, if another holder restarts before the successor has heard from both.
+If a coordinator of 0.3 moved the seat, that wait takes the override, since the former holder can't be asked.
 The floor is saved behind the rest of the replica's state, where earlier releases ignore it.

@@ -56,6 +56,8 @@ pub(crate) struct Replicas {
     config: Config,
     /// The folder's, which may be ahead of the map's.
     format_version: Option<FormatVersion>,
+    /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
+    had_map: bool,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
@@ -77,6 +79,7 @@ impl Replicas {
             unsupported_version: None,
             config,
             format_version: None,
+            had_map: false,
             disks,
             overridden,
             random,
@@ -106,7 +109,14 @@ impl Replicas {
             }
         }
         self.follow_former_seat(now, map);
-        let Some(id) = seated else { return };
+        if let Some(id) = seated {
+            self.follow_seat(now, id, map);
+            self.update_bootstrap(membership);
+        }
+        self.had_map = true;
+    }
+
+    fn follow_seat(&mut self, now: Time, id: CellId, map: &Arc<Map>) {
         if let Some(seat) = &mut self.seat {
             seat.cell.set_map(map.clone());
         } else {
@@ -117,7 +127,6 @@ impl Replicas {
             let cell = Cell::new(config, replica, map.clone(), now);
             self.seat = Some(Seat { id, cell, vacating_since: None });
         }
-        self.update_bootstrap(membership);
     }
 
     /// Runs the replica of a seat that this server has just lost, for as long as it has the disk.
@@ -232,8 +241,14 @@ impl Replicas {
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
         let trust_own_disk = self.overridden.remove(&group);
+        // A coordinator of 0.3 names no successor in a cell's seats.
+        let is_successor = match seats.change {
+            Some(change) => change.successor == self.config.server.id,
+            None => group != Group::Coordinator && seats.generation > 0,
+        };
         let config = huddle_replica::Config {
             trust_own_disk,
+            is_new_holder: self.had_map && is_successor,
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)

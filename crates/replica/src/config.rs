@@ -22,6 +22,9 @@ pub struct Config {
     /// Whether `seats` may be from before this server was replaced. An empty disk then takes no part
     /// until a leader answers it, or [`Replica::confirm_seats`](crate::Replica::confirm_seats).
     pub doubts_seats: bool,
+    /// Whether the caller has just seen this server gain its seat. During an upgrade nothing else can
+    /// tell a new holder from one that has lost its disk.
+    pub is_new_holder: bool,
     /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
     /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
     pub trust_own_disk: bool,
@@ -45,6 +48,7 @@ impl Config {
             seats,
             may_bootstrap: false,
             doubts_seats: false,
+            is_new_holder: false,
             trust_own_disk: false,
             defers_leader_syncs: false,
             timing: Timing::default(),

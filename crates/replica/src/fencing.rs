@@ -150,6 +150,13 @@ impl Fencing {
         (self.links[peer].outgoing, self.links[peer].is_answered) = (Some(token), true);
     }
 
+    /// Counts no peer as having answered, and returns the tokens with which they had.
+    pub fn forget_answers(&mut self) -> [Option<Token>; 3] {
+        self.links
+            .each_mut()
+            .map(|link| link.outgoing.filter(|_| std::mem::take(&mut link.is_answered)))
+    }
+
     /// The peer has dropped a message with this token.
     pub fn note_stale_token(&mut self, peer: Seat, token: Token) {
         let link = &mut self.links[peer];

@@ -11,6 +11,8 @@
 //!
 //! It leaves out a fork that the real group has outrun by [`ERAS_KEPT`] eras.
 
+use std::collections::BTreeSet;
+
 use huddle_wire::replica::{ERAS_KEPT, Era, Lineage};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -24,31 +26,36 @@ pub(crate) fn next_life(latest: u64, random: &mut SmallRng) -> u64 {
     (latest | low_bits).saturating_add(1 + random.random_range(0..=low_bits))
 }
 
-/// The era that follows `latest`, among the seats of `generation`.
-pub(crate) fn next_era(latest: Era, generation: u64, random: &mut SmallRng) -> Era {
-    let mut names = latest.names;
-    names.rotate_right(1);
-    names[0] = random.random();
-    Era { count: latest.count.saturating_add(1), names, generation }
+/// Adds an era above all that are known, among the seats of `generation`.
+pub(crate) fn begin_era(known: &mut Lineage, generation: u64, random: &mut SmallRng) {
+    let count = known.eras[0].count.saturating_add(1);
+    known.eras.rotate_right(1);
+    known.eras[0] = Era { count, name: random.random(), generation };
 }
 
-/// Whether `era` is `latest`, led up to it, or is too long ago to tell.
-pub(crate) fn leads_up_to(era: Era, latest: Era) -> bool {
-    let Some(age) = latest.count.checked_sub(era.count) else { return false };
-    era.count == 0 || age >= ERAS_KEPT as u64 || latest.names[age as usize] == era.names[0]
+/// The lineage of a group that starts anew, for which every era below `count` is too long ago to tell.
+pub(crate) fn starting_above(count: u64, generation: u64) -> Lineage {
+    let era = |age: usize| Era { count, name: (ERAS_KEPT - age) as u32, generation };
+    Lineage { taken_up: generation, eras: std::array::from_fn(era), ..Lineage::default() }
+}
+
+/// Whether `era` is among those that are known, or too long ago to tell.
+pub(crate) fn knows(known: &Lineage, era: Era) -> bool {
+    era <= known.eras[ERAS_KEPT - 1] || known.eras.contains(&era)
 }
 
 /// Whether `era`, of a replica that knows `behind`, went on among seats that `ahead` had left.
 pub(crate) fn is_left_behind(era: Era, behind: &Lineage, ahead: &Lineage) -> bool {
-    behind.taken_up.max(era.generation) < ahead.taken_up && !leads_up_to(era, ahead.era)
+    behind.taken_up.max(era.generation) < ahead.taken_up && !knows(ahead, era)
 }
 
-/// The later of each part. An era that one side has left behind is dropped: nobody joined in it.
+/// The later of each part, and the latest eras of both. Two replicas may begin one each at once.
 pub(crate) fn merge(own: &Lineage, other: &Lineage) -> Lineage {
-    let era = if is_left_behind(own.era, own, other) { other.era } else { own.era.max(other.era) };
+    let all = BTreeSet::from_iter(own.eras.into_iter().chain(other.eras));
+    let mut latest = all.into_iter().rev();
     Lineage {
         lives: [0, 1, 2].map(|seat| own.lives[seat].max(other.lives[seat])),
         taken_up: own.taken_up.max(other.taken_up),
-        era,
+        eras: std::array::from_fn(|_| latest.next().unwrap_or_default()),
     }
 }

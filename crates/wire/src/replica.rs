@@ -69,20 +69,20 @@ pub struct Lineage {
     pub lives: [u64; 3],
     /// The latest generation of seats whose new holder has taken its seat up.
     pub taken_up: u64,
-    /// The latest era.
-    pub era: Era,
+    /// The latest eras, the greatest first.
+    pub eras: [Era; ERAS_KEPT],
 }
 
-/// How many eras are known by name. Guessed: more than a group sees while a backup is kept.
+/// How many eras are remembered. Guessed: more than a group sees while a backup is kept.
 pub const ERAS_KEPT: usize = 8;
 
-/// The time since a group last started without a leader. Of two, the greater is kept.
+/// The time since a replica started beside no leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era {
-    /// How many there have been.
+    /// One more than that of the latest era that it knew.
     pub count: u64,
-    /// Its random name, and then those of the eras before it.
-    pub names: [u32; ERAS_KEPT],
+    /// Drawn at random.
+    pub name: u32,
     /// The generation of the seats when it began.
     pub generation: u64,
 }

@@ -48,9 +48,7 @@ pub(crate) enum Phase {
         target: Position,
         needed: Position,
     },
-    Joined {
-        had_both_answers: bool,
-    },
+    Joined,
     /// Its disk has another history than the group's.
     Forked,
 }

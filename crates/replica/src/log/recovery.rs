@@ -44,13 +44,19 @@ pub(crate) struct HardState {
     /// The latest era in which this disk took entries.
     #[serde(skip)]
     pub written_era: Era,
-    /// Whether that era has turned out not to be the group's: see [`crate::lineage`].
+    /// Whether it took entries while it was unchecked: see `replica::upgrade_guards`.
+    #[serde(skip)]
+    pub wrote_unchecked: bool,
+    /// Whether its history has turned out not to be the group's: see [`crate::lineage`].
     #[serde(skip)]
     pub is_forked: bool,
     /// On the first disk of a seat's new holder, until it has caught up: a position that covers all
     /// that was saved with the former holder's help.
     #[serde(skip)]
     pub floor: Option<Position>,
+    /// From [`Config::is_new_holder`], until it has caught up.
+    #[serde(skip)]
+    pub is_new_holder: bool,
 }
 
 impl HardState {
@@ -64,7 +70,9 @@ impl HardState {
             lineage: Lineage::default(),
             written_era: Era::default(),
             is_forked: false,
+            wrote_unchecked: false,
             floor: None,
+            is_new_holder: false,
         }
     }
 
@@ -80,14 +88,15 @@ impl HardState {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
             self.contested_by[seat].or(former).filter(|_| keeps_seat)
         });
-        (self.seats, self.floor) = (seats, None);
+        (self.seats, self.floor, self.is_new_holder) = (seats, None, false);
     }
 }
 
 impl SavedState {
     pub fn encode(&self) -> Bytes {
-        let HardState { contested_by, lineage, written_era, is_forked, floor, .. } = self.hard;
-        let all = (self, contested_by, (lineage, written_era, is_forked, floor));
+        let hard = self.hard;
+        let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
+        let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder));
         postcard::to_stdvec(&all).expect("numbers always encode").into()
     }
 
@@ -98,8 +107,9 @@ impl SavedState {
             (hard.contested_by, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            (hard.lineage, hard.written_era, hard.is_forked, hard.floor) =
-                postcard::from_bytes(rest).ok()?;
+            let past;
+            (past, hard.floor, hard.is_new_holder) = postcard::from_bytes(rest).ok()?;
+            (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)
     }
@@ -146,6 +156,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
         probe::hit("replica: the table is older than the log");
         state.trusted = false;
     }
+    state.is_new_holder |= config.is_new_holder && !state.trusted;
     let log = continue_from(applied, contents.entries);
     state.term = state.term.max(log.last().term);
     Recovered {

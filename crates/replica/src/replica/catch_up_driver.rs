@@ -123,7 +123,8 @@ impl Replica {
 
     fn note_table_replaced(&mut self, applied: Position) {
         probe::hit("replica: a snapshot replaces the table");
-        (self.applied, self.state.written_era) = (applied, self.state.lineage.era);
+        self.applied = applied;
+        self.note_written();
         self.checkpoints = Checkpoints::new(applied.index);
         self.consensus.log_mut().restart_after(applied);
         // Peers that it was rebuilding would need the entries that have just been dropped.

@@ -38,7 +38,7 @@ impl Replica {
             return;
         }
         if !self.may_have_forked(report.records, lineage) {
-            if !self.compare_pasts(report.records, lineage) {
+            if !self.compare_pasts(term, report.records, lineage) {
                 return;
             }
             self.adopt_exclusions(report.records);

@@ -143,8 +143,12 @@ impl Replica {
         if self.doubts_seats {
             return Some(Wait::Confirmation);
         }
-        let lacks_floor = self.state.floor.is_none() && !self.is_seat_taken_up();
-        self.wanted_former_holder().filter(|_| lacks_floor).map(Wait::FormerDisk)
+        // With lives, the peers would have said that an earlier disk took the seat up.
+        let former = self.wanted_former_holder();
+        let may_be_new =
+            self.state.is_new_holder || (former.is_some() && self.format_version.is_at_least_0_5());
+        let lacks_floor = may_be_new && self.state.floor.is_none() && !self.is_seat_taken_up();
+        lacks_floor.then_some(former.map_or(Wait::SoundDisk, Wait::FormerDisk))
     }
 
     /// A new token may be from a peer that has been restored since the seats were confirmed. Once this
@@ -173,8 +177,10 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
-        if fencing::is_marked(token) {
-            probe::hit("replica: a marked token makes it rejoin");
+        if (peer != self.seat && self.guards.shows_stand_in(peer, token))
+            || fencing::is_marked(token)
+        {
+            probe::hit("replica: its token shows a stand-in, and it rejoins");
             return self.begin_incarnation();
         }
         if !answer.has_joined {
@@ -187,7 +193,7 @@ impl Replica {
             self.fencing.note_token(peer, token);
             return self.report_exclusions(peer, true);
         }
-        if !self.compare_pasts(exclusions, lineage) {
+        if !self.compare_pasts(answer.status.term, exclusions, lineage) {
             return;
         }
         self.fencing.note_welcome(peer, token);

@@ -5,17 +5,13 @@
 //! it has compared pasts with a peer since that peer last greeted another process in its seat.
 
 use huddle_wire::planted::{self, Bug};
+use huddle_wire::probe;
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage};
-use huddle_wire::{Time, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::{Answers, Phase};
+use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
 use crate::exclusion::Records;
 use crate::{Seat, lineage};
-
-/// Until lives can be claimed, a replica that has heard no peer for this many leases rejoins. Derived:
-/// less than the 3 s after which its peers listen to another machine with its id.
-const SOLITUDE_LEASES: u32 = 4;
 
 impl Replica {
     /// Whether it must still claim a life, before answers count.
@@ -31,7 +27,7 @@ impl Replica {
         let life = lineage::next_life(known.lives[self.seat], &mut self.random);
         (known.lives[self.seat], self.life) = (life, Some(life));
         if answers.could_be_from_an_old_group(own) {
-            known.era = lineage::next_era(known.era, self.state.seats.generation, &mut self.random);
+            lineage::begin_era(known, self.state.seats.generation, &mut self.random);
         }
         self.take_up_seat();
         self.phase = Phase::Asking(answers.without_any());
@@ -47,8 +43,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_claim(&mut self, peer: Seat, lineage: Lineage) {
-        if self.compare_pasts(self.exclusions.records(), Some(lineage)) {
+    pub(super) fn handle_claim(&mut self, peer: Seat, term: u64, lineage: Lineage) {
+        if self.compare_pasts(term, self.exclusions.records(), Some(lineage)) {
             self.welcome(peer);
         }
     }
@@ -68,17 +64,25 @@ impl Replica {
     pub(super) fn may_have_forked(&self, records: Records, lineage: Option<Lineage>) -> bool {
         let (theirs, own) = (records[self.seat], self.exclusions.records()[self.seat]);
         (theirs.stage == Stage::Excluded && theirs.readmissions < own.readmissions)
-            || lineage.is_some_and(|it| lineage::is_left_behind(it.era, &it, &self.state.lineage))
+            || lineage
+                .is_some_and(|it| lineage::is_left_behind(it.eras[0], &it, &self.state.lineage))
     }
 
     /// Takes in what a peer knows of the group's past. False if that has ended this incarnation.
-    pub(super) fn compare_pasts(&mut self, records: Records, lineage: Option<Lineage>) -> bool {
+    pub(super) fn compare_pasts(
+        &mut self,
+        term: u64,
+        records: Records,
+        lineage: Option<Lineage>,
+    ) -> bool {
         // A readmission is on both partners' disks before it counts, so this one has missed it.
         let has_missed_readmission = self.peers().into_iter().any(|seat| {
             let own = self.exclusions.records()[seat];
             own.stage == Stage::Excluded && own.readmissions < records[seat].readmissions
         });
-        if self.is_seated() && self.has_forked(has_missed_readmission, lineage) {
+        // The override readmits without asking.
+        let is_proof = has_missed_readmission && term / OVERRIDE_TERM_GAP <= self.override_count();
+        if self.is_seated() && self.has_forked(is_proof, lineage) {
             probe::hit("replica: it has forked, and stops");
             self.state.is_forked = true;
             self.begin_incarnation();
@@ -113,43 +117,18 @@ impl Replica {
     fn has_forked(&self, has_missed_readmission: bool, lineage: Option<Lineage>) -> bool {
         let era = self.state.written_era;
         let is_unknown = |theirs: Lineage| {
-            (has_missed_readmission && !lineage::leads_up_to(era, theirs.era))
+            (has_missed_readmission && !lineage::knows(&theirs, era))
                 || lineage::is_left_behind(era, &self.state.lineage, &theirs)
         };
-        // Without a life it began no era. If it went on by its partner's word, both had missed it.
-        let went_on_unchecked = self.is_unchecked() && self.has_known_leader;
+        // A backup may have that mark too. One that is restored during the upgrade is taken for merely old.
+        let went_on_unchecked =
+            self.state.wrote_unchecked && (self.guards.is_unchecked || lineage.is_some());
         (has_missed_readmission && went_on_unchecked) || lineage.is_some_and(is_unknown)
     }
 
-    /// Whether it joined during an upgrade, beside a seat that it still takes for excluded.
-    fn is_unchecked(&self) -> bool {
-        matches!(self.phase, Phase::Joined { had_both_answers: false })
-            && self.life.is_none()
-            && self.peers().into_iter().any(|peer| self.exclusions.stage(peer) == Stage::Excluded)
-    }
-
-    /// An upgrade ends only while all three are up, so such a disk is likely to be from before that.
-    pub(super) fn rejoin_if_unchecked(&mut self) {
-        if self.format_version.is_at_least_0_5() && self.is_unchecked() {
-            self.begin_incarnation();
-        }
-    }
-
-    pub(super) fn note_peer_heard(&mut self) {
-        self.solitude_ends = match self.format_version.is_at_least_0_5() {
-            true => Time::NEVER,
-            false => self.now + self.config.timing.lease * SOLITUDE_LEASES,
-        };
-    }
-
-    /// During an upgrade no peer could tell it of a stand-in, so it assumes one.
-    pub(super) fn rejoin_after_solitude(&mut self) {
-        if self.now >= self.solitude_ends {
-            self.solitude_ends = Time::NEVER;
-            if self.is_seated() {
-                probe::hit("replica: it rejoins, as a stand-in may have had its seat");
-                self.begin_incarnation();
-            }
-        }
+    /// The disk has taken entries, or a table.
+    pub(super) fn note_written(&mut self) {
+        self.state.written_era = self.state.lineage.eras[0];
+        self.state.wrote_unchecked |= self.guards.is_unchecked;
     }
 }

@@ -3,7 +3,8 @@
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
 //! table. `peers` admits messages, `greetings`, `leader` and `follower` act on them, and `queries` only looks.
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
-//! the rest of the replica. `succession` decides when a seat's new holder may be answered.
+//! the rest of the replica. `succession` decides when a seat's new holder may be answered,
+//! and `upgrade_guards` has the rules for a cluster that still uses an earlier format.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -16,12 +17,13 @@ mod queries;
 mod read_check_driver;
 mod rejoining;
 mod succession;
+mod upgrade_guards;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{Body, Era, Exclusion, Lineage, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
@@ -43,8 +45,9 @@ use crate::log::writer::LogWriter;
 use crate::read_checks::ReadChecks;
 use crate::resignation::Resignation;
 use crate::stragglers::Stragglers;
-use crate::{Config, Event, ReadCheck, Seat, peers_of};
+use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
 use follower::LeaderProgress;
+use upgrade_guards::UpgradeGuards;
 
 /// A disk counts as slow while a log write or a read has taken this many ping intervals. Guessed.
 const SLOW_DISK_PINGS: u32 = 2;
@@ -71,8 +74,7 @@ pub struct Replica {
     doubts_seats: bool,
     /// The life that this incarnation has claimed.
     life: Option<u64>,
-    /// When it rejoins, unless it hears from a peer first. Only during an upgrade.
-    solitude_ends: Time,
+    guards: UpgradeGuards,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -130,7 +132,7 @@ impl Replica {
             greet_former_at: now,
             doubts_seats: config.doubts_seats,
             life: None,
-            solitude_ends: Time::NEVER,
+            guards: UpgradeGuards::default(),
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,
@@ -165,9 +167,8 @@ impl Replica {
         // An exclusion on a former disk says nothing about the quorums of this group.
         let records = [Exclusion { readmissions: position.term, ..Exclusion::default() }; 3];
         replica.exclusions = Exclusions::new(now, replica.config.timing, records);
-        let generation = replica.state.seats.generation;
-        let era = Era { count: position.term, generation, ..Era::default() };
-        replica.state.lineage = Lineage { taken_up: generation, era, ..Lineage::default() };
+        replica.state.lineage =
+            lineage::starting_above(position.term, replica.state.seats.generation);
         replica.checkpoints.start(now, &mut *replica.table, replica.applied);
         replica
     }
@@ -202,13 +203,12 @@ impl Replica {
     /// Takes in a message from another replica of the group.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
-        self.rejoin_after_solitude();
-        self.rejoin_if_unchecked();
+        self.advance_upgrade_guards();
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
         match body {
             _ if self.state.is_forked => self.handle_after_fork(peer, &body),
-            Body::Claim(lineage) => self.handle_claim(peer, *lineage),
+            Body::Claim(lineage) => self.handle_claim(peer, term, *lineage),
             Body::Pull(pull) => self.handle_pull(peer, pull),
             Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
             // A seat's former holder and its successor only copy a disk.
@@ -234,8 +234,7 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
-        self.rejoin_after_solitude();
-        self.rejoin_if_unchecked();
+        self.advance_upgrade_guards();
         self.advance_succession();
         self.write_log();
         self.advance_receiver();
@@ -279,7 +278,7 @@ impl Replica {
             role_timeout,
             self.peers_timeout(),
             self.succession_timeout(),
-            self.solitude_ends,
+            self.guards.solitude_ends,
             self.read_check_timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
@@ -359,7 +358,7 @@ impl Replica {
             self.events.push_back(Event::Truncated);
         }
         self.consensus.log_mut().put(entry);
-        self.state.written_era = self.state.lineage.era;
+        self.note_written();
     }
 
     /// Hands the log's changes to the disk, and sends whatever was waiting for a sync.

@@ -88,7 +88,7 @@ impl Replica {
 
     /// Whether this replica has rejoined since it started, and so votes and acknowledges.
     pub fn joined(&self) -> bool {
-        matches!(self.phase, Phase::Joined { .. })
+        matches!(self.phase, Phase::Joined)
     }
 
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what

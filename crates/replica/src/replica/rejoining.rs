@@ -16,6 +16,7 @@ impl Replica {
     pub(super) fn begin_incarnation(&mut self) {
         self.leave_quorums();
         self.fencing = Fencing::new(&mut self.random);
+        self.guards.note_new_incarnation();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {
             Some(seat) if self.state.is_forked => (self.seat, self.phase) = (seat, Phase::Forked),
@@ -57,13 +58,15 @@ impl Replica {
         if self.lacks(needed) {
             return self.ask_again();
         }
-        (self.state.trusted, self.state.floor) = (true, None);
+        (self.state.trusted, self.state.floor, self.state.is_new_holder) = (true, None, false);
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();
         if self.writer.is_synced() && !self.has_unwritten() {
             let had_both_answers = self.peers().into_iter().all(|peer| answers.has_answered(peer));
-            self.phase = Phase::Joined { had_both_answers };
+            self.guards.is_unchecked |=
+                self.life.is_none() && !had_both_answers && self.has_excluded_peer();
+            self.phase = Phase::Joined;
             self.restart_consensus();
             if self.campaigns_first() {
                 self.election_timer.campaign_now(self.now);
@@ -96,7 +99,7 @@ impl Replica {
         let answers = match &self.phase {
             Phase::Forked => return Some(Wait::Forked),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
-            Phase::Joined { .. } if self.leader().is_none() => {
+            Phase::Joined if self.leader().is_none() => {
                 return self
                     .state
                     .contested_by

@@ -2,6 +2,7 @@
 
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
+use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -138,4 +139,44 @@ fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
 
     start_empty(&mut group, 0);
     group.settle();
+}
+
+#[test]
+fn sound_disks_do_not_fork_on_an_era_in_which_nobody_joined() {
+    for seed in 0..8 {
+        let mut group = Group::started();
+        group.random = rand::SeedableRng::seed_from_u64(seed);
+        group.write(5);
+        // After a power cut, server 2 is empty. It claims last, and dies before a peer has heard.
+        group.wipe(2);
+        (0..3).for_each(|server| group.start(server));
+        group.cuts.extend([(2, 0), (2, 1)]);
+        let (mut has_claimed, began) = (false, group.millis);
+        while !has_claimed {
+            group.run(1);
+            assert!(group.millis < began + 5000);
+            let have_joined = group.joined(0) && group.joined(1);
+            for packet in std::mem::take(&mut group.swallowed) {
+                has_claimed |=
+                    matches!(packet.2, ReplicaMessage::Linked { body: Body::Claim(_), .. });
+                let is_early = !have_joined && matches!(packet.2, ReplicaMessage::Hello { .. });
+                if !has_claimed && !is_early {
+                    group.deliver(packet);
+                }
+            }
+        }
+        group.crash(2);
+        group.heal();
+        group.run(10_000);
+        group.write(1);
+        (0..2).for_each(|server| group.start(server));
+        group.write(1);
+        group.start(2);
+        group.settle();
+
+        group.hand_over(2);
+        group.run(5000);
+        let waits = [0, 1].map(|server| group.replica(server).wait());
+        assert!(!waits.contains(&Some(Wait::Forked)), "seed {seed}: {waits:?}");
+    }
 }

@@ -157,7 +157,9 @@ impl Group {
         let config = Config::new(self.seats.servers[seat], self.seats, 0);
         let timing = self.timing;
         self.servers.push(Server::new(Config { log_bytes_max: LOG_BYTES_MAX, timing, ..config }));
+        self.servers[spare].config.is_new_holder = !self.format_version.is_at_least_0_5();
         self.start(spare);
+        self.servers[spare].config.is_new_holder = false;
         spare
     }
 

@@ -69,3 +69,32 @@ fn a_paused_server_learns_of_its_stand_in_together_with_a_readmission() {
     group.write(5);
     assert_it_waits_for_server_0(group);
 }
+
+// Expected to fail: bug 4.
+#[test]
+#[should_panic(expected = "lost write")]
+fn during_an_upgrade_two_machines_start_at_once_at_one_address() {
+    let mut group = Group::started_in(FormatVersion(6));
+    let meet_only = |group: &mut Group, peer: usize| {
+        group.heal();
+        group.cut(2, 1 - peer);
+        group.run(150);
+    };
+    // Each machine is the last to greet one of the peers.
+    group.start(2);
+    meet_only(&mut group, 0);
+    group.start_stand_in(2);
+    meet_only(&mut group, 1);
+    meet_only(&mut group, 0);
+    group.swap_machines(2);
+    meet_only(&mut group, 1);
+
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(1);
+    group.write(5);
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+}

@@ -1,0 +1,148 @@
+//! Rejoining while the cluster still uses an earlier format, and just after.
+
+use huddle_replica::Wait;
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+
+use crate::group::Group;
+
+fn end_upgrade(group: &mut Group) {
+    group.format_version = WIRE_VERSION;
+    let running = group.servers.iter_mut().filter_map(|it| it.replica.as_mut());
+    running.for_each(|replica| replica.set_format_version(WIRE_VERSION));
+}
+
+fn longest_without_leader(group: &mut Group, millis: u64) -> u64 {
+    let (mut longest, mut gap) = (0, 0);
+    for _ in 0..millis {
+        group.run(1);
+        gap = if group.leader().is_some() { 0 } else { gap + 1 };
+        longest = gap.max(longest);
+    }
+    longest
+}
+
+#[test]
+fn one_death_long_after_an_upgrade_beside_a_dead_server_stops_nothing() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(10_000);
+    for server in [0, 1] {
+        group.stop(server);
+        group.start(server);
+        group.write(1);
+    }
+    group.start(2);
+    group.settle();
+    end_upgrade(&mut group);
+    group.write(5);
+    group.run(60_000);
+
+    group.crash(2);
+    let gap = longest_without_leader(&mut group, 30_000);
+    assert!(gap < 2000, "no leader for {gap} ms");
+}
+
+#[test]
+fn during_an_upgrade_one_death_beside_slow_disks_does_not_stop_the_group_for_good() {
+    let mut stuck = Vec::new();
+    for version in [7, 6] {
+        for sync_millis in [300, 500, 700, 1000, 1500, 2500] {
+            let mut group = Group::started_in(FormatVersion(version));
+            group.write(1);
+            group.servers.iter_mut().for_each(|server| server.sync_millis = sync_millis);
+            group.crash(0);
+            group.run(20_000);
+            group.servers.iter_mut().for_each(|server| server.sync_millis = 2);
+            group.run(20_000);
+            stuck.extend(group.leader().is_none().then_some((version, sync_millis)));
+        }
+    }
+    assert_eq!(stuck, []);
+}
+
+#[test]
+fn during_an_upgrade_a_short_cut_after_a_death_does_not_stop_the_group_for_good() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(1000);
+    group.cut(0, 1);
+    group.run(2500);
+    group.heal();
+    group.write(1);
+}
+
+/// A coordinator of 0.3 names no former holder.
+#[test]
+fn an_old_disk_beside_a_successor_that_0_3_has_seated_loses_no_write() {
+    let mut group = Group::started_in(FormatVersion(5));
+    let backup = group.servers[0].disk.image();
+    group.isolate(1);
+    group.write(5);
+    group.crash(0);
+    group.replace(2);
+    let seats = group.seats;
+    group.replica_mut(2).set_seats(seats);
+    group.servers[0].disk.restore(backup);
+    group.start(0);
+    group.heal();
+    group.run(10_000);
+}
+
+#[test]
+fn during_an_upgrade_a_power_cut_that_empties_a_former_spare_is_survived() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(10_000);
+    let spare = group.hand_over(2);
+    group.settle();
+    group.write(5);
+    group.wipe(spare);
+    [0, 1, spare].into_iter().for_each(|server| group.start(server));
+    group.settle();
+}
+
+#[test]
+fn during_an_upgrade_the_override_on_the_excluded_server_keeps_the_survivors_writes() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(10_000);
+    group.start(0);
+    group.write(5);
+    group.crash(1);
+    group.run(700);
+    group.servers[2].config.trust_own_disk = true;
+    group.start(2);
+    group.run(10_000);
+    assert_eq!(group.replica(0).wait(), None);
+    group.write(1);
+}
+
+#[test]
+fn two_backups_from_before_the_upgrade_stop_when_the_third_returns() {
+    for restarts in [false, true] {
+        let mut group = Group::started_in(FormatVersion(6));
+        group.crash(2);
+        group.run(10_000);
+        let backups = [0, 1].map(|server| group.servers[server].disk.image());
+        group.start(2);
+        group.settle();
+        end_upgrade(&mut group);
+        group.write(5);
+
+        (0..3).for_each(|server| group.crash(server));
+        group.format_version = FormatVersion(6);
+        for (server, backup) in backups.into_iter().enumerate() {
+            group.servers[server].disk.restore(backup);
+            group.servers[server].is_unchecked = true;
+            group.start(server);
+        }
+        group.run(5000);
+        if restarts {
+            (0..2).for_each(|server| group.start(server));
+        }
+        end_upgrade(&mut group);
+        group.start(2);
+        group.run(20_000);
+        assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
+    }
+}
