@@ -155,8 +155,10 @@ impl World {
             let mut replicas = holders(seats).into_iter().filter_map(|it| self.replica(it, group));
             replicas.any(Replica::leads)
         };
+        // The word of a cell that is being added is never enough (bug 29).
+        let mut vouchers = map.live_cells().filter(|(_, entry)| !entry.is_being_added());
         self.could_serve(group, seats)
-            && !groups(map).any(|(it, seats)| it != Group::Coordinator && self.serves(it, seats))
+            && !vouchers.any(|(cell, entry)| self.serves(Group::Cell(cell), entry.seats))
             && !cells.all(is_led)
     }
 
