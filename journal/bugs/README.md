@@ -6,17 +6,93 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 
 | bug | what happens | state |
 |---|---|---|
-| [16](16-pipeline-overtakes-unknown-write.md) | A pipeline's earlier write lands last, and undoes a confirmed one | fixed |
+| [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
+| [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
+| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
+| [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |
+| [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
+| [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
+| [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
+| [8](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
+| [9](09-two-old-disks.md) | Two old disks overrule a sound one, and reads alternate for good | **fixed in part** |
+| [10](10-two-empty-disks-after-a-replace.md) | Two empty disks go unnoticed after a `REPLACE` | fixed |
+| [11](11-flipped-bit-in-the-log.md) | A flipped bit in the log passes for a torn write | fixed |
+| [12](12-kill-and-then-power-cut.md) | A kill and then a power cut leave a sound disk "damaged" | fixed |
+| [13](13-script-on-a-followers-clock.md) | A script runs on any follower's clock | fixed |
+| [14](14-select-in-a-transaction-that-did-not-run.md) | An `EXEC` that gave nil still applies its `SELECT` | fixed |
+| [15](15-exec-error-omits-a-key.md) | `EXEC`'s error leaves out a key that wasn't written | fixed |
+| [16](16-pipeline-overtakes-unknown-write.md) | A pipeline's earlier write lands last, and undoes a confirmed one | **fixed in part** |
+| [17](17-transaction-cut-during-an-upgrade.md) | During an upgrade, a transaction is applied in part | fixed |
+| [18](18-scripts-keep-a-key-from-expiring.md) | Scripts that keep a key's time to live keep it from expiring | fixed |
+| [19](19-scripts-see-one-time.md) | A batch of scripts sees one `TIME` | fixed |
+| [20](20-coroutine-hides-a-limit.md) | A coroutine hides a passed limit, so half a script is saved | fixed |
 | [21](21-fetch-counts-too-few.md) | `HUDDLE.FETCH` reports too few servers | fixed |
 | [22](22-last-adds-up-queries.md) | `HUDDLE.LAST` adds up separate queries | fixed |
+| [23](23-count-beside-a-cut-link.md) | Beside a cut link, a query reports servers that were sent nothing | **fixed in part** |
+| [24](24-what-a-script-lacks-is-not-counted.md) | What a script lacks is neither logged nor counted | fixed |
+| [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | fixed |
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
+| [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
+| [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
+| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | **fixed in part** |
+| [30](30-override-reuses-numbers.md) | After the override, reused numbers of moves give a new key two owners | fixed |
+| [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | **fixed in part** |
+| [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
 | [33](33-backup-over-an-unreadable-one.md) | A backup overwrites an earlier one that it can't read | fixed |
+| [34](34-reused-machines.md) | Reused machines join their old cluster, while `init` exits with 0 | **fixed in part** |
+| [35](35-own-limits-ignored.md) | A server's `--capacity` and `--move-budget` are silently ignored, even at the founding | fixed |
+| [36](36-capacity-after-a-rebuild.md) | After a rebuild, a confirmed capacity is passed | fixed |
+| [37](37-budget-after-a-rebuild.md) | After a rebuild, the budget is passed, or a confirmed one is forgotten | fixed |
+| [38](38-override-spends-permits-twice.md) | The override spends permits twice | fixed |
+| [39](39-mirror-beyond-a-lower-capacity.md) | A lower capacity is confirmed while a mirror holds more | fixed |
+| [40](40-two-servers-left.md) | With two old servers left, new machines can't recover the cluster | fixed |
+| [41](41-quorum-scan-relies-on-a-clock.md) | Even with `--reads quorum`, a scan misses a saved key | fixed |
+| [42](42-frozen-clock-gives-old-values.md) | A machine that was paused with its clock gives old values | fixed |
 | [43](43-tls-hellos.md) | A stranger with no certificate stops a cell by replaying one TLS hello | fixed |
 | [44](44-readable-logs.md) | Any local user can read values in the log | fixed |
+| [46](46-gateway-memory.md) | A gateway's memory has no bound | **fixed in part** |
+| [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | **open** |
 | [52](52-strangers-at-a-tls-gateway.md) | Strangers at a TLS gateway escape their limits on memory and time | fixed |
-| [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | **open** |
-| [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | **open** |
-| [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | **open** |
-| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **open** |
-| [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | **open** |
-| [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | **open** |
+| [53](53-slow-log-and-shipped-password.md) | Any client can silence the slow log; the shipped files send the clients' password over plain HTTP | fixed |
+| [54](54-restart-after-damage.md) | The restart after damage fails after an upgrade, and keeps a deleted disk's space; a full disk is called broken | fixed |
+| [55](55-options-without-a-limit.md) | Options that mean "no limit" panic | fixed |
+| [56](56-wide-set-stops-a-cell.md) | Small writes to a wide set stop a cell's writes | **open** |
+| [57](57-crash-looping-follower.md) | One follower in a quick crash loop stops all writes | fixed |
+| [58](58-disk-reads-hang.md) | A leader whose disk's reads hang stops writes for good, and is called healthy | fixed |
+| [59](59-exclusion-on-slow-disks.md) | On slow disks a dead server is never excluded, and a hung, idle leader excludes one for good | fixed |
+| [60](60-death-while-a-seat-moves.md) | One death while a seat moves leaves the cell down | fixed |
+| [61](61-replace-beside-an-unsound-server.md) | `REPLACE` is accepted beside a server that isn't sound | fixed |
+| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | **open** |
+| [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | **open** |
+| [64](64-failed-watch-spoils-its-connection.md) | One failed `WATCH` spoils its connection for good | fixed |
+| [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
+| [66](66-pipeline-to-a-dead-cell.md) | A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys | fixed |
+| [67](67-dead-cell-crowds-out-queries.md) | A dead cell makes queries fail that don't need it | fixed |
+| [68](68-quick-scripts-starve.md) | Quick scripts starve together, and one takes two deadlines | fixed |
+| [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | **open** |
+| [70](70-coordinators-in-another-order.md) | One start with `--coordinators` in another order costs the coordinator a host for good | fixed |
+| [73](73-pipelined-commands-fail-together.md) | Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal | fixed |
+| [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | **open** |
+| [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **open** |
+| [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | **open** |
+| [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **open** |
+| [79](79-damaged-header-ends-a-server.md) | Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED` | fixed |
+| [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | **open** |
+| [81](81-ttl-by-a-followers-clock.md) | A `TTL` can be above what was set | fixed |
+| [82](82-xpcall-handler-gets-a-string.md) | An `xpcall` handler gets a string where Redis gives a table | fixed |
+| [83](83-cjson-refuses-loose-numbers.md) | `pcall(cjson.decode)` fails on numbers that Redis takes | fixed |
+| [84](84-no-version-number-in-scripts.md) | `redis.REDIS_VERSION_NUM` is nil | fixed |
+| [85](85-another-random-sequence.md) | `math.randomseed` gives another sequence than in Redis | fixed |
+| [86](86-inline-quotes-inside-a-word.md) | An inline command keeps quotes that begin inside a word | fixed |
+| [87](87-failed-watch-is-forgotten.md) | A `WATCH` that failed is forgotten if its key is watched again | fixed |
+| [88](88-mirrors-late-message.md) | A mirror's late message for a server's former cell relabels what its present cell says | fixed |
+| [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | fixed |
+| [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | fixed |
+| [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | **fixed in part** |
+| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
+| [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
+| [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | **fixed in part** |
+| [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
+| [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
+| [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
+| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |

@@ -1,0 +1,13 @@
+# 69. Names of retired servers and a silent name server stop a cell's writes
+
+**Open.**
+
+**How it showed.** Writes stopped for 10 to 26 s, with no server at fault.
+
+**Cause.** The coordinator dials each silent server every second, and names are resolved on the threads that also fetch from the table.
+
+**Fix.** None yet. An idea: resolve on threads of their own, once at a time for each name.
+
+**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `names_of_retired_servers_stop_writes`.
+
+**Cost.** None so far.
