@@ -136,7 +136,7 @@ impl Config {
             (least..=most).contains(&self.move_price),
             "--move-price must be from {least} to {most}"
         );
-        ensure!(self.evidence_bytes <= 1 << 30, "--evidence-bytes must be at most 1 GiB");
+        ensure!(self.evidence_bytes <= 64 << 20, "--evidence-bytes must be at most 64 MiB");
         let value_bytes_max = huddle_wire::limits::VALUE_BYTES_MAX as u64;
         ensure!(
             self.value_bytes <= value_bytes_max,

@@ -60,7 +60,9 @@ use crate::{Holdings, forecast};
 /// A cell that declined a move is not asked again for this long. Derived: by then a new list of
 /// prices shows why.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const EVIDENCE_BYTES_MAX: u64 = 1 << 30;
+/// A new leader fills this memory before it does anything else, and must be done within its lease.
+/// Measured: with a third of a core, 256 MiB was in time and 512 MiB wasn't.
+const EVIDENCE_BYTES_MAX: u64 = 64 << 20;
 /// The recency filter and the survival sample get one part in this many of the memory. Guessed.
 const RECENCY_FILTER_PART: usize = 8;
 const SURVIVAL_SAMPLE_PART: usize = 24;
@@ -369,5 +371,16 @@ impl Ledger {
     /// A cell that the prices don't name is closed.
     fn prices_of(&self, cell: CellId) -> CellPrices {
         self.prices.cells.get(usize::from(cell.0)).copied().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_fills_little_memory_whatever_the_setting() {
+        let settings = Settings { evidence_bytes: 1 << 30, ..Settings::default() };
+        assert_eq!(Ledger::new(CellId(0), &settings, Time::ZERO).evidence_bytes, 64 << 20);
     }
 }
