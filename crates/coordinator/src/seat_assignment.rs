@@ -84,10 +84,15 @@ impl<'a> SeatAssigner<'a> {
     pub fn new_trio(self) -> Result<[ServerId; 3], String> {
         let spares = self.spares(None);
         let unreplaced = spares.iter().copied().filter(|spare| !self.replaced.contains(&spare.id));
-        let mut trios =
-            form_trios(unreplaced).into_iter().chain(form_trios(spares.iter().copied()));
+        let trios = [form_trios(unreplaced), form_trios(spares.iter().copied())];
+        let domains = |trio: &[ServerId; 3]| {
+            let servers = spares.iter().filter(|spare| trio.contains(&spare.id));
+            servers.map(|server| &server.domain).collect::<BTreeSet<_>>().len()
+        };
+        let firsts = trios.iter().filter_map(|trios| trios.first().copied());
         let count = spares.len();
-        trios.next().ok_or_else(|| format!("a cell needs 3 spare servers, and there are {count}"))
+        (firsts.min_by_key(|trio| Reverse(domains(trio))))
+            .ok_or_else(|| format!("a cell needs 3 spare servers, and there are {count}"))
     }
 
     /// Whether the group's other holders were heard all through `span` of a server's silence. If
@@ -138,8 +143,12 @@ impl<'a> SeatAssigner<'a> {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
         };
-        let best =
-            candidates.iter().min_by_key(|it| (self.shutdown_risk(it.id), domain_conflicts(it)));
+        // A cell's seat goes to a spare, which at worst was once replaced. The coordinator's may go
+        // to a server that is being drained, and so is about to be switched off.
+        let best = candidates.iter().min_by_key(|it| match group {
+            Group::Cell(_) => (domain_conflicts(it), self.shutdown_risk(it.id).into()),
+            Group::Coordinator => (self.shutdown_risk(it.id).into(), domain_conflicts(it)),
+        });
         best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
     }
 

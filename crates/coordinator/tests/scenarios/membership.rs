@@ -139,3 +139,32 @@ fn a_new_leader_takes_nobody_for_silent() {
     world.run(seconds(10));
     assert!(world.map().cells.iter().all(|cell| cell.seats.generation == 0));
 }
+
+/// Server 2, of domain c, has been replaced by server 3, and is a spare again.
+fn with_a_returned_spare(domains: &'static str) -> World {
+    let mut world = World::new(3, 3, 1000);
+    world.domains = domains;
+    world.run(seconds(10));
+    world.servers = domains.len() as u32;
+    world.run(seconds(5));
+    world.order(Order::Replace(ServerId(2))).unwrap();
+    world.run(seconds(10));
+    assert_eq!(world.holders(0), [0, 1, 3]);
+    world
+}
+
+#[test]
+fn a_spare_that_was_once_replaced_takes_a_seat_if_its_domain_is_better() {
+    let mut world = with_a_returned_spare("abcca");
+    world.order(Order::Replace(ServerId(3))).unwrap();
+    world.run(seconds(10));
+    assert_eq!(world.holders(0), [0, 1, 2]);
+}
+
+#[test]
+fn a_spare_that_was_once_replaced_joins_a_new_cell_if_its_domain_is_better() {
+    let mut world = with_a_returned_spare("abccaab");
+    world.order(Order::AddCell).unwrap();
+    world.run(seconds(10));
+    assert_eq!(world.holders(1), [2, 4, 6]);
+}

@@ -52,6 +52,8 @@ pub struct World {
     pub elapsed: Duration,
     pub hosts: [Host; 3],
     pub servers: u32,
+    /// A letter for each server's domain.
+    pub domains: &'static str,
     /// Servers that send no heartbeat.
     pub silent: BTreeSet<u32>,
     /// Servers that say that they haven't caught up.
@@ -82,6 +84,7 @@ impl World {
             elapsed: Duration::ZERO,
             hosts: [(); 3].map(host),
             servers,
+            domains: "",
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
@@ -217,10 +220,11 @@ impl World {
         disks.extend(ready.iter().map(|&(group, _)| group));
         ready.retain(|_| !self.lagging.contains(&server));
         let (address, peer_address) = (format!("host{server}:1"), format!("host{server}:2"));
+        let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
             usage: None,
             newest_version: huddle_wire::version::WIRE_VERSION,
-            server: ServerEntry { id, address, peer_address, domain: String::new() },
+            server: ServerEntry { id, address, peer_address, domain },
             incarnation: 1,
             wants_reply: false,
             map_version: self.map.as_ref().map_or(0, |map| map.version),
