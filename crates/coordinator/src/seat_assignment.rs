@@ -72,9 +72,17 @@ impl<'a> SeatAssigner<'a> {
         let seated: BTreeSet<_> =
             self.map.live_cells().flat_map(|(_, cell)| cell.seats.servers).collect();
         let is_allowed = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
+        // Routers reach only one of the servers that give the same data address.
+        let mut claims = BTreeMap::<&str, usize>::new();
+        for server in &self.map.servers {
+            if self.liveness.alive(self.now, server.id).is_some() {
+                *claims.entry(&server.address).or_default() += 1;
+            }
+        }
         let is_spare = |server: &&ServerEntry| {
             let heartbeat = self.liveness.alive(self.now, server.id);
             !seated.contains(&server.id)
+                && claims.get(&*server.address) == Some(&1)
                 && heartbeat.is_some_and(|it| it.disks.iter().all(is_allowed))
         };
         self.map.servers.iter().filter(is_spare).collect()

@@ -168,3 +168,25 @@ fn a_spare_that_was_once_replaced_joins_a_new_cell_if_its_domain_is_better() {
     world.run(seconds(10));
     assert_eq!(world.holders(1), [2, 4, 6]);
 }
+
+/// Whether a cell is added on three spares, of which the last gives this data address.
+fn adds_a_cell_with(address: &str) -> bool {
+    let mut world = World::founded(6, 3, 1000);
+    world.addresses.insert(5, address.to_owned());
+    world.run(seconds(5));
+    world.order(Order::AddCell).is_ok()
+}
+
+#[test]
+fn a_server_with_the_data_address_of_another_gets_no_seat() {
+    assert!(adds_a_cell_with("host5:1"));
+    assert!(!adds_a_cell_with("host0:1"));
+}
+
+// Expected to fail: bug 72.
+#[test]
+#[should_panic(expected = "a server that only its own machine can reach got a seat")]
+fn a_server_with_a_data_address_that_nobody_can_reach_gets_no_seat() {
+    let is_added = adds_a_cell_with("127.0.0.1:7400");
+    assert!(!is_added, "a server that only its own machine can reach got a seat");
+}

@@ -54,6 +54,8 @@ pub struct World {
     pub servers: u32,
     /// A letter for each server's domain.
     pub domains: &'static str,
+    /// The servers that give another data address than their own.
+    pub addresses: BTreeMap<u32, String>,
     /// Servers that send no heartbeat.
     pub silent: BTreeSet<u32>,
     /// Servers that say that they haven't caught up.
@@ -85,6 +87,7 @@ impl World {
             hosts: [(); 3].map(host),
             servers,
             domains: "",
+            addresses: BTreeMap::new(),
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
@@ -220,6 +223,7 @@ impl World {
         disks.extend(ready.iter().map(|&(group, _)| group));
         ready.retain(|_| !self.lagging.contains(&server));
         let (address, peer_address) = (format!("host{server}:1"), format!("host{server}:2"));
+        let address = self.addresses.get(&server).cloned().unwrap_or(address);
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
             usage: None,
