@@ -18,6 +18,7 @@ use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
 use crate::round::{Pace, Round};
+use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
 
 /// No move begins or is staged while this many entries wait to be applied. Guessed.
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     round: Round,
     outputs: VecDeque<Output>,
     pub fetching: Fetching,
+    pub space: Space,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -48,6 +50,7 @@ impl Context {
             round: Round::default(),
             outputs: VecDeque::new(),
             fetching: Fetching::default(),
+            space: Space::default(),
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,

@@ -102,6 +102,7 @@ mod proposal;
 mod reachability;
 mod reading;
 mod round;
+mod space;
 mod state;
 mod turns;
 mod writing;
@@ -214,6 +215,7 @@ impl Cell {
         self.advance_replica(now);
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
+        self.context.warn_leader_of_space(now);
         self.reading().advance(now);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);

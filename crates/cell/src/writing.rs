@@ -116,7 +116,10 @@ impl Writing<'_> {
     }
 
     fn propose_writes(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
-        let room_bytes = room_bytes(self.context.capacity_bytes(), None);
+        let room_bytes = match self.context.may_grow(now) {
+            true => room_bytes(self.context.capacity_bytes(), None),
+            false => 0,
+        };
         let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
         match self.context.propose(&command, Purpose::Write(requester)) {
             Ok(()) => self.track_new_entries(now),

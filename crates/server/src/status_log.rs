@@ -1,5 +1,5 @@
 //! Logs the changes in a server's status that an operator would want to know of: its cluster, its
-//! cell, its readiness, its leadership and what it waits for.
+//! cell, its readiness, its leadership, what it waits for, and whether its disk has room.
 //!
 //! The status is sampled at intervals, so a change that is undone at once may not be logged.
 
@@ -12,6 +12,7 @@ use huddle_wire::founding::Affiliation;
 pub struct StatusLog {
     affiliation: Option<Affiliation>,
     waits: Vec<String>,
+    is_short_of_space: bool,
     status: Status,
 }
 
@@ -37,6 +38,14 @@ impl StatusLog {
             tracing::warn!("{wait}; see \"When things break\" in the operator's guide");
         }
         self.waits = waits;
+        let is_short = node.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
+        match (std::mem::replace(&mut self.is_short_of_space, is_short), is_short) {
+            (false, true) => tracing::warn!(
+                "the disk is short of space, so the cell refuses to grow: delete keys, or make room"
+            ),
+            (true, false) => tracing::info!("the disk has room for growth again"),
+            _ => {}
+        }
         let status = node.status(now).cell;
         let latest = Status {
             cell: status.as_ref().map(|cell| cell.id.0),

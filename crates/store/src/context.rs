@@ -39,7 +39,8 @@ pub(crate) struct Context {
     /// How many commits each has made durable, over all incarnations. Each append to the log is one.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
-    _lock: File,
+    /// The folder's lock.
+    pub lock: File,
 }
 
 /// How many commits the log and the table had made, as one of them recorded it.
@@ -58,7 +59,7 @@ impl Context {
             log_file_bytes,
             log_commits: 0.into(),
             table_commits: 0.into(),
-            _lock: lock,
+            lock,
         }
     }
 

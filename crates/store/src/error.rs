@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 /// With less room than this a disk counts as full. Guessed: a failed write may give a little back.
-const FULL_BELOW_BYTES: u64 = 4 << 20;
+pub(crate) const FULL_BELOW_BYTES: u64 = 4 << 20;
 
 /// Why a disk can't be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

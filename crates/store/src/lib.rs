@@ -233,6 +233,11 @@ pub trait Table: Lookup {
     fn synced(&mut self) -> Ticket;
     /// Bytes of changes and snapshot pages that are still only in memory. The caller bounds this.
     fn unsynced_bytes(&self) -> usize;
+    /// Whether the table should stop growing, so that its disk keeps the room for checkpoints, the
+    /// log and a replacement.
+    fn is_short_of_space(&self) -> bool {
+        false
+    }
 
     /// Freezes a view of the table as it is now.
     fn snapshot(&mut self) -> Box<dyn Snapshot>;

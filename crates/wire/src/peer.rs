@@ -89,6 +89,8 @@ pub enum CellMessage {
     DirectiveWithShare { directive: Directive, share_items: u64 },
     /// From the coordinator, in answer to [`PeerMessage::Overridden`]. From 0.5.
     Reconcile(Reconciliation),
+    /// From a follower to its leader, for as long as its disk has no room for growth. From 0.5.
+    ShortOfSpace,
 }
 
 /// Something for the shell to send.

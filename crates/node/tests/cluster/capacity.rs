@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use huddle_node::Group;
 use huddle_router::{Change, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
@@ -11,7 +12,7 @@ use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::harness::Packet;
 use crate::seconds;
-use crate::shop::{Shop, key};
+use crate::shop::{ITEMS, Shop, key};
 
 const LOWER: Order = Order::SetCapacity(100_000);
 
@@ -126,4 +127,29 @@ fn a_lower_capacity_is_undone_if_the_coordinator_dies_halfway() {
     lose_reports(&mut shop, false);
     shop.run(seconds(2));
     assert_nothing_changed(&mut shop);
+}
+
+#[test]
+fn a_cell_stops_growing_while_any_of_its_disks_is_short_of_space() {
+    for server in 3..6 {
+        let mut shop = Shop::open(6, 6);
+        assert!(fill(&mut shop, 0..2));
+        let disk = shop.servers[server].folder.borrow().disks[&Group::Cell(CELL)].clone();
+        disk.set_short_of_space(true);
+        for _ in 0..5 {
+            shop.run(seconds(1));
+            assert!(!fill(&mut shop, 2..3), "a write grew the cell");
+        }
+        assert_eq!(shop.gather(ITEMS, CELL), 0);
+
+        // Whatever adds nothing goes on.
+        assert!(fill(&mut shop, 0..2));
+        shop.delete(0..100);
+        shop.read(ITEMS);
+        assert!(shop.gather(100..200, CellId(0)) > 0);
+
+        disk.set_short_of_space(false);
+        shop.run(seconds(2));
+        assert!(fill(&mut shop, 2..3));
+    }
 }

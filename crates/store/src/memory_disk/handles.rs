@@ -158,6 +158,10 @@ impl Table for MemoryTable {
         Arc::make_mut(&mut self.pairs).remove(key);
     }
 
+    fn is_short_of_space(&self) -> bool {
+        self.link.disk.0.borrow().is_short_of_space
+    }
+
     fn checkpoint(&mut self) -> Ticket {
         let changes = std::mem::take(&mut self.changes);
         self.queue(TableWrite::Changes(changes))

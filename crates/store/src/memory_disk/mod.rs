@@ -50,6 +50,7 @@ struct Hardware {
     table_synced: Ticket,
     syncs_at_once: bool,
     is_cold: bool,
+    is_short_of_space: bool,
     incarnation: u64,
     value_bytes_read: u64,
 }
@@ -82,6 +83,11 @@ impl MemoryDisk {
     /// Makes the table ask for a fetch before each use, as one does that isn't in the kernel's cache.
     pub fn make_cold(&self) {
         self.0.borrow_mut().is_cold = true;
+    }
+
+    /// Sets what [`crate::Table::is_short_of_space`] says.
+    pub fn set_short_of_space(&self, is_short: bool) {
+        self.0.borrow_mut().is_short_of_space = is_short;
     }
 
     /// Starts a new incarnation on what is durable. An earlier incarnation ends, losing its

@@ -29,6 +29,9 @@ pub(super) struct Meta {
     pub page_bytes: usize,
     pub free: Tree,
     pub pairs: Tree,
+    /// How many branches and leaves the pairs take, and how many other pages.
+    pub tree_pages: u64,
+    pub overflow_pages: u64,
     pub last_page: u64,
     pub transaction: u64,
 }
@@ -96,6 +99,8 @@ fn read_meta(file: &File, offset: u64) -> Result<Meta, DiskError> {
         page_bytes: field(40, 4)? as usize,
         free: tree(40, true)?,
         pairs: tree(88, false)?,
+        tree_pages: field(96, 8)?.saturating_add(field(104, 8)?),
+        overflow_pages: field(112, 8)?,
         last_page: field(136, 8)?,
         transaction: field(144, 8)?,
     };

@@ -16,6 +16,7 @@
 //! | `residency` | tell whether a batch would wait for the disk |
 //! | `frozen` | the table at one instant, for other threads |
 //! | `snapshot` | the same, for a peer that is catching up |
+//! | `space` | whether the disk has the room to let it grow |
 //! | `layer` | changes that the file does not hold yet |
 
 mod commit;
@@ -33,6 +34,7 @@ mod page_checksums;
 mod pages;
 mod residency;
 mod snapshot;
+mod space;
 mod tree;
 mod view;
 mod writer;
@@ -49,6 +51,7 @@ pub use self::inspect::check_table_file;
 use self::layer::{Layer, RetiredLayer};
 use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
+use self::space::Space;
 use self::view::View;
 use self::writer::{Done, Job, Writer};
 use crate::changed_keys::ChangedKeys;
@@ -300,6 +303,11 @@ impl Table for FileTable {
 
     fn unsynced_bytes(&self) -> usize {
         self.replacement_bytes + self.layers().map(Layer::bytes).sum::<usize>()
+    }
+
+    fn is_short_of_space(&self) -> bool {
+        Space::measure(&self.shared.context.lock, &self.view.pages.meta, self.unsynced_bytes())
+            .is_some_and(Space::is_short)
     }
 
     fn snapshot(&mut self) -> Box<dyn Snapshot> {

@@ -40,12 +40,13 @@ pub(in crate::leader) fn share_bytes(context: &Context) -> u64 {
 }
 
 /// Whether anything of an offer could be staged now. It spares the log what would only be refused.
-fn has_room(context: &Context, reason: Reason, size: Size) -> bool {
+fn has_room(now: Time, context: &Context, reason: Reason, size: Size) -> bool {
     let (totals, room_bytes) =
         (&context.state.totals, room_bytes(context.capacity_bytes(), Some(reason)));
     !context.is_draining()
         && totals.bytes.saturating_add(size.least_bytes) <= room_bytes
         && totals.staged_bytes < STAGED_BYTES_MAX
+        && context.may_grow(now)
 }
 
 pub(super) fn decline(context: &mut Context, source: CellId, offer: OfferId) {
@@ -90,7 +91,7 @@ impl Leader {
             return;
         }
         let span = self.span_of(now, context, size.bytes);
-        if !has_room(context, reason, size) {
+        if !has_room(now, context, reason, size) {
             probe::hit("cell: an ask found no room");
             decline(context, source, offer);
         } else if !self.admission.invitations.join(now, (source, offer), span) {
@@ -120,7 +121,7 @@ impl Leader {
                 !offered_items.is_empty() && self.admits(now, reason, offered_items),
             ),
         };
-        if !is_accepted || !has_room(context, reason, size) {
+        if !is_accepted || !has_room(now, context, reason, size) {
             return decline(context, source, offer);
         }
         let room_bytes = room_bytes(context.capacity_bytes(), Some(reason));

@@ -1,0 +1,21 @@
+# 45. Small items fill the advised disks, and the cell's servers crash at every start
+
+**Fixed.**
+
+**How it showed.** Counters filled disks of three times the capacity at 39% of it. All three servers stopped, and again after each start, so
+nothing could be deleted: `small_items_fill_every_disk`.
+
+**Cause.** The capacity counts keys and values. A table takes up to 4.6 times that, checkpoints copy its pages, and nothing looked at free space.
+
+**Fix.** A table says when its disk lacks the room for checkpoints, the log and a copy (`crates/store/src/table/space.rs`). It counts live pages, so
+deletes make room although the file never shrinks. Followers tell their leader, which then gives entries no room to grow, and declines
+moves (`crates/cell/src/space.rs`). The server logs it. A disk that something else has filled to its last 4 MiB doesn't count: its server stops
+as before, and the cell goes on without it. [The sizing guide](../../docs/sizing.md#disk-space) has the formula and the measurements.
+
+**Test.** `capacity::a_cell_stops_growing_while_any_of_its_disks_is_short_of_space`, and those of `table::space`.
+
+**Cost.** One short disk ends its whole cell's growth, and with it whatever needs a placeholder, such as a `WATCH` of an absent key. The reserve is
+for the worst case: the counters now get `FULL` at 12% of the capacity, with a third of that small disk in use. Deletes count only from the next
+checkpoint, which took up to 22 s, and only as they empty pages: deleting half of the smallest items wasn't enough. A leader asks the file
+system once for each write and offer, and every replica four times a second. `CellMessage::ShortOfSpace` is new in format 7, so until an upgrade ends only the
+leader's disk counts.
