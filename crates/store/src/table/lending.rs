@@ -94,7 +94,10 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
     pub fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         let values = self.locate(keys, bytes_max).and_then(|mut located| {
             self.note_scattered(keys, &located, Source::Cache);
-            check_all(self.view, keys, &located.stored, &mut located.values)?;
+            let misplaced = check_all(self.view, keys, &located.stored, &mut located.values)?;
+            if !misplaced.is_empty() {
+                copy_misplaced(self.view, keys, misplaced, &mut located.values, bytes_max)?;
+            }
             Ok(located.values)
         });
         self.shared.context.or_stop(values)
@@ -201,12 +204,13 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
 }
 
 /// Copies and checks the wanted values, which are in the file's order, and puts each in its position.
+/// Gives those whose frame turned out to be another key's.
 fn check_all(
     view: &View,
     keys: &[&[u8]],
     wanted: &[Wanted],
     values: &mut [Option<Bytes>],
-) -> Result<(), DiskError> {
+) -> Result<Vec<Wanted>, DiskError> {
     // One line of each is enough to have its page's address translated, which takes longest.
     for Wanted { frame, .. } in wanted {
         view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
@@ -221,19 +225,41 @@ fn check_all(
         }
         copies.extend_from_slice(view.pages.read(*frame)?);
     }
-    let mut copies = Bytes::from(copies);
-    for &Wanted { frame, checksum, key_hash, position } in wanted {
+    let (mut copies, mut misplaced) = (Bytes::from(copies), Vec::new());
+    for &one @ Wanted { frame, checksum, key_hash, position } in wanted {
         let copy = copies.split_to(frame.bytes());
         let frame = Frame::parse(&copy)?;
-        values[position] = if frame.is_of(keys[position]) {
+        if frame.is_of(keys[position]) {
             let (value, found) = Entry::check(key_hash, frame.stored)?.plain()?;
             require(found == checksum, "an old value is in the place of a newer one")?;
-            Some(copy.slice_ref(value))
+            values[position] = Some(copy.slice_ref(value));
         } else {
-            // Two keys have one hash, or else the frame is damaged, which this finds too.
-            view.copy(keys[position], key_hash)?
-        };
+            misplaced.push(one);
+        }
     }
+    Ok(misplaced)
+}
+
+/// Searches the tree for keys that share a hash with another, or else have a damaged frame, which
+/// this finds too. They were counted at the wrong size, so it cuts the batch at `bytes_max` anew.
+fn copy_misplaced(
+    view: &View,
+    keys: &[&[u8]],
+    mut misplaced: Vec<Wanted>,
+    values: &mut Vec<Option<Bytes>>,
+    bytes_max: usize,
+) -> Result<(), DiskError> {
+    misplaced.sort_unstable_by_key(|wanted| wanted.position);
+    let mut misplaced = misplaced.into_iter().peekable();
+    let (mut position, mut bytes) = (0, 0);
+    while position < values.len() && bytes < bytes_max {
+        if let Some(wanted) = misplaced.next_if(|wanted| wanted.position == position) {
+            values[position] = view.copy(keys[position], wanted.key_hash)?;
+        }
+        bytes += values[position].as_ref().map_or(0, Bytes::len);
+        position += 1;
+    }
+    values.truncate(position);
     Ok(())
 }
 

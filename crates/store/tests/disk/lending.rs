@@ -12,6 +12,26 @@ fn fill(disk: &mut Disk, round: u8) {
 }
 
 #[test]
+fn a_batch_of_keys_with_one_hash_stops_at_its_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    // This start makes XXH3 multiply the next eight bytes by zero.
+    let key = |number: u64| [0xb8fe_6c39_23a4_4bbe, number, 0, 0].map(u64::to_be_bytes).concat();
+    let (small, large): (_, Vec<_>) = (key(0), (1..=20).map(key).collect());
+    assert_eq!(huddle_wire::KeyHash::of(&small), huddle_wire::KeyHash::of(&large[0]));
+    disk.table.put(&small, vec![0; 10]);
+    large.iter().for_each(|key| disk.table.put(key, vec![key[15]; 10_000]));
+    checkpoint(&mut disk);
+    // The location cache now has the small value's place under the hash.
+    disk.table.lend(&[&small], usize::MAX);
+
+    let keys: Vec<_> = large.iter().map(Vec::as_slice).collect();
+    let lent = disk.table.lend(&keys, 25_000);
+    assert_eq!(lent.len(), 3);
+    assert_eq!(lent, disk.table.copy_out(&keys, 25_000));
+}
+
+#[test]
 fn a_batch_agrees_with_single_reads_and_stops_at_its_limit() {
     let folder = tempfile::tempdir().unwrap();
     let mut disk = open(folder.path()).unwrap();
