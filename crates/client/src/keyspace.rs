@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::driver::Call;
-use crate::{Change, Client, Error, Written, glob_matches};
+use crate::{Change, Client, Error, Glob, Written};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 const PAGE_KEYS: usize = 1024;
@@ -26,7 +26,7 @@ const STEP_PAGES_MAX: usize = 64;
 /// Which keys a scan returns, and how many at a time.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScanOptions {
-    /// Only keys that match this, as in [`glob_matches`].
+    /// Only keys that match this, as in [`glob_matches`](crate::glob_matches).
     pub pattern: Option<Bytes>,
     /// About how many keys to look at, before the pattern and the kind filter them.
     pub count: usize,
@@ -144,7 +144,8 @@ impl Client {
 
     /// Those of a page's keys that pass the filters, and that their owners say exist.
     async fn existing(&self, listed: &[Bytes], options: &ScanOptions) -> Result<Vec<Bytes>, Error> {
-        let matches = |key: &Bytes| options.pattern.as_ref().is_none_or(|it| glob_matches(it, key));
+        let glob = options.pattern.as_deref().map(Glob::new);
+        let matches = |key: &Bytes| glob.as_ref().is_none_or(|glob| glob.matches(key));
         let keys: Vec<_> = listed.iter().map(unqualified).filter(matches).collect();
         if keys.is_empty() {
             return Ok(keys);

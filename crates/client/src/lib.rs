@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 pub use admin::Admin;
 pub use bytes::Bytes;
 pub use dump::DumpPage;
-pub use glob::glob_matches;
+pub use glob::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
     Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Shedding,

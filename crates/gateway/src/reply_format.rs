@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 
 use bytes::{Buf, Bytes};
-use huddle_client::{Kind, Value, glob_matches};
+use huddle_client::{Glob, Kind, Value};
 use huddle_wire::limits::RESULTS_BYTES_MAX;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -195,8 +195,9 @@ fn write_page<'a>(
     pattern: Option<&Bytes>,
     outbox: &mut Outbox,
 ) {
+    let glob = pattern.map(|pattern| Glob::new(pattern));
     let matches = |element: &&[Option<Bytes>]| {
-        pattern.zip(element[0].as_ref()).is_none_or(|(pattern, name)| glob_matches(pattern, name))
+        glob.as_ref().zip(element[0].as_ref()).is_none_or(|(glob, name)| glob.matches(name))
     };
     outbox.array(2);
     outbox.bulk("0");

@@ -9,7 +9,7 @@ use crate::resp::Words;
 
 /// How much of a client's words an error repeats, as in Redis.
 const ECHOED_BYTES_MAX: usize = 128;
-/// Matching takes the pattern's length times the text's, on a thread that other clients share.
+/// A longer pattern takes longer for each byte of text, on a thread that other clients share.
 /// Derived: it fits the longest key with every byte escaped.
 const PATTERN_BYTES_MAX: usize = 1024;
 
