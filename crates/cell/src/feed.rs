@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use huddle_wire::control::Notice;
 use huddle_wire::feed::News;
-use huddle_wire::{ConnectionId, KeyHash, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{ConnectionId, KeyHash, SeededMap, Time};
 
 use crate::Cell;
 use crate::context::Context;
@@ -56,7 +55,7 @@ struct Tail {
     /// How many have been dropped from the front.
     dropped: usize,
     /// Where each item that is still here is listed, counting the dropped ones.
-    positions: FxHashMap<KeyHash, usize>,
+    positions: SeededMap<KeyHash, usize>,
 }
 
 impl Feed {

@@ -47,6 +47,8 @@ type HashBytes = [u8; 8];
 /// The displaced items that this replica has served lately.
 #[derive(Debug)]
 pub(crate) struct RecentItems {
+    /// Not seeded, since a page follows their order. [`SHARD_ITEMS_MAX`] bounds a search among chosen
+    /// hashes, and [`PAUSE_PER_ITEM`] how many searches there are.
     shards: Vec<FxHashMap<HashBytes, u8>>,
     next_to_cool: usize,
     cooled_at: Time,

@@ -11,8 +11,7 @@ use std::sync::Arc;
 
 use huddle_replica::{Position, Replica};
 use huddle_store::LogEntry;
-use huddle_wire::KeyHash;
-use rustc_hash::{FxHashMap, FxHashSet};
+use huddle_wire::{KeyHash, SeededMap, SeededSet};
 
 use crate::state::{Command, Touched};
 
@@ -22,7 +21,7 @@ const SHARED_ITEMS_MAX: usize = 4096;
 /// Guessed: more than a replica that keeps up has unapplied. A longer backlog is decoded twice.
 const DECODED_ENTRIES_MAX: usize = 32;
 
-pub(crate) type PendingItems = Arc<FxHashSet<KeyHash>>;
+pub(crate) type PendingItems = Arc<SeededSet<KeyHash>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
@@ -30,7 +29,7 @@ pub(crate) struct Pending {
     /// The commands of some unapplied entries, so that applying them needn't decode them again.
     decoded: VecDeque<(Position, Command)>,
     /// The last unapplied entry that touches each item.
-    last_index: FxHashMap<KeyHash, u64>,
+    last_index: SeededMap<KeyHash, u64>,
     /// The same, in the order of the log, for forgetting.
     in_order: VecDeque<(u64, KeyHash)>,
     /// The last unapplied entry that gives slots away.

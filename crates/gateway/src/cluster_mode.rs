@@ -10,8 +10,8 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use huddle_wire::SeededMap;
 use huddle_wire::redis_cluster::{REDIS_SLOTS as SLOTS, redis_slot, tag};
-use rustc_hash::FxHashMap;
 
 use crate::Args;
 use crate::command::Refusal;
@@ -125,7 +125,7 @@ pub fn check_tags<'a>(args: &Args, keys: impl Iterator<Item = &'a Bytes>) -> Res
     if !args.cluster_mode || args.loose_tags {
         return Ok(());
     }
-    let mut first_keys = FxHashMap::default();
+    let mut first_keys = SeededMap::default();
     for key in keys {
         let first = *first_keys.entry(tag(key)).or_insert(key);
         if first != key {

@@ -5,7 +5,7 @@
 //! is named once under a word, and is quoted if it could be mistaken for anything else.
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use huddle_wire::SeededSet;
 
 use crate::resp::push_word;
 
@@ -38,7 +38,7 @@ pub fn name_keys<'a>(failed: impl Iterator<Item = (Failure, &'a Bytes)>) -> Opti
     let failed: Vec<_> = failed.collect();
     let mut error = String::new();
     for (failure, word) in WORDS {
-        let mut named = FxHashSet::default();
+        let mut named = SeededSet::default();
         for (_, key) in failed.iter().filter(|&&(other, _)| other == failure) {
             if named.is_empty() {
                 error.extend([if error.is_empty() { "" } else { " " }, word]);

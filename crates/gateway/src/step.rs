@@ -10,9 +10,9 @@ use bytes::Bytes;
 use huddle_client::{
     CellId, Database, ItemError, Operation, Order, Projection, ScanOptions, Value,
 };
+use huddle_wire::SeededMap;
 use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
-use rustc_hash::FxHashMap;
 
 use crate::reply_format::ReplyFormat;
 use crate::resp::{Outbox, Reply, Words};
@@ -217,7 +217,7 @@ impl Transaction {
 
     /// For each key that is written, all that is done to it, reads included, in order.
     pub fn runs(&self) -> Vec<(&Bytes, Vec<Operation>)> {
-        let mut positions = FxHashMap::default();
+        let mut positions = SeededMap::default();
         let mut runs = Vec::new();
         let writes = self.accesses().filter(|access| matches!(access, Access::Write { .. }));
         for key in writes.flat_map(Access::keys) {

@@ -7,8 +7,7 @@
 //! asks for the next. When there are too many, those that save least are dropped. Advice
 //! may be wrong, so an item that seems to belong to one set is given up for `review`.
 
-use huddle_wire::{CellId, KeyHash};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, SeededMap};
 
 use crate::planner::rank_of;
 use crate::review::Review;
@@ -102,7 +101,7 @@ pub struct CopyChooser {
     kept: usize,
     /// At most twice as many as may be kept.
     candidates: Vec<Candidate>,
-    positions: FxHashMap<KeyHash, usize>,
+    positions: SeededMap<KeyHash, usize>,
     hand: usize,
     reads_since_halving: usize,
     loudness: Loudness,

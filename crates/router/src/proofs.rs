@@ -10,8 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::{CellId, KeyHash, MoveId, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, MoveId, SeededMap, Time};
 
 /// How long a proof is kept. Guessed: several times as long as a busy target takes to settle a
 /// move.
@@ -21,7 +20,7 @@ const PROOFS_MAX: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Proofs {
-    by_hash: FxHashMap<KeyHash, (Box<[u8]>, MoveId)>,
+    by_hash: SeededMap<KeyHash, (Box<[u8]>, MoveId)>,
     /// Each hash once, with the time that it was first kept.
     by_age: VecDeque<(Time, KeyHash)>,
 }

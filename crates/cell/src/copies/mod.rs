@@ -26,8 +26,7 @@ use std::time::Duration;
 use huddle_wire::control::Notice;
 use huddle_wire::data::CopyStamp;
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ConnectionId, KeyHash, RouterId, Time, UnixMillis, probe, stretched};
-use rustc_hash::FxHashMap;
+use huddle_wire::{ConnectionId, KeyHash, RouterId, SeededMap, Time, UnixMillis, probe, stretched};
 
 use self::batch::Batch;
 pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
@@ -67,7 +66,7 @@ struct Lease {
     connection: ConnectionId,
     until: Time,
     /// Each with its expiry.
-    items: FxHashMap<KeyHash, UnixMillis>,
+    items: SeededMap<KeyHash, UnixMillis>,
     /// None of them expires before this.
     expiry_floor: UnixMillis,
     /// Oldest first. Each has taken an item from `items`, and lasts for one lease at most.
@@ -88,7 +87,7 @@ struct Revocation {
 /// A multiset of items.
 #[derive(Debug, Default)]
 struct Counts {
-    counts: FxHashMap<KeyHash, u32>,
+    counts: SeededMap<KeyHash, u32>,
     /// Whether the last of some item has gone, since the user cleared this.
     has_shrunk: bool,
 }

@@ -3,8 +3,7 @@
 
 use bytes::Bytes;
 use huddle_wire::limits::REFILL_KEYS_MAX;
-use huddle_wire::{KeyHash, RouterId, keyspace};
-use rustc_hash::FxHashMap;
+use huddle_wire::{KeyHash, RouterId, SeededMap, keyspace};
 
 use super::Copies;
 
@@ -16,7 +15,7 @@ const REQUESTS_MAX: usize = 16_384;
 pub(super) struct Refills {
     /// Each key, with the holders that want it. In the order of their first requests.
     wanted: Vec<(KeyHash, Bytes, Vec<RouterId>)>,
-    positions: FxHashMap<KeyHash, usize>,
+    positions: SeededMap<KeyHash, usize>,
     requests: usize,
 }
 

@@ -20,8 +20,9 @@ use std::sync::Arc;
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
 use huddle_wire::policy::Summary;
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId, Time, WallClock, probe};
-use rustc_hash::FxHashSet;
+use huddle_wire::{
+    CellId, KeyHash, MoveId, RequestId, SeededSet, ServerId, Time, WallClock, probe,
+};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
 use crate::Cell;
@@ -45,7 +46,7 @@ pub struct Reader {
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
-    advised: Arc<FxHashSet<KeyHash>>,
+    advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
     term: u64,
     quorum_stamp: Option<u64>,
@@ -68,7 +69,7 @@ pub struct Served {
 /// The items that a leader's readers advise routers to copy. They can't ask the ledger.
 #[derive(Debug, Default)]
 pub(crate) struct Advised {
-    items: Arc<FxHashSet<KeyHash>>,
+    items: Arc<SeededSet<KeyHash>>,
     reads: u64,
 }
 

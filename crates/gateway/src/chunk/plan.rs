@@ -8,10 +8,10 @@
 use bytes::Bytes;
 use huddle_client::{Asked, Database, Operation, Projection};
 use huddle_item::work_bytes_max;
+use huddle_wire::SeededMap;
 use huddle_wire::limits::{
     ARGUMENTS_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX,
 };
-use rustc_hash::FxHashMap;
 
 use super::{ChunkHistory, SAFE_READ_KEYS};
 use crate::reply_format::ReplyFormat;
@@ -92,7 +92,7 @@ struct Planner<'a> {
     plan: Plan,
     history: &'a ChunkHistory,
     /// The last thing to be done to each key. Until a write comes, nothing needs it, and it is empty.
-    latest: FxHashMap<&'a Bytes, Source>,
+    latest: SeededMap<&'a Bytes, Source>,
     /// For each phase, the query that the next read joins.
     open_queries: [Option<usize>; PHASES_MAX],
     key_count: usize,
@@ -260,7 +260,7 @@ impl<'a> Planner<'a> {
     /// A key that is written has all its commands in one run. The others are in the chunk's query.
     fn add_transaction(&mut self, transaction: &'a Transaction) -> bool {
         let runs = transaction.runs();
-        let mut written: FxHashMap<_, _> = runs.iter().map(|&(key, _)| (key, None)).collect();
+        let mut written: SeededMap<_, _> = runs.iter().map(|&(key, _)| (key, None)).collect();
         let keys = transaction.accesses().flat_map(Access::keys);
         let Some(phase) = self.earliest_phase(keys.map(|key| (key, written.contains_key(key))))
         else {

@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use huddle_client::{Condition, ItemError, Operation, Value};
-use rustc_hash::FxHashMap;
+use huddle_wire::SeededMap;
 
 use super::replies::Taken;
 use crate::failure::{Failure, name_key};
@@ -43,14 +43,14 @@ pub fn mark(transaction: &Transaction, taken: &mut Vec<Taken>) -> Option<String>
     let gravest = taken.iter().filter_map(|taken| taken.as_ref().err().copied()).min()?;
     // Both of the words that this can give say that nothing was changed.
     let unwritten = gravest.max(Failure::Unavailable);
-    let mut fates = FxHashMap::<_, Vec<_>>::default();
+    let mut fates = SeededMap::<_, Vec<_>>::default();
     for (key, operation, taken) in writes(transaction, taken) {
         fates.entry(key).or_default().push(fate(operation, taken));
     }
     for key in &transaction.refused_keys {
         fates.entry(key).or_default().push(Fate::Refused);
     }
-    let failures: FxHashMap<_, _> = fates
+    let failures: SeededMap<_, _> = fates
         .into_iter()
         .filter_map(|(key, fates)| Some((key, failure(&fates, unwritten)?)))
         .collect();

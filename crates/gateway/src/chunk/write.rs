@@ -16,7 +16,7 @@ use huddle_client::{
     Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Rejected,
     Value, Written,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use huddle_wire::{SeededMap, SeededSet};
 
 use super::Chunk;
 use super::plan::Run;
@@ -30,9 +30,9 @@ pub struct Outcomes {
     /// Why a batch failed as a whole.
     pub error: Option<Error>,
     /// The transactions that were undone: each one's position among the runs, and the limit it passed.
-    pub undone: FxHashMap<usize, ItemError>,
+    pub undone: SeededMap<usize, ItemError>,
     /// The positions of the runs that weren't sent, because their key was in doubt.
-    pub in_doubt: FxHashSet<usize>,
+    pub in_doubt: SeededSet<usize>,
 }
 
 /// Consecutive runs of one key, which are sent as one write.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_client::{Kind, Operation, Projection, ScanOptions};
-use rustc_hash::FxHashSet;
+use huddle_wire::SeededSet;
 
 use super::Refusal;
 use super::words::{check_pattern, integer, is, number, syntax_error, unknown_subcommand};
@@ -23,7 +23,7 @@ pub struct PageOptions {
 
 /// `DEL key...`, and `UNLINK`.
 pub fn delete(keys: Words) -> Result<Access, Refusal> {
-    let mut seen = FxHashSet::default();
+    let mut seen = SeededSet::default();
     let distinct = keys.iter().filter(|&key| seen.insert(key));
     let operations = distinct.map(|key| (key.clone(), Operation::Delete)).collect();
     Ok(Access::Write { format: ReplyFormat::Sum, operations })

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_client::{Condition, Expiry, Operation, Projection};
-use rustc_hash::FxHashSet;
+use huddle_wire::SeededSet;
 
 use super::Refusal;
 use super::expiry::Unit;
@@ -94,7 +94,7 @@ pub fn set_many(arguments: Words) -> Result<Access, Refusal> {
         return Err(wrong_arity("mset"));
     }
     // Nobody could see the earlier values of a key that is repeated, in Redis or here.
-    let mut seen = FxHashSet::default();
+    let mut seen = SeededSet::default();
     let last_pairs = arguments.chunks(2).rev().filter(|pair| seen.insert(&pair[0]));
     let set = |pair: &[Bytes]| (pair[0].clone(), Operation::set(pair[1].clone(), Expiry::Never));
     let mut operations: Vec<_> = last_pairs.map(set).collect();

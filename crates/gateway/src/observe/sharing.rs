@@ -9,8 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
-use huddle_wire::{KeyHash, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{KeyHash, SeededMap, Time};
 use serde::Serialize;
 
 /// How many queries it aims to sample in a second. Guessed.
@@ -68,7 +67,7 @@ impl Sharing {
     /// The most shared items first. One that only one sampled query read isn't shared.
     pub fn most_shared(&self) -> Vec<Shared> {
         let samples = self.samples.lock().expect("no holder of the lock panics");
-        let mut counts = FxHashMap::<&[u8], u32>::default();
+        let mut counts = SeededMap::<&[u8], u32>::default();
         samples.iter().flatten().for_each(|key| *counts.entry(key).or_default() += 1);
         let mut ranked: Vec<_> = counts.into_iter().filter(|&(_, count)| count > 1).collect();
         ranked.sort_unstable_by_key(|&(key, count)| (std::cmp::Reverse(count), key));

@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use huddle_client::{DATABASES, Database, Operation, Rejected};
-use rustc_hash::FxHashMap;
+use huddle_wire::SeededMap;
 
 use super::watching::{Watching, guard};
 use super::{Refused, Session};
@@ -269,7 +269,7 @@ fn only(database: Database) -> Range<usize> {
 }
 
 fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {
-    let mut places = FxHashMap::<(Database, &Bytes), usize>::default();
+    let mut places = SeededMap::<(Database, &Bytes), usize>::default();
     let mut takes_every_key = false;
     for (place, step) in steps.iter().enumerate() {
         let (database, transaction) = match step {
@@ -310,7 +310,7 @@ fn check(steps: &[Step], is_strict: bool) -> Result<(), Refusal> {
 
 /// Refuses a key that has come in another part of the transaction.
 fn note_place<'a>(
-    places: &mut FxHashMap<(Database, &'a Bytes), usize>,
+    places: &mut SeededMap<(Database, &'a Bytes), usize>,
     key: (Database, &'a Bytes),
     place: usize,
 ) -> Result<(), Refusal> {

@@ -14,8 +14,7 @@
 mod steadiness;
 mod width;
 
-use huddle_wire::{CellId, KeyHash};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, SeededMap};
 
 use self::steadiness::{Run, Steadiness};
 pub use self::width::{MirrorUpkeep, MirrorWidth, ReadWork};
@@ -72,7 +71,7 @@ pub struct Unread {
 pub struct MirrorChooser {
     /// Over how many mirrors to spread reads.
     pub width: MirrorWidth,
-    marks: FxHashMap<KeyHash, Mark>,
+    marks: SeededMap<KeyHash, Mark>,
     queries: u64,
     steadiness: Steadiness,
     /// For each cell, how much reason the current query has to visit it. All zero between queries.

@@ -5,8 +5,7 @@
 //! after each such step.
 
 use bytes::Bytes;
-use huddle_wire::{CellId, KeyHash, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, SeededMap, Time};
 
 pub(crate) struct Copy {
     pub key: Bytes,
@@ -16,9 +15,9 @@ pub(crate) struct Copy {
 
 #[derive(Default)]
 pub(crate) struct Held {
-    pub(super) copies: FxHashMap<KeyHash, Copy>,
+    pub(super) copies: SeededMap<KeyHash, Copy>,
     /// When each cell's lease ends.
-    pub(super) leased_until: FxHashMap<CellId, Time>,
+    pub(super) leased_until: SeededMap<CellId, Time>,
 }
 
 impl Held {

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::data::CopyStamp;
-use huddle_wire::{CellId, KeyHash, Time, probe};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, SeededMap, Time, probe};
 
 use super::Copies;
 use super::confirming::Confirmation;
@@ -50,7 +49,7 @@ pub(super) struct Lease {
     credit_visits: f32,
     pub items: BTreeSet<KeyHash>,
     /// The items whose value is awaited.
-    pub refilling: FxHashMap<KeyHash, Refill>,
+    pub refilling: SeededMap<KeyHash, Refill>,
     /// Those of them that are yet to be asked for.
     pub to_fill: Vec<Bytes>,
 }

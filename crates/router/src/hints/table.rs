@@ -11,8 +11,7 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 
-use huddle_wire::{CellId, KeyHash};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, SeededMap};
 
 use super::page::{self, BUCKET_BITS, FINGERPRINT_BITS, Location, Page};
 
@@ -36,7 +35,7 @@ pub struct Hints {
     entries: usize,
     entry_bytes: usize,
     /// Exact answers that overrule the pages. None means "at home".
-    exceptions: FxHashMap<KeyHash, Option<CellId>>,
+    exceptions: SeededMap<KeyHash, Option<CellId>>,
     exceptions_by_age: VecDeque<KeyHash>,
     exceptions_max: usize,
     overflowed: bool,
@@ -53,7 +52,7 @@ impl Hints {
             page_entries_max: (bytes / pages).saturating_sub(size_of::<Page>()) / size_of::<u32>(),
             entries: 0,
             entry_bytes: 0,
-            exceptions: FxHashMap::default(),
+            exceptions: SeededMap::default(),
             exceptions_by_age: VecDeque::new(),
             exceptions_max,
             overflowed: false,

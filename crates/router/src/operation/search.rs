@@ -1,10 +1,12 @@
 //! What queries and writes have in common: a [`KeySearch`] for each key, a deadline, and the list
 //! of servers contacted. Every request is sent from here, so that list is the fan-out.
 
+use std::hash::Hash;
+
 use bytes::Bytes;
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
+use huddle_wire::{CellId, KeyHash, RequestId, Seeded, SeededMap, ServerId, Time, probe};
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::in_flight::{Purpose, SentRequest};
@@ -47,26 +49,16 @@ impl Search {
         key: impl Fn(usize) -> &'key Bytes,
         shared: &Shared,
     ) -> Self {
-        const EMPTY: u32 = u32::MAX;
-        let mask = (count * 4).next_power_of_two() - 1;
-        let mut seen = vec![EMPTY; mask + 1];
-        let mut per_key: Vec<KeySearch> = Vec::with_capacity(count);
         // In a loop of their own, the keys' cache misses overlap.
         let hashes: Vec<_> = (0..count).map(|position| KeyHash::of(key(position))).collect();
-        for (position, hash) in hashes.into_iter().enumerate() {
+        let search = |(hash, earlier): (KeyHash, Option<u32>)| {
             let mut key_search = KeySearch::new(hash, shared.cluster.home(hash));
-            let mut place = hash.0 as usize & mask;
-            while seen[place] != EMPTY {
-                let earlier = seen[place] as usize;
-                if per_key[earlier].hash == hash && key(earlier) == key(position) {
-                    key_search.stage = Stage::DuplicateOf(seen[place]);
-                    break;
-                }
-                place = (place + 1) & mask;
+            if let Some(earlier) = earlier {
+                key_search.stage = Stage::DuplicateOf(earlier);
             }
-            seen[place] = position as u32;
-            per_key.push(key_search);
-        }
+            key_search
+        };
+        let per_key = hashes.into_iter().zip(earlier_positions(count, key)).map(search).collect();
         Self::from_key_searches(now, ticket, per_key, shared)
     }
 
@@ -245,5 +237,60 @@ impl Search {
         self.contacted.sort_unstable();
         self.contacted.dedup();
         std::mem::take(&mut self.contacted)
+    }
+}
+
+/// For each position, the latest one before it that has the same key. It doesn't go by the keys'
+/// hashes, which a client can make equal.
+fn earlier_positions<Key: Hash + Eq>(
+    count: usize,
+    key: impl Fn(usize) -> Key,
+) -> impl Iterator<Item = Option<u32>> {
+    let mut latest = SeededMap::with_capacity_and_hasher(count, Seeded::default());
+    (0..count).map(move |position| latest.insert(key(position), position as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::hash::Hasher;
+
+    use super::*;
+
+    /// A key that counts how often it is compared.
+    struct Counted<'a>(&'a [u8], &'a Cell<usize>);
+
+    impl Hash for Counted<'_> {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            self.0.hash(hasher);
+        }
+    }
+
+    impl PartialEq for Counted<'_> {
+        fn eq(&self, other: &Self) -> bool {
+            self.1.set(self.1.get() + 1);
+            self.0 == other.0
+        }
+    }
+
+    impl Eq for Counted<'_> {}
+
+    #[test]
+    fn a_repeated_key_points_to_its_latest_occurrence() {
+        let earlier: Vec<_> = earlier_positions(5, |position| b"abaab"[position]).collect();
+        assert_eq!(earlier, [None, None, Some(0), Some(2), Some(1)]);
+    }
+
+    #[test]
+    fn chosen_keys_are_not_compared_with_each_other() {
+        // The start makes XXH3 multiply by zero, and the end does the same to rustc-hash.
+        let (start, wipe) = (0xbe4b_a423_396c_feb8, 0xa409_3822_299f_31d0);
+        let key = |number| [start, number, 0, wipe, 0, wipe, 0, 0].map(u64::to_le_bytes).concat();
+        let (keys, comparisons) = ((0..4096).map(key).collect::<Vec<_>>(), Cell::new(0));
+        assert_eq!(KeyHash::of(&keys[0]), KeyHash::of(&keys[1]));
+
+        let counted = |position: usize| Counted(&keys[position], &comparisons);
+        assert_eq!(earlier_positions(keys.len(), counted).flatten().count(), 0);
+        assert!(comparisons.get() < 10 * keys.len(), "{} comparisons", comparisons.get());
     }
 }

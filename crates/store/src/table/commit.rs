@@ -7,7 +7,7 @@ use std::io::Write;
 
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
-use rustc_hash::FxHashSet;
+use huddle_wire::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{
@@ -49,7 +49,7 @@ pub(super) struct Commit<'f> {
     /// The last commit, unless this is the file's first.
     before: Option<&'f View>,
     /// The hashes of the keys that this one has deleted.
-    deleted: FxHashSet<u64>,
+    deleted: SeededSet<u64>,
     /// The keys whose old frames in packs have become holes.
     outdated: HashedKeys,
 }
@@ -68,7 +68,7 @@ impl<'f> Commit<'f> {
             filling: None,
             hole_bytes: 0,
             before,
-            deleted: FxHashSet::default(),
+            deleted: SeededSet::default(),
             outdated: Vec::new(),
         }
     }

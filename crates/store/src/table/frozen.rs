@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use rustc_hash::FxBuildHasher;
+use huddle_wire::Seeded;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::Layer;
@@ -19,10 +19,12 @@ use crate::{Fetch, Head, LazyKeys, Lookup};
 /// Guessed: 32 KB, which stays in the cache, and is a tenth full after 27,000 changes.
 const FILTER_WORDS: usize = 4096;
 
+type Trie<Key> = rpds::HashTrieMap<Key, Option<Bytes>, archery::ArcK, Seeded>;
+
 /// The changes of the open layer. A clone costs nothing, and stays as it is.
 #[derive(Clone)]
 pub(super) struct OpenChanges {
-    map: rpds::HashTrieMap<Bytes, Option<Bytes>, archery::ArcK, FxBuildHasher>,
+    map: Trie<Bytes>,
     /// A one-hash Bloom filter of the keys, which spares most reads a search of the map.
     ///
     /// Invariant: it has every key of the map. Bits are only ever set, and before the clone that
@@ -33,7 +35,7 @@ pub(super) struct OpenChanges {
 
 impl OpenChanges {
     pub fn new() -> Self {
-        let map = rpds::HashTrieMap::new_with_hasher_and_ptr_kind(FxBuildHasher);
+        let map = Trie::new_with_hasher_and_ptr_kind(Default::default());
         Self { map, filter: (0..FILTER_WORDS).map(|_| AtomicU64::new(0)).collect() }
     }
 
@@ -95,5 +97,44 @@ impl Lookup for Frozen {
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
         self.lender().missing(keys, bytes_max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::{Hash, Hasher};
+
+    use super::*;
+
+    static COMPARISONS: AtomicU64 = AtomicU64::new(0);
+
+    struct Counted(Bytes);
+
+    impl Hash for Counted {
+        fn hash<H: Hasher>(&self, hasher: &mut H) {
+            self.0.hash(hasher);
+        }
+    }
+
+    impl PartialEq for Counted {
+        fn eq(&self, other: &Self) -> bool {
+            COMPARISONS.fetch_add(1, Ordering::Relaxed);
+            self.0 == other.0
+        }
+    }
+
+    impl Eq for Counted {}
+
+    #[test]
+    fn chosen_keys_are_not_compared_with_each_other() {
+        // This word makes rustc-hash multiply by zero, and so forget what came before.
+        const WIPE: u64 = 0xa409_3822_299f_31d0;
+        let mut trie = Trie::new_with_hasher_and_ptr_kind(Default::default());
+        for number in 0..2000 {
+            let key = [number, WIPE, 0, WIPE, 0, 0].map(u64::to_le_bytes).concat();
+            trie.insert_mut(Counted(key.into()), None);
+        }
+        let comparisons = COMPARISONS.load(Ordering::Relaxed);
+        assert!(comparisons < 20_000, "{comparisons} comparisons");
     }
 }

@@ -16,7 +16,8 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use huddle_wire::{SeededMap, SeededSet};
+use rustc_hash::FxHashMap;
 
 /// Fewer scattered values than this are ignored. Guessed.
 pub(super) const SCATTERED_MIN: usize = 4;
@@ -67,13 +68,13 @@ pub(super) struct Grouping {
 #[derive(Default)]
 struct Sets {
     /// By key hash: the set in whose sample the key was last.
-    last_set_of: FxHashMap<u64, u32>,
+    last_set_of: SeededMap<u64, u32>,
     /// Only for sets that have been read twice.
     accounts: FxHashMap<u32, Account>,
     last_number: u32,
     /// By set: the group, and how many reads have added to it.
     groups: FxHashMap<u32, (Group, u32)>,
-    grouped: FxHashSet<u64>,
+    grouped: SeededSet<u64>,
 }
 
 struct Account {
@@ -104,7 +105,7 @@ impl Grouping {
     pub fn take(&self) -> Vec<Group> {
         let Ok(mut sets) = self.sets.lock() else { return Vec::new() };
         self.waiting_bytes.store(0, Ordering::Relaxed);
-        sets.grouped = FxHashSet::default();
+        sets.grouped = SeededSet::default();
         std::mem::take(&mut sets.groups).into_values().map(|(group, _)| group).collect()
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, btree_map, hash_map};
 use std::ops::Bound;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use huddle_wire::SeededMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Entry;
@@ -22,7 +22,7 @@ pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 pub(super) struct Layer {
     changes: BTreeMap<Bytes, Option<Bytes>>,
     /// The last change under each key's hash. It spares reads the tree, unless two keys collide.
-    by_hash: FxHashMap<u64, (Bytes, Option<Bytes>)>,
+    by_hash: SeededMap<u64, (Bytes, Option<Bytes>)>,
     bytes: usize,
 }
 

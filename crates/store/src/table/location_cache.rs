@@ -11,7 +11,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
-use rustc_hash::FxHashMap;
+use huddle_wire::SeededMap;
 
 use super::pages::Span;
 use super::view::Place;
@@ -38,9 +38,9 @@ pub(super) struct LocationCache {
 pub(super) struct Places {
     commit: u64,
     /// By key hash: the frames that stay where they are until their own pair changes.
-    in_packs: [FxHashMap<u64, CachedPlace>; SHARDS],
+    in_packs: [SeededMap<u64, CachedPlace>; SHARDS],
     /// Those that any commit may move.
-    in_leaves: FxHashMap<u64, CachedPlace>,
+    in_leaves: SeededMap<u64, CachedPlace>,
 }
 
 #[derive(Clone, Copy)]
@@ -81,8 +81,8 @@ impl Places {
 impl LocationCache {
     /// An empty location cache of this commit.
     pub fn new(commit: u64) -> Self {
-        let in_packs = std::array::from_fn(|_| FxHashMap::default());
-        let places = Places { commit, in_packs, in_leaves: FxHashMap::default() };
+        let in_packs = std::array::from_fn(|_| SeededMap::default());
+        let places = Places { commit, in_packs, in_leaves: SeededMap::default() };
         Self { commit: commit.into(), places: RwLock::new(places) }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use huddle_wire::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;
@@ -117,7 +117,7 @@ impl Writer {
         let (groups, before, commits) =
             (self.shared.grouping.take(), self.file.view(), self.next_commits());
         let dropped = self.file.commit(commits, |commit| {
-            let mut packed = FxHashSet::default();
+            let mut packed = SeededSet::default();
             for key in groups.iter().flatten().map(|key| &**key) {
                 let key_hash = xxh3_64(key);
                 let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {

@@ -2,8 +2,7 @@
 //!
 //! Invariant: no item is in two offers at once, because callers skip those that are listed here.
 
-use huddle_wire::{KeyHash, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{KeyHash, SeededMap, Time};
 
 /// No move begins while this much is on offer. Derived: every offer may be repeated in one turn,
 /// and a link must be able to queue them all.
@@ -12,7 +11,7 @@ const BYTES_MAX: u64 = 8 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct InFlight {
     /// Until when each item's writes are refused.
-    items: FxHashMap<KeyHash, Time>,
+    items: SeededMap<KeyHash, Time>,
     /// More than `items` holds, if keys share a hash.
     count: usize,
     bytes: u64,

@@ -10,8 +10,7 @@ use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::Reason;
-use huddle_wire::{KeyHash, MoveId, Time, probe};
-use rustc_hash::FxHashSet;
+use huddle_wire::{KeyHash, MoveId, SeededSet, Time, probe};
 
 use super::begin::{Ending, Route};
 use super::offers::{Contents, Offer};
@@ -26,7 +25,7 @@ use crate::state::{Command, NO_VERSION, Step};
 pub(crate) struct Deciding {
     moves: BTreeMap<MoveId, Option<Offer>>,
     /// The items of those offers.
-    items: FxHashSet<KeyHash>,
+    items: SeededSet<KeyHash>,
     new_releases: Vec<(Vec<KeyHash>, Step, Pace)>,
 }
 

@@ -9,8 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::{CellId, KeyHash, MoveId, Time};
-use rustc_hash::FxHashMap;
+use huddle_wire::{CellId, KeyHash, MoveId, SeededMap, Time};
 
 use crate::context::Context;
 use crate::leader::retry::Retry;
@@ -74,7 +73,7 @@ impl Repointing {
     }
 
     pub fn homes_moved(&mut self, homes: &[(KeyHash, CellId)]) {
-        let homes: FxHashMap<_, _> = homes.iter().copied().collect();
+        let homes: SeededMap<_, _> = homes.iter().copied().collect();
         for ((key, _), pending) in &mut self.unconfirmed {
             if let Some(&home) = homes.get(&KeyHash::of(key)) {
                 (pending.new_home, pending.retry.at) = (Some(home), Time::ZERO);
