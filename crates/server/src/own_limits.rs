@@ -35,13 +35,20 @@ impl OwnLimits {
         let budget = map.settings.move_budget;
         let lower_budget = self.move_budget.and_then(|own| {
             let MoveBudget::Items(own) = own else { return None };
-            let is_founding =
-                |it: &CellEntry| it.stage == CellStage::New && it.founding_slots.is_some();
-            let is_founder = is_first && map.cells.iter().any(is_founding);
+            // The map doesn't say whether an order set the budget, so only a member may assume so.
+            let is_member = !is_first || map.cells.iter().any(|it| self.has_served_in(it));
             let is_lower = budget == MoveBudget::Auto || own < budget.items(0);
-            is_lower.then(|| conflict("move-budget", own, budget, is_new || is_founder))
+            is_lower.then(|| conflict("move-budget", own, budget, !is_member))
         });
         lower_capacity.into_iter().chain(lower_budget).collect()
+    }
+
+    /// Whether the cell shows that this server took a map before it lost its folder. A cell starts only
+    /// with all three of its servers, but a successor may have its seat before it has any map.
+    fn has_served_in(&self, cell: &CellEntry) -> bool {
+        matches!(cell.stage, CellStage::Active | CellStage::Draining)
+            && cell.seats.seat_of(self.server).is_some()
+            && cell.seats.change.is_none_or(|change| change.successor != self.server)
     }
 }
 

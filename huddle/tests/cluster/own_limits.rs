@@ -62,3 +62,19 @@ fn an_order_replaces_the_limits_of_members_but_not_those_of_a_new_server() {
     assert_refuses(&mut cluster, 3, "this server has --move-budget 10");
     assert_eq!(cluster.servers().len(), 4);
 }
+
+#[test]
+fn a_founder_that_is_a_spare_refuses_a_lower_budget_however_late_it_gets_its_map() {
+    let mut cluster = TestCluster::start(4);
+    let servers = cluster.servers();
+    let spare = servers.iter().find(|it| it["cell"].is_null()).unwrap()["id"].as_u64().unwrap();
+    let (spare, member) = (spare as u32, (spare as u32 + 1) % 4);
+    // The member may have been given its budget before an order raised the cluster's.
+    empty(&mut cluster, member);
+    restart_with(&mut cluster, member, "--move-budget=10");
+    cluster.wait_ready().unwrap();
+    // As when its supervisor starts it again, after it has refused the founding map.
+    empty(&mut cluster, spare);
+    restart_with(&mut cluster, spare, "--move-budget=10");
+    assert_refuses(&mut cluster, spare, "this server has --move-budget 10");
+}
