@@ -25,3 +25,5 @@ In the first, `the_override_is_not_used_again_on_a_backup_from_before_it_was_giv
 
 **Review.** A review ran a folder with 0.5, then with 0.4 and the option, and then with 0.5 and the option. It acted again, which led to the rule on earlier releases.
 The override still worked in eleven recoveries of the guide, on real processes: beside dead servers and empty folders, with kept disks, without a log, an identity or a coordinator, and in a cell that waits for others.
+A second review found that a folder of 0.4 with a damaged identity still let a leftover option act: setting its disks aside gave their `lock` files a length.
+Now only the check itself does that (`nor_if_the_folder_has_lost_its_identity_since`).

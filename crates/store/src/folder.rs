@@ -134,9 +134,15 @@ pub fn is_foreign(folder: &Path, owner: u64) -> bool {
 pub fn take_over(folder: &Path) -> Result<bool, DiskError> {
     let is_inherited = fs::metadata(folder.join(LOCK)).is_ok_and(|lock| lock.len() == 0);
     if is_inherited {
-        lock(folder)?;
+        mark(&lock(folder)?)?;
     }
     Ok(is_inherited)
+}
+
+/// A length takes no room, which a full disk may not have.
+fn mark(lock: &File) -> io::Result<()> {
+    lock.set_len(LOCK_BYTES)?;
+    lock.sync_all()
 }
 
 /// Notes that the open disk has caught up, so that the kept one is no longer the better of the two.
@@ -193,11 +199,11 @@ pub(crate) fn remove_if_present(folder: &Path) -> Result<(), DiskError> {
 /// could, and a power loss must not undo a rename that this incarnation has acted on.
 pub(crate) fn lock(folder: &Path) -> Result<File, DiskError> {
     fs::create_dir_all(folder)?;
+    let is_new = !folder.join(LOCK).try_exists()?;
     let file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK))?;
-    if file.metadata()?.len() == 0 {
-        // A length takes no room, which a full disk may not have.
-        file.set_len(LOCK_BYTES)?;
-        file.sync_all()?;
+    // One that an earlier release left empty is for `take_over` to find.
+    if is_new {
+        mark(&file)?;
     }
     // A process that was just killed holds its lock a little longer.
     for _ in 0..LOCK_TRIES {

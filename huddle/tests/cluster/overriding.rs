@@ -96,6 +96,21 @@ fn the_override_is_not_used_again_after_an_earlier_release_ran_with_it() {
     use_the_override_again(&mut cluster);
 }
 
+#[test]
+fn nor_if_the_folder_has_lost_its_identity_since() {
+    let mut cluster = TestCluster::start(3);
+    (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+    let dir = &cluster.manifest.servers[0].dir;
+    fs::write(dir.join("identity"), "damaged").unwrap();
+    for disk in ["cell-0", "coordinator"] {
+        fs::File::create(dir.join(disk).join("lock")).unwrap();
+    }
+    cluster.manifest.servers[0].command.push(OVERRIDE.into());
+    cluster.restart(Process::Server(0)).unwrap();
+    wait_until("it has decided", || log_of_server_0(&cluster).contains("--trust-own-disk "));
+    assert!(log_of_server_0(&cluster).contains("is ignored"), "the override acted again");
+}
+
 // Expected to fail: bug 5.
 #[test]
 #[should_panic(expected = "the override acted again")]
