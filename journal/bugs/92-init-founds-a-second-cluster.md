@@ -21,3 +21,7 @@ Stopping those servers ends that. The shipped `gateway.toml` needs the id that `
 No rule can prevent that. Take two runs: a first founding, and this one. Until a server of the first cluster is heard, `init`, the three hosts and
 the gateway have the same options, the same empty disks and the same messages in both. They must serve in the first, so they serve in the second.
 Only an input that differs can help, and that is the id. Requiring it would stop every command line that starts a gateway today.
+
+**Review.** A review found that a router which was refused so went on to its next seed. If that was a leftover server, the rule steered it to the
+wrong cluster. It now gives up at such a refusal, and a gateway begins again with its first seed (`new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few`).
+So a seed of the right cluster no longer helps if a contested one answers first. A seed of the wrong one that answers first is still believed.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use huddle_net::{Connection, Hello, Port, Security};
+use huddle_net::{CONTESTED, Connection, Hello, Port, Security};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::ClusterId;
 use huddle_wire::{Map, ServerEntry};
@@ -30,10 +30,11 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    /// Asks the seeds in turn, over and over, until one has a map or the time is up.
+    /// Asks the seeds in turn, over and over, until one has a map, one is contested, or the time is up.
     pub async fn discover(seeds: &[String], options: &Options) -> Result<(Self, Arc<Map>), Error> {
         let deadline = Instant::now() + options.connect_timeout;
         let mut problem = format!("no answer from {}", seeds.join(", "));
+        let no_map = |reason| Error::Unavailable(format!("couldn't get the cluster map: {reason}"));
         let mut attempts = JoinSet::new();
         for seed in seeds.iter().cycle() {
             attempts.spawn(ask_seed(seed.clone(), options.clone()));
@@ -42,6 +43,8 @@ impl Dialer {
                 tokio::select! {
                     Some(Ok(attempt)) = attempts.join_next() => match attempt {
                         Ok((dialer, map)) => return Ok((Self { seeds: seeds.into(), ..dialer }, map)),
+                        // Another seed may belong to the other cluster, and know of no doubt.
+                        Err(reason) if reason.contains(CONTESTED) => return Err(no_map(reason)),
                         Err(reason) => problem = reason,
                     },
                     () = &mut pause => break,
@@ -51,7 +54,7 @@ impl Dialer {
                 break;
             }
         }
-        Err(Error::Unavailable(format!("couldn't get the cluster map: {problem}")))
+        Err(no_map(problem))
     }
 
     /// Asks every seed once more, and returns the newest map that any has of this same cluster.

@@ -28,6 +28,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// busy to greet would only be made busier by another call. Guessed; `journal/handshakes.md`
 /// measures what a short limit cost.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How the refusal begins when two clusters claim a server, and a router hasn't said which it means.
+pub const CONTESTED: &str = "two clusters claim this server";
 
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_net::{Caller, Hello, Welcome};
+use huddle_net::{CONTESTED, Caller, Hello, Welcome};
 use huddle_wire::founding::ClusterId;
 use huddle_wire::{Map, ServerId, Time};
 
@@ -55,7 +55,7 @@ impl Rivals {
             let unlisted = servers.iter().filter(|&&it| map.server(it).is_none()).count();
             if unlisted >= UNLISTED_MIN || 2 * (servers.len() - unlisted) > map.servers.len() {
                 return Err(format!(
-                    "two clusters claim this server: its folder belongs to {ours}, and server {} and \
+                    "{CONTESTED}: its folder belongs to {ours}, and server {} and \
                      others call it as part of {theirs}. Stop the servers of the one that is wrong, \
                      or give a gateway --cluster-id",
                     servers[0]

@@ -158,6 +158,14 @@ fn new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_fo
     };
     assert!(!is_refused_after(&[1, 2, 9]));
     wait_until("it refuses", || is_refused_after(&[1, 2, 3]));
+
+    // For all that a router knows, the next seed is a server of the other cluster.
+    let seeds = [host, &cluster.manifest.servers[4].peer_address];
+    wait_until("a router that is refused so asks no other seed", || {
+        let connecting = huddle_client::Client::connect(&seeds, Default::default());
+        is_refused_after(&[1, 2, 3])
+            && runtime.block_on(connecting).is_err_and(|it| it.to_string().contains("two clusters"))
+    });
 }
 
 // Expected to fail: bug 92.
