@@ -18,3 +18,7 @@ a write is unknown, the tool fails, and says that it may yet be applied.
 machine, a debug build restored 300,000 small items in 25 and 36 s, and without versions in 10 s. `HUDDLE.LOAD` gains the
 mode `WATCH`, an optional argument and the outcome `c`. Through an older gateway, a restore no longer outlasts a write of unknown outcome.
 While it still runs, a restore may write a key twice, as before.
+
+**Review.** A review restored 60,000 keys while items moved and servers were killed, through gateways of 0.3 and 0.4, and onto servers of 0.3. None was missing.
+But a cell full of tiny items could no longer be restored, since placeholders are larger than those. A batch that finds no room is now tried alone, and
+at last without the versions that don't fit (`a_restore_of_tiny_items_fits_where_they_did`).

@@ -6,10 +6,13 @@
 //! An entry whose outcome is unknown is sent again, and the first try may still arrive at any time. So
 //! each try first asks for the key's version, as `WATCH` does, and applies only to that. A late one
 //! then undoes nothing. If one that had to go without a version is left in doubt, the load fails.
+//!
+//! An absent key's version is kept in a placeholder, which may be larger than its item. So a batch that
+//! finds no room is tried again alone, and at last without the versions that don't fit.
 
 use std::fmt::{self, Display};
-use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Mutex, RwLock};
 use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -58,6 +61,16 @@ struct Unsaved {
 }
 
 type Batch = Vec<Unsaved>;
+
+/// How hard a try looks for room.
+#[derive(Clone, Copy, PartialEq)]
+enum Effort {
+    Usual,
+    /// No other batch's placeholders are in the way.
+    Alone,
+    /// Nor does a key need room for its own.
+    WithoutVersions,
+}
 
 /// Takes the entries to write.
 pub struct Sink {
@@ -113,8 +126,10 @@ fn write_all(
 ) -> anyhow::Result<Totals> {
     let (batches, totals) = (Mutex::new(batches), Mutex::new(Totals::default()));
     let next_batch = || batches.lock().expect("no thread panics").recv().ok();
+    let turns = RwLock::new(());
     cluster.in_parallel(|link| {
-        std::iter::from_fn(next_batch).try_for_each(|it| write(link, it, if_exists, &totals))
+        std::iter::from_fn(next_batch)
+            .try_for_each(|it| write(link, it, if_exists, &totals, &turns))
     })?;
     Ok(totals.into_inner().expect("no thread panics"))
 }
@@ -124,14 +139,31 @@ fn write(
     mut batch: Batch,
     if_exists: IfExists,
     totals: &Mutex<Totals>,
+    turns: &RwLock<()>,
 ) -> anyhow::Result<()> {
-    let mut last_progress = Instant::now();
+    let (mut last_progress, mut effort) = (Instant::now(), Effort::Usual);
     while !batch.is_empty() {
-        let (outcomes, error) = send(link, &batch, if_exists)?;
+        let (outcomes, error) = if effort == Effort::Usual {
+            let _turn = turns.read().expect("no thread panics");
+            send(link, &batch, if_exists, effort)?
+        } else {
+            let _turn = turns.write().expect("no thread panics");
+            send(link, &batch, if_exists, effort)?
+        };
         let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Loaded::Changed));
+        let is_full = outcomes.contains(&Loaded::Full);
         batch = totals.lock().expect("no thread panics").settle(batch, outcomes)?;
         if batch.len() < sent || lost_a_race {
             last_progress = Instant::now();
+            effort = if is_full { Effort::Alone } else { Effort::Usual };
+        } else if is_full {
+            effort = match effort {
+                Effort::Usual => Effort::Alone,
+                Effort::Alone => Effort::WithoutVersions,
+                Effort::WithoutVersions => {
+                    bail!("a cell is FULL: raise the capacity, or add a cell")
+                }
+            };
         } else {
             link.pause(last_progress, error)?;
         }
@@ -144,8 +176,12 @@ fn send(
     link: &mut Link,
     batch: &Batch,
     if_exists: IfExists,
+    effort: Effort,
 ) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
     let (mut plans, reason) = prepare(link, batch, if_exists)?;
+    if effort == Effort::WithoutVersions {
+        plans.iter_mut().filter(|plan| **plan == Err(Loaded::Full)).for_each(|it| *it = Ok(None));
+    }
     let planned = || batch.iter().zip(&plans).filter_map(|(it, plan)| Some((it, plan.ok()?)));
     let count = planned().count();
     let mut command = redis::cmd("HUDDLE.LOAD");
@@ -164,7 +200,8 @@ fn send(
         ensure!(
             *plan != Ok(None) || outcome != Loaded::Unknown,
             "a write may yet be applied, over a later one: its outcome is unknown, and its key is \
-             written very often, or the gateway or the cluster is of an earlier release"
+             written very often, or its cell is nearly full, or the gateway or the cluster is of \
+             an earlier release"
         );
         *plan = Err(outcome);
     }
@@ -218,10 +255,9 @@ impl Totals {
                 Loaded::Written => self.written += 1,
                 Loaded::Kept => self.kept += 1,
                 Loaded::Expired => self.expired += 1,
-                Loaded::Full => bail!("a cell is FULL: raise the capacity, or add a cell"),
                 Loaded::TooLarge => bail!("the cluster refused an item as too large"),
                 Loaded::Changed => left.push(Unsaved { races_lost: entry.races_lost + 1, ..entry }),
-                Loaded::Unavailable | Loaded::Unknown => {
+                Loaded::Full | Loaded::Unavailable | Loaded::Unknown => {
                     self.sent_again += u64::from(outcome == Loaded::Unknown);
                     left.push(entry);
                 }

@@ -189,6 +189,26 @@ fn a_restore_that_does_not_fit_fails_and_goes_on_once_there_is_room() {
     fetch(&mut cluster.redis(), &keys);
 }
 
+/// The placeholder that gives an absent key a version is larger than these items.
+#[test]
+fn a_restore_of_tiny_items_fits_where_they_did() {
+    let cluster =
+        TestCluster::start_with(3, |options, _| options.settings.capacity = Some(1 << 20));
+    let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
+    for keys in keys("item", 100_000).chunks(1000) {
+        let items: Vec<_> = keys.iter().map(|key| (key, "v")).collect();
+        if redis.mset::<_, _, ()>(&items).is_err_and(|it| it.code() == Some("FULL")) {
+            break;
+        }
+    }
+    wait_until("there is some slack", || redis.del::<_, ()>(keys("item", 10)).is_ok());
+    report(&cluster, "backup --to", &path);
+    wait_until("it is empty", || cmd("FLUSHALL").exec(&mut redis).is_ok());
+    report(&cluster, "restore --from", &path);
+    let count = eventually("a count", || cmd("DBSIZE").query::<usize>(&mut redis).ok());
+    assert_eq!(count, entries_of(&path).len());
+}
+
 fn fixtures_folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
 }
