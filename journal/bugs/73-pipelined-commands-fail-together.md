@@ -19,3 +19,4 @@ three eighths of its deadline early, so it may save fewer of them.
 
 **Review.** A review found that pipelined scripts still shared a deadline: of 40 that took 0.15 s each on one key, 18 got `UNAVAILABLE`. Those that a deadline left out now get
 a new one (`pipelined_scripts_do_not_fail_for_the_time_that_those_before_them_took`). The metrics count such a try as a failure. Pipelines of 90,000 small commands, and of 150 MB, succeeded on a busy cluster.
+A second review read the new rounds for a script that could run twice, or overtake another, and found none.
