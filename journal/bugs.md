@@ -900,6 +900,8 @@ could take all of a follower's 1,024 places. Without a lease it then refused rea
 
 ## Open
 
+This is how 0.4 was left. [The later list](bugs/README.md) has what became of these.
+
 **Five scenarios of [the audit](independent-audit.md) fail,** none with a wrong answer: `dead_pipelines`, `huge_writes`, `huge_writes_and_faults`, `loud_sets` and `loud_sets_limited`.
 
 **In a surge of five times its capacity, a simulated cluster can answer just under the 80% that the check demands.** Seed 1092840 answers 79%, and seed 2064720 with `--death` just under 80%.

@@ -50,8 +50,13 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [42](42-frozen-clock-gives-old-values.md) | A machine that was paused with its clock gives old values | fixed |
 | [43](43-tls-hellos.md) | A stranger with no certificate stops a cell by replaying one TLS hello | fixed |
 | [44](44-readable-logs.md) | Any local user can read values in the log | fixed |
+| [45](45-small-items-fill-every-disk.md) | Small items fill the advised disks, and the cell's servers crash at every start | fixed |
 | [46](46-gateway-memory.md) | A gateway's memory has no bound | **fixed in part** |
+| [47](47-chosen-keys-stall.md) | Chosen keys stall all three replicas, or a gateway's thread | fixed |
+| [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | **open** |
 | [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | **open** |
+| [50](50-colliding-keys-read-without-a-bound.md) | With chosen keys, one `MGET` takes a server's memory without a bound | fixed |
+| [51](51-patterns-hang-a-gateway.md) | A pattern hangs a gateway's thread | fixed |
 | [52](52-strangers-at-a-tls-gateway.md) | Strangers at a TLS gateway escape their limits on memory and time | fixed |
 | [53](53-slow-log-and-shipped-password.md) | Any client can silence the slow log; the shipped files send the clients' password over plain HTTP | fixed |
 | [54](54-restart-after-damage.md) | The restart after damage fails after an upgrade, and keeps a deleted disk's space; a full disk is called broken | fixed |
@@ -71,9 +76,12 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [68](68-quick-scripts-starve.md) | Quick scripts starve together, and one takes two deadlines | fixed |
 | [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | **open** |
 | [70](70-coordinators-in-another-order.md) | One start with `--coordinators` in another order costs the coordinator a host for good | fixed |
+| [71](71-much-evidence-and-no-leader-lasts.md) | With a large `--evidence-bytes`, no leader lasts | fixed |
+| [72](72-a-cell-that-no-gateway-can-reach.md) | `add-cell` gives keys to servers that no gateway can reach | **fixed in part** |
 | [73](73-pipelined-commands-fail-together.md) | Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal | fixed |
 | [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | **open** |
 | [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **open** |
+| [76](76-a-returned-spare-is-passed-over.md) | Two replicas share a rack beside a spare in the right one | fixed |
 | [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | **open** |
 | [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **open** |
 | [79](79-damaged-header-ends-a-server.md) | Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED` | fixed |
