@@ -12,6 +12,7 @@ use std::sync::Arc;
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::replica::{Incarnation, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Group, Map, Seats, probe};
 
@@ -155,8 +156,12 @@ impl World {
             let mut replicas = holders(seats).into_iter().filter_map(|it| self.replica(it, group));
             replicas.any(Replica::leads)
         };
-        // The word of a cell that is being added is never enough (bug 29).
-        let mut vouchers = map.live_cells().filter(|(_, entry)| !entry.is_being_added());
+        // A cell that is being added helps only if enough started ones vouch too (bug 29).
+        let started = || map.live_cells().filter(|(_, entry)| !entry.is_being_added());
+        let others = started().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
+        let led = others.filter(|&other| other.0 != group && is_led(other)).count();
+        let has_enough = led >= vouchers_needed(started().count());
+        let mut vouchers = map.live_cells().filter(|(_, it)| has_enough || !it.is_being_added());
         self.could_serve(group, seats)
             && !vouchers.any(|(cell, entry)| self.serves(Group::Cell(cell), entry.seats))
             && !cells.all(is_led)
