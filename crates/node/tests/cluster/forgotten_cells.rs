@@ -69,3 +69,72 @@ fn a_cell_whose_removal_a_rebuild_forgot_holds_nothing_up() {
         shop.read(ITEMS);
     }
 }
+
+/// Cell 2 has given a seat to server 9. The rebuild forgets that, and seats server 9 in cell 0.
+fn seat_the_forgotten_successor_elsewhere() -> Shop {
+    let mut shop = Shop::open(10, 9);
+    shop.wait_until("the spare is in the map", |it| it.map().servers.len() == 10);
+    let before = shop.map();
+    shop.order(Order::Replace(ServerId(7))).unwrap();
+    shop.trade_for(seconds(5));
+    (6..9).for_each(|server| shop.kill(server));
+    shop.wipe(9);
+    lose_coordinator(&mut shop);
+    rebuild_from(&mut shop, &before);
+    shop.start(9);
+    shop.run(seconds(5));
+    order(&mut shop, Order::Replace(ServerId(1))).unwrap();
+    shop.run(seconds(10));
+    [6, 8].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    shop
+}
+
+#[test]
+fn replacing_a_forgotten_successor_that_sits_elsewhere_brings_its_cell_back() {
+    let mut shop = seat_the_forgotten_successor_elsewhere();
+    order(&mut shop, Order::Replace(ServerId(9))).unwrap();
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+// Expected to fail: bug 95. No map may seat a server twice, so the later seats aren't taken.
+#[test]
+#[should_panic(expected = "two sound servers don't serve")]
+fn a_cell_whose_forgotten_successor_sits_elsewhere_serves_again() {
+    let mut shop = seat_the_forgotten_successor_elsewhere();
+    let now = shop.now;
+    assert!([6, 8].iter().all(|&it| shop.node(it).is_ready(now)), "two sound servers don't serve");
+}
+
+/// Cell 2 is drained and stopped, and the rebuild forgets even that its drain began.
+fn forget_a_whole_drain() -> Shop {
+    let mut shop = Shop::open(9, 9);
+    let before = shop.map();
+    shop.order(Order::DrainCell(CellId(2))).unwrap();
+    shop.trade_until("it is removed", |it| it.is_removed(CellId(2)));
+    shop.run(seconds(5));
+    (6..9).for_each(|server| shop.kill(server));
+    lose_coordinator(&mut shop);
+    rebuild_from(&mut shop, &before);
+    shop
+}
+
+#[test]
+fn writing_off_a_cell_whose_whole_drain_was_forgotten_loses_nothing() {
+    let mut shop = forget_a_whole_drain();
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+// Expected to fail: bug 95. Only a cell that the rebuilt map calls draining is removed again.
+#[test]
+#[should_panic(expected = "waited in vain until it is removed again")]
+fn a_cell_whose_whole_drain_was_forgotten_is_removed_again() {
+    let mut shop = forget_a_whole_drain();
+    (6..9).for_each(|server| shop.start(server));
+    shop.wait_until("it is removed again", |it| it.map().live_cells().count() == 2);
+}
