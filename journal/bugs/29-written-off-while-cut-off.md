@@ -18,3 +18,5 @@ nine or more, or before the format is 7. `huddle admin write-off` says so in tho
 **Review.** A review found a hole. In a cluster of two cells, one server that was only cut off kept its pass for ever, and shared it when its written-off peers booted. Now a pass is renewed only
 while a server of the same cell answers (`one_server_that_was_only_cut_off_keeps_no_pass_…`). So a cell that has had two servers down for 8 s needs the other cells' word again, as after a restart.
 On real processes under load, a cell of three was written off while dead, paused and cut off, and then came back. No answer was wrong.
+A second review restarted and emptied servers in turn, in a lone cell and beside a dead one, and the cell went on. It confirmed the cost: if the only other cell is dead too, a cell that had two servers
+down for 8 s waits for a write-off or the override.

@@ -11,3 +11,5 @@
 **Test.** `no_lower_capacity_is_confirmed_beside_a_written_off_disk`, in `crates/node/tests/cluster/rebuilds.rs`.
 
 **Cost.** If such a machine is gone, a server with its id must run on an empty folder, anywhere, while the order is given. The refusal says so.
+
+**Review.** A second review tried the way out, with three other machines under the lost ids. The order was confirmed.

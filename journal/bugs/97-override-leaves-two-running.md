@@ -15,4 +15,7 @@ So the guide says to stop them, and move their folders aside. Left to try: recor
 
 **Test.** `two_servers_that_were_cut_off_during_the_override_…`, in `crates/node/tests/cluster/overrides.rs`. The one with a restart is expected to fail.
 
-**Cost.** None.
+**Cost.** A new wait. Two servers of a *sound* cell can both seem to have missed an override, if one was down and the other comes back from an old backup. If the third dies within 8 s, they stop until
+it returns, or one of them is restarted.
+
+**Review.** A second review tried a peer's death just after such a server's return, two overrides in a row, an override on a disk that had missed one, and a new cell that was down. It found only that wait.

@@ -121,6 +121,22 @@ fn two_servers_that_were_cut_off_during_the_override_serve_only_beside_the_third
     shop.read(ITEMS);
 }
 
+#[test]
+fn a_server_of_a_sound_cell_that_missed_an_override_goes_on_when_a_peer_dies() {
+    for delay in [1, 5, 12] {
+        let mut shop = Shop::open(9, 9);
+        shop.kill(8);
+        kill_one_of_cell_1(&mut shop);
+        override_with_old_disk(&mut shop);
+        shop.run(seconds(20));
+        shop.start(8);
+        shop.run(seconds(delay));
+        shop.kill(7);
+        shop.run(seconds(30));
+        shop.read(ITEMS);
+    }
+}
+
 // Expected to fail: bug 97. Their disks don't record that they missed the override.
 #[test]
 #[should_panic(expected = "the old pair serves")]
