@@ -60,7 +60,7 @@ The one that restarts can't tell that from being a backup beside an emptied form
 
 ## Eras
 
-Old disks can only go on by a start without a leader, so each such start draws a random name. The group remembers its last eight. A disk has *forked* if it took
+Old disks can only go on by a start without a leader, so each such start draws a random name. Replicas tell each other of them, and remember the last 32, which is ten starts of the whole group. An older one is taken on trust. A disk has *forked* if it took
 entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
 
 A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A sound replica takes nothing from
@@ -77,9 +77,10 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
 - A stand-in at another address is heard after 3 s. So a replica that has heard neither peer for 2.4 s goes on only if a peer still has the same token for it, and otherwise rejoins.
   One that greets again after another has is told so by a mark in its token, which a peer forgets when it restarts.
 - A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
+- One that joins beside an empty disk and no leader begins an era by itself, so that successors in format 7 can tell a revived backup from before the upgrade.
 - A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. B's disk stands in only for its first incarnation.
 
-**Left open,** for want of lives and eras: two machines with one id that both run and both rejoin (bug 4), and bug 3's old group, if its backup is from before the upgrade's end. Nothing stops that one.
+**Left open,** for want of lives and eras: two machines with one id that both run and both rejoin (bug 4), and bug 3's old group, if it meets its successors while the upgrade is still under way.
 
 ## What no running server can know
 

@@ -8,6 +8,7 @@
 
 **Fix.** It answers only with [a floor](../rejoining.md#floors) that covers the former holder, and reaches that before it joins. A cell's former holder opens its replica again after a restart.
 A server that gets its own seat back counts as a successor.
+During an upgrade, a successor that crashes between saving the map and its replica's first sync counts as an empty disk, and so as the group's one bad disk.
 
 **Test.** In `crates/replica/tests/group`: `successors::an_old_disk_beside_a_successor_waits_for_the_former_holder`, `…gets_its_seat_back…`, and the seeded
 `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.

@@ -8,7 +8,7 @@
 
 **Fix.** The empty disk waits for the coordinator, or in the coordinator's own group for [a server outside it](../rejoining.md#confirmation). If the old group goes on even so,
 it [stops when it meets a successor](../rejoining.md#eras), and the sound disks take neither its log nor its map.
-It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know). If it went on below format 7, it isn't stopped.
+It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know). While an upgrade is still under way, it isn't stopped.
 
 **Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
 `crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** Two survivors that have both restarted wait 6 s for the third. If they have gone on, [they stop when it returns](../rejoining.md#eras), and it takes nothing from them.
 Until then they serve old values: [none can know](../rejoining.md#what-no-running-server-can-know).
-Still open: if they give its seat away first, its disk is deleted. With backups from before the upgrade they may not wait. While an upgrade is under way, they stop only if they haven't restarted again.
+Still open: if they give its seat away first, its disk is deleted. Nor are they noticed if the whole group has started over ten times since the backups. With backups from before the upgrade they may not wait. While an upgrade is under way, they stop only if they haven't restarted again.
 
 **Test.** In `crates/replica/tests/group`: `forks::`. There `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail.
 

@@ -23,7 +23,7 @@
 //! `journal/exclusion.md`.
 
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::replica::{Exclusion, ExclusionStage as Stage};
+use huddle_wire::replica::{Era, Exclusion, ExclusionStage as Stage};
 use huddle_wire::{Time, probe};
 
 use crate::{Seat, Timing, third_seat};
@@ -35,6 +35,8 @@ pub(crate) type Records = [Exclusion; 3];
 pub(crate) struct Exclusions {
     timing: Timing,
     records: Records,
+    /// The latest [era](crate::lineage), which travels with the records.
+    era: Era,
     peers: [Peer; 3],
 }
 
@@ -46,6 +48,7 @@ struct Peer {
     /// The records on its disk, and its term when it last reported them.
     saved: Records,
     term: u64,
+    era: Era,
     report_at: Time,
 }
 
@@ -60,7 +63,12 @@ pub(crate) struct Disks {
 
 impl Exclusions {
     pub fn new(now: Time, timing: Timing, records: Records) -> Self {
-        Self { timing, records, peers: [Peer { expected_since: now, ..Peer::default() }; 3] }
+        Self {
+            timing,
+            records,
+            era: Era::default(),
+            peers: [Peer { expected_since: now, ..Peer::default() }; 3],
+        }
     }
 
     pub fn records(&self) -> Records {
@@ -94,6 +102,16 @@ impl Exclusions {
 
     pub fn note_report(&mut self, peer: Seat, term: u64, saved: Records) {
         (self.peers[peer].saved, self.peers[peer].term) = (saved, term);
+    }
+
+    /// A claim may have reached only this replica. Its era would later pass for a fork, unless the
+    /// peers are told.
+    pub fn note_own_era(&mut self, era: Era) {
+        self.era = era;
+    }
+
+    pub fn note_peers_era(&mut self, peer: Seat, era: Era) {
+        self.peers[peer].era = era;
     }
 
     /// The peer has restarted or been replaced, so its disk may no longer hold what it reported.
@@ -151,8 +169,9 @@ impl Exclusions {
     pub fn report_due(&self, peer: Seat) -> Time {
         let is_changing =
             |it: &Exclusion| matches!(it.stage, Stage::Excluding | Stage::Readmitting);
-        let is_wanted =
-            self.peers[peer].saved != self.records || self.records.iter().any(is_changing);
+        let is_wanted = self.peers[peer].saved != self.records
+            || self.peers[peer].era < self.era
+            || self.records.iter().any(is_changing);
         if is_wanted { self.peers[peer].report_at } else { Time::NEVER }
     }
 

@@ -73,8 +73,8 @@ pub struct Lineage {
     pub eras: [Era; ERAS_KEPT],
 }
 
-/// How many eras are remembered. Guessed: more than a group sees while a backup is kept.
-pub const ERAS_KEPT: usize = 8;
+/// How many eras are remembered. Guessed: ten starts of a whole group, which begin up to three each.
+pub const ERAS_KEPT: usize = 32;
 
 /// The time since a replica started beside no leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -43,6 +43,7 @@ impl Replica {
             }
             self.adopt_exclusions(report.records);
             self.exclusions.note_report(peer, term, report.records);
+            self.exclusions.note_peers_era(peer, lineage.unwrap_or_default().eras[0]);
         }
         if !report.is_reply {
             self.report_exclusions(peer, true);
@@ -52,6 +53,9 @@ impl Replica {
     pub(super) fn advance_exclusions(&mut self) {
         if !self.is_seated() {
             return;
+        }
+        if self.format_version.is_at_least_0_5() {
+            self.exclusions.note_own_era(self.state.lineage.eras[0]);
         }
         for seat in self.peers() {
             if self.exclusions.stage(seat) != Stage::Included {

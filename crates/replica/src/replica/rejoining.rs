@@ -137,6 +137,7 @@ impl Replica {
             return self.claim_life(answers);
         }
         if let Some(plan) = safe_plan {
+            self.begin_era_without_life(&answers, own);
             return self.follow_plan(plan, self.seat_change_entry());
         }
         // The override also does without the missing replica's consent to a readmission.

@@ -4,14 +4,17 @@
 //!   peers, so it goes on only if a peer still has the same token for it.
 //! - One that joined on its partner's word is *unchecked* until that exclusion ends. If it turns out
 //!   to have ended before, both disks were old.
+//! - One that joins beside an empty disk and no leader begins an era, which it can tell nobody yet.
+//!   So it drops that era if a seat changes hands before the upgrade has ended.
 //!
 //! It leaves out two processes with one id that rejoin at once.
 
-use huddle_wire::replica::{ExclusionStage as Stage, Token};
+use huddle_wire::replica::{ExclusionStage as Stage, ReplicaStatus, Token};
 use huddle_wire::{Time, probe};
 
 use super::Replica;
-use crate::Seat;
+use crate::catch_up::rejoin::Answers;
+use crate::{Seat, lineage};
 
 /// After this many leases without a peer, a replica suspects a stand-in. Derived: less than the 3 s
 /// after which its peers listen to another machine with its id.
@@ -57,6 +60,15 @@ impl Replica {
             self.guards.solitude_ends = Time::NEVER;
             self.suspect_stand_in();
         }
+        let latest = self.state.lineage.eras[0];
+        let is_outdated = latest.count > 0 && latest.generation < self.state.seats.generation;
+        // Lives show that these eras were shared: the caller may not have named the format yet.
+        if is_outdated
+            && !self.format_version.is_at_least_0_5()
+            && self.state.lineage.lives == [0; 3]
+        {
+            (self.state.lineage.eras, self.state.written_era) = Default::default();
+        }
         if !self.guards.is_unchecked && !self.state.wrote_unchecked {
             return;
         }
@@ -65,6 +77,16 @@ impl Replica {
         } else if self.format_version.is_at_least_0_5() && self.joined() && self.life.is_none() {
             // An upgrade ends only while all three are up, so its disk is likely to be from before that.
             self.begin_incarnation();
+        }
+    }
+
+    /// These may be a backup from before the upgrade, and former members of its group.
+    pub(super) fn begin_era_without_life(&mut self, answers: &Answers, own: ReplicaStatus) {
+        let has_empty_disk = !own.trusted || answers.any(|it| !it.trusted);
+        let has_data = !own.is_blank || answers.any(|it| !it.is_blank);
+        if self.life.is_none() && has_empty_disk && has_data && !answers.any(|it| it.leads) {
+            let generation = self.state.seats.generation;
+            lineage::begin_era(&mut self.state.lineage, generation, &mut self.random);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
-use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::replica::{Body, Era, Lineage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -113,9 +113,14 @@ fn one_old_disk_from_a_restart_beside_an_exclusion_is_not_taken_for_a_fork() {
 
 #[test]
 fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
-    let mut group = Group::started();
+    [WIRE_VERSION, FormatVersion(6)].into_iter().for_each(revive_beside_two_successors);
+}
+
+fn revive_beside_two_successors(format_of_backup: FormatVersion) {
+    let mut group = Group::started_in(format_of_backup);
     group.write(5);
     let backup = group.servers[0].disk.image();
+    group.end_upgrade();
     let successors = [1, 2].map(|seat| {
         group.crash(seat);
         let successor = group.hand_over_by(seat, Position::default());
@@ -128,9 +133,11 @@ fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
     // Server 1 never heard that it was replaced, and server 2 has forgotten it.
     successors.into_iter().for_each(|server| group.crash(server));
     group.wipe(2);
+    group.format_version = format_of_backup;
     restore(&mut group, 0, backup);
     (1..3).for_each(|server| group.start(server));
     go_on_apart(&mut group, &[0, 1, 2]);
+    group.end_upgrade();
 
     successors.into_iter().for_each(|server| group.start(server));
     group.run(1000);
@@ -179,4 +186,52 @@ fn sound_disks_do_not_fork_on_an_era_in_which_nobody_joined() {
         let waits = [0, 1].map(|server| group.replica(server).wait());
         assert!(!waits.contains(&Some(Wait::Forked)), "seed {seed}: {waits:?}");
     }
+}
+
+#[test]
+fn two_old_disks_stop_even_if_the_real_group_has_had_a_few_power_cuts() {
+    let mut unnoticed = Vec::new();
+    for power_cuts in 0..9 {
+        let mut group = Group::started();
+        group.crash(2);
+        group.run(10_000);
+        let backups = [0, 1].map(|server| group.servers[server].disk.image());
+        group.start(2);
+        group.settle();
+        for _ in 0..power_cuts {
+            (0..3).for_each(|server| group.start(server));
+            group.write(1);
+            group.settle();
+        }
+        group.crash(2);
+        backups.into_iter().enumerate().for_each(|(it, image)| restore(&mut group, it, image));
+        go_on_apart(&mut group, &[0, 1]);
+        group.servers[2].is_unchecked = true;
+        group.start(2);
+        group.run(5000);
+        unnoticed.extend((group.replica(0).wait() != Some(Wait::Forked)).then_some(power_cuts));
+    }
+    assert_eq!(unnoticed, []);
+}
+
+#[test]
+fn a_sound_disk_does_not_fork_on_a_claim_that_only_it_has_heard() {
+    let mut group = Group::started();
+    let lost = group.run_losing(100, (2, 0), |it| matches!(it, ReplicaMessage::Linked { .. }));
+    let ReplicaMessage::Linked { token, term, .. } = lost[0].2 else { unreachable!() };
+    let mut lineage = Box::<Lineage>::default();
+    lineage.eras[0] = Era { count: 10, name: 1, generation: 0 };
+    group.deliver((2, 0, ReplicaMessage::Linked { token, term, body: Body::Claim(lineage) }));
+    group.cuts.insert((0, 2));
+    group.run(300);
+    group.heal();
+    group.write(5);
+    group.run(300);
+
+    group.crash(0);
+    let successor = group.hand_over(2);
+    group.wait_until("the successor joins", |group| group.joined(successor));
+    group.start(0);
+    group.run(3000);
+    assert_eq!(group.replica(0).wait(), None);
 }

@@ -89,6 +89,12 @@ impl Group {
         group
     }
 
+    pub fn end_upgrade(&mut self) {
+        self.format_version = WIRE_VERSION;
+        let running = self.servers.iter_mut().filter_map(|it| it.replica.as_mut());
+        running.for_each(|replica| replica.set_format_version(WIRE_VERSION));
+    }
+
     pub fn start(&mut self, server: usize) {
         self.servers[server].start(self.random.random(), self.format_version);
     }

@@ -1,15 +1,9 @@
 //! Rejoining while the cluster still uses an earlier format, and just after.
 
 use huddle_replica::Wait;
-use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+use huddle_wire::version::FormatVersion;
 
 use crate::group::Group;
-
-fn end_upgrade(group: &mut Group) {
-    group.format_version = WIRE_VERSION;
-    let running = group.servers.iter_mut().filter_map(|it| it.replica.as_mut());
-    running.for_each(|replica| replica.set_format_version(WIRE_VERSION));
-}
 
 fn longest_without_leader(group: &mut Group, millis: u64) -> u64 {
     let (mut longest, mut gap) = (0, 0);
@@ -33,7 +27,7 @@ fn one_death_long_after_an_upgrade_beside_a_dead_server_stops_nothing() {
     }
     group.start(2);
     group.settle();
-    end_upgrade(&mut group);
+    group.end_upgrade();
     group.write(5);
     group.run(60_000);
 
@@ -126,7 +120,7 @@ fn two_backups_from_before_the_upgrade_stop_when_the_third_returns() {
         let backups = [0, 1].map(|server| group.servers[server].disk.image());
         group.start(2);
         group.settle();
-        end_upgrade(&mut group);
+        group.end_upgrade();
         group.write(5);
 
         (0..3).for_each(|server| group.crash(server));
@@ -140,7 +134,7 @@ fn two_backups_from_before_the_upgrade_stop_when_the_third_returns() {
         if restarts {
             (0..2).for_each(|server| group.start(server));
         }
-        end_upgrade(&mut group);
+        group.end_upgrade();
         group.start(2);
         group.run(20_000);
         assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
