@@ -13,7 +13,7 @@ mod status;
 mod vouching;
 mod waiting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use huddle_cell::Cell;
@@ -28,6 +28,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::mirroring::Holders;
+use self::vouching::UnansweredCall;
 use crate::duplicates::Duplicates;
 use crate::fence::Fence;
 use crate::identity::Identity;
@@ -51,6 +52,8 @@ pub struct Node {
     last_writes: LastWrites,
     replicas: Replicas,
     roll_call: RollCall,
+    /// At most one of each server.
+    unanswered_calls: BTreeMap<ServerId, UnansweredCall>,
     fence: Fence,
     /// Since when its cell has been able to serve, if that awaits the recovery after an override.
     reconciling_since: Option<Time>,
@@ -84,6 +87,7 @@ impl Node {
             last_writes: LastWrites::default(),
             replicas,
             roll_call,
+            unanswered_calls: BTreeMap::new(),
             fence: Fence::default(),
             reconciling_since: None,
             witnesses: Witnesses::default(),

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use huddle_replica::ReadCheck;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::PASS_SPAN;
@@ -14,8 +15,17 @@ use huddle_wire::{CellId, Group, ServerId, Time};
 use super::Node;
 use crate::roll_call::Answer;
 
+/// A roll call that a leader answers once a peer has confirmed its lead. Its lease is no proof: its
+/// clock may have stood still while a successor logged the asker's write-off.
+pub(super) struct UnansweredCall {
+    cell: CellId,
+    nonce: u64,
+    check: ReadCheck,
+}
+
 impl Node {
     pub(super) fn advance_roll_call(&mut self, now: Time) {
+        self.answer_confirmed_calls(now);
         let Some((cell, map)) = self.seated_cell().zip(self.membership.map()) else { return };
         self.roll_call.set_cell(cell);
         // A cluster's first cells needn't wait for each other to start.
@@ -57,15 +67,40 @@ impl Node {
             let left = self.roll_call.pass_left(now);
             return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
         }
-        // A server of 0.4 waits for two answers from a cell.
+        let may_vouch = own.replica().may_read(now) && !own.has_written_off(cell);
+        // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
         let wants_followers = !asker.versions.supported.newest.is_at_least_0_5();
-        let replica = own.replica();
-        let is_current = replica.may_read(now) && (replica.leads() || wants_followers);
-        if own.id() == cell || (is_current && !own.has_written_off(cell)) {
-            let has_pass = self.roll_call.has_pass(now);
-            self.fence.note_vouched(now, cell);
-            self.send(asker.server, PeerMessage::RollCallAnswer { cell, nonce, has_pass });
+        if own.id() == cell || (may_vouch && wants_followers) {
+            self.vouch(now, asker.server, cell, nonce);
+        } else if may_vouch
+            && own.replica().leads()
+            && let Some(own) = self.cell_mut()
+            && let Some(check) = own.replica_mut().request_read_check(now)
+        {
+            // The first is kept, or a slow peer would never be in time for any.
+            let call = UnansweredCall { cell, nonce, check };
+            self.unanswered_calls.entry(asker.server).or_insert(call);
         }
+    }
+
+    /// Those that it can't answer are dropped. Their servers ask again by themselves.
+    fn answer_confirmed_calls(&mut self, now: Time) {
+        for (asker, call) in std::mem::take(&mut self.unanswered_calls) {
+            let Some(own) = self.cell().filter(|it| it.replica().may_read(now)) else { return };
+            if !own.replica().leads() || own.has_written_off(call.cell) {
+                continue;
+            }
+            match own.replica().has_confirmed_lead(call.check) {
+                true => self.vouch(now, asker, call.cell, call.nonce),
+                false => _ = self.unanswered_calls.insert(asker, call),
+            }
+        }
+    }
+
+    fn vouch(&mut self, now: Time, asker: ServerId, cell: CellId, nonce: u64) {
+        let has_pass = self.roll_call.has_pass(now);
+        self.fence.note_vouched(now, cell);
+        self.send(asker, PeerMessage::RollCallAnswer { cell, nonce, has_pass });
     }
 
     pub(super) fn handle_roll_call_answer(

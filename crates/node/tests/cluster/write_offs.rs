@@ -23,14 +23,14 @@ pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
     });
 }
 
-fn write_off(shop: &mut Shop, cells: &[u16]) {
+pub fn write_off(shop: &mut Shop, cells: &[u16]) {
     shop.run(seconds(11));
     cells.iter().for_each(|&cell| _ = order(shop, Order::WriteOffCell(CellId(cell))).unwrap());
     shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
 }
 
 /// Checks for a while that none of these servers would let a router's request through.
-fn assert_serve_nothing(shop: &mut Shop, servers: Range<u32>) {
+pub fn assert_serve_nothing(shop: &mut Shop, servers: Range<u32>) {
     let end = shop.now + seconds(10);
     while shop.now < end {
         shop.step();
