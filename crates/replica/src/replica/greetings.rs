@@ -102,6 +102,10 @@ impl Replica {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
+        if status.leads {
+            let Some(is_proven) = self.may_claim_lead(peer, incarnation) else { return };
+            status.leads = is_proven;
+        }
         status.last = status.last.max(self.state.floor.unwrap_or_default());
         let at_once = self.records_to_answer_with_at_once();
         let mut exclusions = at_once.unwrap_or(self.exclusions.records());
@@ -201,7 +205,7 @@ impl Replica {
         if peer != self.seat {
             self.note_welcome_for_succession(peer, answer.status);
         }
-        // A leader's lease shows that these seats are the group's present ones.
+        // A leader has made sure that these seats are the group's present ones.
         self.doubts_seats &= !answer.status.leads;
         let shown_life = lineage.map(|it| it.lives[self.seat]);
         let ignores_it = planted::is_on(Bug::IgnoreLaterLife) && shown_life > self.life;

@@ -10,6 +10,7 @@ mod catch_up_driver;
 mod exclusion_driver;
 mod follower;
 mod greetings;
+mod lead_proofs;
 mod leader;
 mod lineage_driver;
 mod peers;
@@ -29,6 +30,7 @@ use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::lead_proofs::LeadProof;
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -97,6 +99,7 @@ pub struct Replica {
     stragglers: Stragglers,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
+    lead_proofs: [Option<LeadProof>; 3],
     /// When it last sent a ping, in any term.
     pinged_at: Time,
     leader_progress: LeaderProgress,
@@ -124,6 +127,7 @@ impl Replica {
             phase: Phase::Unseated,
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
+            lead_proofs: [None; 3],
             pinged_at: now,
             receiver: Receiver::new(fencing.incarnation()),
             follower_leases: FollowerLeases::new(fencing.incarnation()),
@@ -246,6 +250,7 @@ impl Replica {
             self.advance_follower();
         }
         self.advance_read_checks();
+        self.send_owed_welcomes();
         self.advance_exclusions();
         let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
         self.resignation.advance(now, self.config.timing, is_leader, knows_leader);

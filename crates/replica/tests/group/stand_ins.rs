@@ -47,6 +47,7 @@ fn it_does_so_even_if_its_peers_have_restarted_since() {
         // During an upgrade only the first machine's clock can tell it.
         group.run(if format_version == WIRE_VERSION { 0 } else { 3000 });
         group.isolate(1);
+        group.wait_until("server 1 doesn't lead", |group| group.leader() != Some(1));
         group.write(5);
         assert_it_waits_for_server_0(group);
     }

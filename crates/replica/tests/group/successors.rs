@@ -39,6 +39,31 @@ fn an_old_disk_beside_a_successor_waits_for_the_former_holder() {
 }
 
 #[test]
+fn a_successor_does_not_take_a_thawed_leaders_log_for_all_that_was_saved() {
+    let mut group = Group::started();
+    assert_eq!(group.leader(), Some(0));
+    let backup = group.servers[1].disk.image();
+    let frozen = group.servers[0].replica.take();
+    group.servers[0].clock_rate = 0;
+    group.write(5);
+
+    [1, 2].into_iter().for_each(|server| group.crash(server));
+    group.servers[1].disk.restore(backup);
+    let successor = group.hand_over_by(2, Position::default());
+    group.start(1);
+    group.run(1000);
+    // The checker would object to its lease.
+    let thawed = &mut group.servers[0];
+    (thawed.replica, thawed.clock_rate, thawed.is_unchecked) = (frozen, 1000, true);
+    group.run(20_000);
+    assert_eq!(group.replica(successor).wait(), Some(Wait::FormerDisk(ServerId(2))));
+
+    group.servers[0].is_unchecked = false;
+    group.start(2);
+    group.settle();
+}
+
+#[test]
 fn a_dead_servers_successor_needs_nothing_from_it_after_a_power_cut() {
     for dead_millis in [1000, 10_000] {
         let mut group = Group::started();
