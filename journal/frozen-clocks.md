@@ -38,8 +38,8 @@ followers send readers to the leader, which checks with a ping. An old *program*
 |---|---|
 | writes, moves, `WATCH`, a script's result | They are judged in the log, so no clock matters. A script's snapshot is a read. |
 | the move budget | A permit cools by the coordinator's clock, which is then slow, so fewer items move. |
-| the roll call | **Not cured.** A pass runs by its holder's clock, so a cell that was frozen and written off [serves for up to 8 s](bugs/98-frozen-written-off-cell-serves.md). A thawed leader also vouches for other cells on its lease. |
-| rejoining | **Not cured.** A server with an empty disk takes a peer's lease as proof that it leads. A thawed leader says so for one lease. We have not shown harm from that. |
+| the roll call | **Not cured.** A pass runs by its holder's clock, so a cell that was frozen and written off [serves for up to 8 s](bugs/98-frozen-written-off-cell-serves.md). A leader vouches for another cell only after a check, unless the asker runs 0.4. |
+| rejoining | An empty disk relies on a peer that says it leads. So a leader says that only after a check, or beside an exclusion, which rules out a successor (`replica/src/replica/lead_proofs.rs`). |
 | expiry | A leader whose time of day is behind expires keys late, as with any wrong clock. |
 | `huddle status` and the dashboard | A thawed coordinator's leader may show its old figures for one lease. |
 | gateways with `--trust-clocks` | They may give old values. No other gateway does for that. |

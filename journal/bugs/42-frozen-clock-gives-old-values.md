@@ -15,3 +15,11 @@
 At format 5 only leaders answer reads. Format 7 has a new read mode and a new mirror's frame, both only for `--trust-clocks`. Programs of 0.4 and 0.3 trust their clocks until they are upgraded.
 
 **What failed.** At first, large reads that shared a check overflowed their connection, which was closed with its writes. The excess is now refused (`huddle/tests/cluster/floods.rs`). A fixed wait of 50 ms for a confirmation added reads to a full network, and now follows the delay. Comparing two machines' clocks was ruled out on paper, since they may freeze together.
+
+**Review.** It found no old value by way of reads, copies, mirrors or scans. But a thawed leader still acted on its lease in two places, and both now wait for a check:
+
+- It told a seat's new holder that its log had all that was saved. Beside one old disk, that lost writes (`a_successor_does_not_take_a_thawed_leaders_log_for_all_that_was_saved` in `crates/replica/tests/group/successors.rs`).
+- It vouched for a cell that had been written off meanwhile, which then served (`a_thawed_leader_vouches_for_no_cell_that_was_written_off_during_the_freeze`).
+
+Each costs a round trip inside the cell. If the leader's other peer is silent and not yet excluded, a server that starts waits for its second hello.
+The simulation has no freezes beside bad disks and replacements (`--wide`), since its judges there take leases for true.
