@@ -93,7 +93,9 @@ impl World {
             has_replaced_third |= third.is_some_and(|it| !holders(replica.seats()).contains(&it));
             let is_older = has_two_old_disks || self.is_outlived(group, replica.seats());
             let took_entry = replica.leader().is_some() && replica.last().term == replica.term();
-            let lacks_command = replica.last_index() < self.wide().entries.last_index(group);
+            // A log may be as long, and end with entries that were replaced.
+            let lacks_command = (self.wide().entries.last(group))
+                .is_some_and(|it| replica.last_index() < it.index || replica.last().term < it.term);
             lacking.extend((is_older && lacks_command).then_some(group));
             led.extend((is_older && took_entry).then_some((machine, group)));
         }
