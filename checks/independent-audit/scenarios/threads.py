@@ -47,7 +47,8 @@ def racing_reader(client, gateway, rng):
 
 def frozen_threads(run):
     """With eight threads a server, single threads stop while the others go on, under writes to a few hot keys."""
-    run.start("--servers", 6, threads=8)
+    # Reading threads answer only gateways that trust clocks.
+    run.start("--servers", 6, "--gateway-arg=--trust-clocks", threads=8)
     run.start_load("--clients", "3", "--cells", "2", "--pipeliners", "1")
     write_all(run, Client(run.record, "starter"), RACED, 40)
 
