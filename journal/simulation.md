@@ -84,6 +84,63 @@ At `381c843`, none of these seeds gave a wrong answer or lost a write, but **thr
 answered [a little under 80%](bugs.md#open) of their capacity in a surge. At `cff34f3` a fourth had failed, and was [fixed](bugs.md#a-restarted-replica-asked-for-the-same-three-things-without-end).
 That commit also passed 10,080 seeds each of `--workload commands` (`--first 3000000`), `--workload scripts` (`4000000`) and `--mirrors` (`5000000`).
 
+## The wide mode
+
+0.4 passed 240,000 new seeds, and still lost writes in ten ways ([bugs 1 to 10](bugs/README.md)). The simulation had taken its faults from the
+documents' assumptions, so a run that replaced a seat never spoiled a disk. `--wide` takes them from the rule instead: of a group's *own* disks, one may be old or empty at a time.
+
+| it adds | how |
+|---|---|
+| old and empty disks beside replacements and drains | A successor's empty disk isn't a bad one: until it has caught up, the seat's disk is the former holder's. |
+| former members | They may be emptied at will, or survive without having heard, and may boot first at a cold start. |
+| upgrades | A quarter of the runs begin at format 5 or 6, so a backup may be from before the upgrade. |
+| stand-ins | A second machine takes a running server's id, at the same address or another, on an empty folder or a backup. |
+| reboots | A clock goes on across a restart, or begins again from zero. Messages of an earlier life are held, or come again. |
+| two bad disks | Two empty ones, and two old ones beside a third that has everything. |
+| one cell | Three servers and their spares, where nobody outside the group can help. |
+
+**Plots.** Each of those bugs needs five to twenty steps in order, which random faults don't line up. So a run plays one or two *plots* on one group
+(`checks/fault-sim/src/wide/plots.rs`). A plot is a list of acts, such as "lose every map", "replace B" or "wait until C is excluded". Most are stories of known bugs,
+but acts are left out, added, swapped and recast, and some plots are wholly random. In half the runs the usual faults go on as well.
+
+**A loss shows at once.** Every command that a leader applies is recorded. No leader may apply another in its place, and whoever may read must hold it (`checks/entries.rs`).
+
+**The other modes draw the same random numbers as before.** With the same servers' code, 200 seeds each of three of them took the same number of steps.
+
+### What it excuses
+
+Each excuse is judged from what happened, and not from what a replica says that it waits for. [Rejoining](rejoining.md) has the arguments.
+
+| history | what is still required |
+|---|---|
+| Two disks of a group are empty. A successor's counts only if its former holder's is bad too. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. |
+| The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better (bug 3). | Once all are heard, the older group has stopped, and every sound copy is as it was. Below format 7, nothing. |
+| Two old disks say that the third is excluded, and it stays away (bug 9). | The same, unless the third was replaced before it was heard. |
+
+Two open bugs are counted, with `--probes`, and fail no run. One is that replacement of the third. The other is what is left of bug 4: below format 7, two machines with one id may both
+join, and a wrong answer after that is put down to it. A successor and an empty disk may also wait for good below format 7.
+A backup from the upgrade may take itself for forked; the operator then empties that folder, and the run must end as usual.
+
+With `--death`, three more waits are allowed (`checks/survival/waits.rs`): a contested seat whose former holder is the dead server, a successor that needs that server's disk, and an
+empty disk in a cell without a leader while the coordinator is in a named wait.
+
+### What it found
+
+[The log](../docs/runs/0.5-simulation.md) has the runs. On 0.4 it finds bugs 1 to 4 and 6 to 10, each within 1,000 seeds. Three planted bugs take out the fixes of 1, 2 and 4, and `cargo test` requires that it finds them.
+It also found these in drafts of the fixes:
+
+- A leader took a superseded machine's welcome, kept what it knew of the stand-in's log, and had the first apply entries that were never committed.
+- A founder that had only been superseded took itself for forked, and its cell stayed down.
+- A replica went on with a plan that left out an excluded peer, after that peer had proved the record old.
+- A sound disk took itself for forked, if its last entry came in an era that then lost a tie, or in one whose claim had reached nobody else.
+- A new host of the coordinator never heard of its seat, if the only server that had applied the change lost its disk. That was in 0.4 too.
+
+### What it leaves out
+
+- An earlier release is the present code, which says that it supports no later format. The cases in `checks/faults` run real old programs.
+- The override, write-offs and rebuilds. Nor is `--wide` combined with `--death`, so it demands progress only once every server is back.
+- A second bad disk while a superseded machine still runs.
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four

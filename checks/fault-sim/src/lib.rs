@@ -36,6 +36,7 @@ mod seat_moves;
 mod servers;
 mod stale_exclusion;
 mod surge;
+mod trace;
 mod upgrading;
 mod wide;
 mod world;

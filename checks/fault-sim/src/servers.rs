@@ -16,7 +16,6 @@ use huddle_wire::version::FormatVersion;
 use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId, Time};
 use rand::Rng;
 
-use crate::checks::entries::replicas;
 use crate::checks::{Checked, MoveEvent};
 use crate::folder::{Backup, Folder};
 use crate::network::{Process, ToRouter, ToServer};
@@ -43,7 +42,7 @@ pub(crate) struct Server {
     /// The newest version that it supports, until it is upgraded to the present build.
     pub older_build: Option<FormatVersion>,
     /// What the trace last said of its replicas.
-    traced: String,
+    pub traced: String,
     wake_at: Option<Micros>,
     is_syncing: bool,
 }
@@ -204,33 +203,6 @@ impl World {
             None => self.schedule_server(server, timeout),
         }
         Ok(())
-    }
-
-    /// Traces a server's replicas whenever their seats, terms or exclusions change.
-    fn trace_replicas(&mut self, server: usize) {
-        let Some(node) = self.servers[server].node.as_ref().filter(|_| self.trace) else { return };
-        let mut state =
-            format!("map {:?}", node.map().map(|map| (map.version, map.format_version.0)));
-        let mut logs = Vec::new();
-        for (group, it) in replicas(node) {
-            let (generation, holders) = (it.seats().generation, it.seats().servers.map(|id| id.0));
-            let role = if it.leads() {
-                "leads"
-            } else if it.joined() {
-                "joined"
-            } else {
-                "out"
-            };
-            let (term, exclusions) = (it.term(), Vec::from_iter(it.exclusions()));
-            state +=
-                &format!("; {group:?} {generation}:{holders:?} {role}, term {term} {exclusions:?}");
-            state.extend(it.wait().map(|wait| format!(" waits for {wait:?}")));
-            logs.push((it.last().term, it.last().index));
-        }
-        if state != self.servers[server].traced {
-            self.note(format_args!("server {server} has {state}; logs end at {logs:?}"));
-            self.servers[server].traced = state;
-        }
     }
 
     fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {

@@ -223,6 +223,9 @@ impl World {
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
                 return self.check_answers_so_far();
             }
+            Err(it) if it.promise == Promise::Rest && self.empty_backup_that_may_have_forked() => {
+                self.await_quiescence()?;
+            }
             result => result?,
         }
         self.await_drains()?;

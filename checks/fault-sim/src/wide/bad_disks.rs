@@ -30,6 +30,8 @@ pub(super) struct BadDisks {
     pub thirds: BTreeMap<(usize, Group), usize>,
     /// Whether each server's last answer to a hello said that its disk had ever caught up.
     said_trusted: BTreeMap<(usize, Group), bool>,
+    /// Servers whose last bad folder was a backup from before the upgrade had ended.
+    pub restored_early: BTreeSet<usize>,
     /// The folders of two servers that were emptied at once.
     pub set_aside: Vec<(usize, Folder)>,
 }
@@ -92,6 +94,11 @@ impl World {
             "server {server} gets the folder of {:?}",
             backup.map.as_ref().map(|it| it.version)
         ));
+        let restored_early = &mut self.wide_mut().bad_disks.restored_early;
+        match backup.format_version.is_some_and(|it| !it.is_at_least_0_5()) {
+            true => restored_early.insert(server),
+            false => restored_early.remove(&server),
+        };
         self.crash_server(server, down_for);
         Some(self.servers[server].folder.replace(backup.restore()))
     }

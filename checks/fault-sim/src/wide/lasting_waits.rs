@@ -3,10 +3,14 @@
 //!
 //! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
 
+use huddle_node::Node;
+use huddle_replica::Wait;
 use huddle_wire::{Group, probe};
 
+use crate::checks::entries::replicas;
 use crate::checks::survival::groups;
-use crate::world::World;
+use crate::folder::Backup;
+use crate::world::{MILLISECOND, World};
 
 impl World {
     /// Whether some group is in such a wait, and every other has a leader or waits because of it.
@@ -20,6 +24,21 @@ impl World {
         let Some(waits) = waits.collect::<Option<Vec<_>>>() else { return false };
         waits.iter().for_each(|name| probe::hit(name));
         !waits.is_empty()
+    }
+
+    /// A backup from the upgrade may say that its server went on beside an excluded third, and can't
+    /// prove that this was no fork. The operator does as it says, and empties the folder.
+    pub fn empty_backup_that_may_have_forked(&mut self) -> bool {
+        let is_due = |&(server, node): &(usize, &Node)| {
+            let mut forked = replicas(node).filter(|(_, it)| it.wait() == Some(Wait::Forked));
+            forked.any(|(group, _)| self.went_bad(server, group))
+                && self.wide().bad_disks.restored_early.contains(&server)
+        };
+        let due =
+            self.nodes().filter(|_| self.wide.is_some()).find(is_due).map(|(server, _)| server);
+        let Some(server) = due else { return false };
+        probe::hit("sim: a backup from the upgrade waits to be emptied");
+        self.spoil(server, Backup::default(), MILLISECOND).is_some()
     }
 
     fn lasting_wait(&self, group: Group) -> Option<&'static str> {
