@@ -1,6 +1,6 @@
 # 1. One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** `old_disk_beside_a_successor`, and the check's `replace_then_old`.
 
@@ -16,3 +16,6 @@ During an upgrade, a successor that crashes between saving the map and its repli
 **Cost.** A group waits for a former holder that is down and wasn't excluded, if another holder restarts before the successor has heard from both.
 If a coordinator of 0.3 moved the seat, that wait takes the override, since the former holder can't be asked.
 The floor is saved behind the rest of the replica's state, where earlier releases ignore it.
+
+**Review.** A review lost a write on real processes while the coordinator still ran 0.3, which names no former holder. That is mended (`upgrades::an_old_disk_beside_a_successor_that_0_3_has_seated…`).
+Over 15,000 random runs in format 7, with one bad disk beside successors and stand-ins, lost nothing. One of some 10,000 with an upgrade did lose a write: the successor crashed before its first sync, as above, and another disk was old. That is still open: `upgrades::…a_successor_that_crashed_before_its_first_sync` is expected to fail.

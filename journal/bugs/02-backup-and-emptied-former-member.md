@@ -15,3 +15,5 @@ What is left if the coordinator's own group is revived is [bug 3](03-backup-and-
 A cell with an empty disk and no leader waits while the coordinator is down.
 
 **What failed.** At first one confirmation held for a process's whole life. The simulation replaced that process afterwards.
+
+**Review.** A review read the confirmation's rules, and cut the power to eight real servers nine times, mostly with one emptied, and with a dead spare or a dead member. Every cell served the right value within 8 s. It found nothing.

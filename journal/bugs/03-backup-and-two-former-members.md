@@ -14,3 +14,7 @@ It still serves old values until then, if it is the coordinator's group and no s
 `crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.
 
 **Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.
+
+**Review.** A review revived the old group on real processes from a backup that 0.4 had made. It began no era, and the two sound disks took its log. So an era is now also begun below format 7.
+That has a cost: one backup from during an upgrade, made after a start beside an empty disk, may be taken for a fork when it is restored later. In one random run of thousands so was a sound disk, which was paused from the upgrade's end until a seat had moved.
+The review also made two sound disks stop as forks, by an era that nobody had used. That is mended (`forks::sound_disks_do_not_fork_on_an_era_in_which_nobody_joined`).

@@ -17,3 +17,5 @@ if each peer welcomes another of them last, both join.
 
 **What failed.** Checking only what a woken process *sends* wasn't enough. A leader told it to apply what its stand-in had acknowledged.
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.
+
+**Review.** A review's random runs in format 7, with stand-ins on empty and copied disks, lost nothing. During an upgrade it made a lasting outage of one death and a cut of 2.5 s, which is mended (`upgrades::`).

@@ -12,3 +12,7 @@
 `upgrading::during_an_upgrade_only_a_silent_server_loses_its_seat` in `crates/node/tests/cluster`.
 
 **Cost.** During an upgrade `REPLACE` of a running server is refused, a drain doesn't move the coordinator's seats, and a dead server is replaced only once its peers and a spare are upgraded.
+
+**Review.** A review upgraded real clusters from 0.3 and 0.4 under load, by stops and by kills, and then restarted, emptied, replaced and killed servers. No read was wrong, and no write waited for a second.
+In virtual time it found three faults of the rules for upgrades, all mended (`upgrades::`): a later death stopped a cell for 6.6 s, the override made a sound disk stop as a fork, and an emptied former spare waited for good.
+The refusals hold only once the coordinator's leader runs 0.5.

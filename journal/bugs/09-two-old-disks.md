@@ -14,3 +14,6 @@ Still open: if they give its seat away first, its disk is deleted. Nor are they 
 
 **Cost.** If both survivors of a death restart together, their cell is down for 6 s more. After a fork the cell waits until the operator has chosen a history.
 One backup that was taken during an upgrade, beside a dead server, may be taken for a fork when it is restored afterwards.
+
+**Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended
+(`upgrades::two_backups_from_before_the_upgrade_stop…`, `forks::two_old_disks_stop_even_if…`).

@@ -11,3 +11,5 @@
 **Test.** `successors::two_empty_disks_are_noticed_beside_the_former_holders` in `crates/replica/tests/group`.
 
 **Cost.** A successor that loses its disk during its copy is an ordinary empty disk, so beside another the group waits. During an upgrade so is one that has merely restarted.
+
+**Review.** A review read the rule, and found no way around it. Its random runs met the wait during an upgrade, with every server up.

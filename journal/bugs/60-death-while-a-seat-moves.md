@@ -14,3 +14,5 @@ The wide simulation found a sibling: the coordinator's new host never opened its
 **Test.** In `crates/node/tests/cluster`: `successors::a_seat_changes_hands_just_as_a_dead_server_is_being_excluded`, and `…a_host_takes_its_seat_though_the_only_map…`.
 
 **Cost.** None.
+
+**Review.** A review ran the audit's scenarios for successions, former holders and second faults, and the earlier cases of deaths beside a `REPLACE`. It found nothing. It narrowed two of the waits that the simulation's judge excuses, and 4,000 seeds of `--death` still kept that promise.

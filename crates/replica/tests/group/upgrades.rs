@@ -140,3 +140,19 @@ fn two_backups_from_before_the_upgrade_stop_when_the_third_returns() {
         assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
     }
 }
+
+// Expected to fail: bug 1. Only its first process knew that the successor was new.
+#[test]
+#[should_panic(expected = "lost write")]
+fn during_an_upgrade_an_old_disk_meets_a_successor_that_crashed_before_its_first_sync() {
+    let mut group = Group::started_in(FormatVersion(6));
+    let backup = group.servers[0].disk.image();
+    group.isolate(1);
+    group.write(5);
+    let successor = group.hand_over_by(2, Default::default());
+    [0, 2, successor].into_iter().for_each(|server| group.crash(server));
+    group.servers[0].disk.restore(backup);
+    group.heal();
+    [0, successor].into_iter().for_each(|server| group.start(server));
+    group.run(10_000);
+}
