@@ -50,7 +50,7 @@ impl Cell {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, from, me, silent_for);
             }
-            (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now),
+            (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now, from),
             (CellMessage::Move { .. }, _) | (_, None) => {}
         }
     }

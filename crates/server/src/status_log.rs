@@ -41,7 +41,7 @@ impl StatusLog {
         let is_short = node.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
         match (std::mem::replace(&mut self.is_short_of_space, is_short), is_short) {
             (false, true) => tracing::warn!(
-                "the disk is short of space, so the cell refuses to grow: delete keys, or make room"
+                "the disk is short of space, so the cell may refuse to grow: delete keys, or make room"
             ),
             (true, false) => tracing::info!("the disk has room for growth again"),
             _ => {}

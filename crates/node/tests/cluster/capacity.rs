@@ -129,13 +129,31 @@ fn a_lower_capacity_is_undone_if_the_coordinator_dies_halfway() {
     assert_nothing_changed(&mut shop);
 }
 
+fn set_short_of_space(shop: &Shop, server: usize, is_short: bool) {
+    shop.servers[server].folder.borrow().disks[&Group::Cell(CELL)].set_short_of_space(is_short);
+}
+
 #[test]
-fn a_cell_stops_growing_while_any_of_its_disks_is_short_of_space() {
-    for server in 3..6 {
+fn one_short_disk_stops_no_write_while_the_other_two_serve() {
+    for (short, other) in [(3, 4), (4, 5), (5, 3), (3, 5), (4, 3), (5, 4)] {
+        let mut shop = Shop::open(6, 6);
+        set_short_of_space(&shop, short, true);
+        shop.run(seconds(2));
+        assert!(fill(&mut shop, 0..2), "one server's disk stopped its cell's writes");
+
+        shop.kill(other);
+        shop.run(seconds(3));
+        assert!(!fill(&mut shop, 2..3), "a write grew a disk that the cell can't do without");
+        assert!(fill(&mut shop, 0..2));
+    }
+}
+
+#[test]
+fn a_cell_stops_growing_while_two_of_its_disks_are_short_of_space() {
+    for pair in [[3, 4], [4, 5], [5, 3]] {
         let mut shop = Shop::open(6, 6);
         assert!(fill(&mut shop, 0..2));
-        let disk = shop.servers[server].folder.borrow().disks[&Group::Cell(CELL)].clone();
-        disk.set_short_of_space(true);
+        pair.iter().for_each(|&server| set_short_of_space(&shop, server, true));
         for _ in 0..5 {
             shop.run(seconds(1));
             assert!(!fill(&mut shop, 2..3), "a write grew the cell");
@@ -148,7 +166,7 @@ fn a_cell_stops_growing_while_any_of_its_disks_is_short_of_space() {
         shop.read(ITEMS);
         assert!(shop.gather(100..200, CellId(0)) > 0);
 
-        disk.set_short_of_space(false);
+        set_short_of_space(&shop, pair[0], false);
         shop.run(seconds(2));
         assert!(fill(&mut shop, 2..3));
     }

@@ -81,6 +81,10 @@ impl LeaderLeases {
         now >= self.ping_due
     }
 
+    pub fn has_lease(&self, now: Time, peer: Seat) -> bool {
+        now < self.followers[peer].lease_until
+    }
+
     /// Whether both followers have a lease, which one that is silent, stopping or slow has not.
     pub fn are_followers_sound(&self, now: Time) -> bool {
         self.followers.iter().filter(|follower| now < follower.lease_until).count() == 2

@@ -148,6 +148,11 @@ impl Replica {
         })
     }
 
+    /// Whether this replica leads, and `seat` is its own or that of a follower with a read lease.
+    pub fn is_serving(&self, now: Time, seat: usize) -> bool {
+        self.leader_leases.as_ref().is_some_and(|it| seat == self.seat || it.has_lease(now, seat))
+    }
+
     /// Whether a replica that was told to [resign](Replica::resign) may stop now.
     pub fn has_resigned(&self) -> bool {
         self.resignation.is_done()
