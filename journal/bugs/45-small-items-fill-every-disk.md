@@ -23,4 +23,5 @@ leader's disk counts, and it counts alone.
 
 **Review.** At first any one short disk ended its cell's growth. So other files on one server, or the `replaced/` table that damage leaves,
 made a cell answer `FULL` until somebody acted, against the promise that no fault of one server stops writes. Now such a disk is left to fill, and
-its server then stops, as in 0.4. Deletes, expiry and a drain's choice of targets were read, and nothing was found.
+its server then stops, as in 0.4. On real processes a cell that said `FULL` rebuilt an emptied server, took deletes, and grew again.
+Expiry and a drain's choice of targets were only read.

@@ -11,3 +11,5 @@
 **Test.** `ledger::tests::a_new_leader_fills_little_memory_whatever_the_setting`.
 
 **Cost.** A cell keeps at most 64 times the default evidence, not 1,024 times. `huddle simulate` refuses more.
+
+**Review.** The change was read, and nothing was found. Its test checks the limit, and not the time.

@@ -15,3 +15,5 @@ Those need somebody to call the data port.
 `membership::a_server_with_a_data_address_that_nobody_can_reach_gets_no_seat` is expected to fail.
 
 **Cost.** The order says only that there are too few spares, and not why.
+
+**Review.** The case passes. By reading, a copied address is noticed only while its rightful holder runs, which is part of what is open.

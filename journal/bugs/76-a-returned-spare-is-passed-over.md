@@ -11,3 +11,6 @@
 **Test.** The two tests `membership::a_spare_that_was_once_replaced_…` of the coordinator.
 
 **Cost.** A replaced server that is left running is more likely to get a seat again.
+
+**Review.** The case passes. A drained server that still runs may now be preferred to a new one in a worse domain, so the guide says to look
+at the status just before switching one off.
