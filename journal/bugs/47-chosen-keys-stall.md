@@ -16,3 +16,6 @@ One table of hashes has no seed: a replica's list of recently read items, whose 
 For the gateway's own tables there are only the cases above. That crate no longer depends on rustc-hash.
 
 **Cost.** A somewhat slower hash function on the paths of reads and writes, and one more hash of each key in a router. It was not measured. No format changes.
+
+**Review.** A review searched for unseeded tables of keys, and for walks over seeded ones whose order matters, and found none. Sixty runs
+of the simulation, in four modes, each gave the same trace in two processes. The four cases pass.

@@ -11,3 +11,5 @@
 **Test.** `a_batch_of_keys_with_one_hash_stops_at_its_limit`, in the store.
 
 **Cost.** None.
+
+**Review.** The change was read, and the case passes. Nothing was found.

@@ -13,3 +13,5 @@ So the work grows only with the bytes that a chunk has read. No pattern is refus
 and two tests compare `Glob` with the old search, one of them on every pattern of up to five bytes from nine.
 
 **Cost.** Each command or page with a pattern builds a table of 4 to 37 KB.
+
+**Review.** The change was read, and the case passes. Only `CONFIG` still uses the old search, where the pattern or the text is short and fixed.
