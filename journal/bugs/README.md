@@ -6,7 +6,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 
 | bug | what happens | state |
 |---|---|---|
-| [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
+| [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | **fixed in part** |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |
@@ -100,7 +100,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | **fixed in part** |
-| [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
+| [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | **fixed in part** |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |

@@ -11,7 +11,7 @@ use anyhow::ensure;
 use crate::shell;
 
 /// Folders whose README must name every file beside it.
-const INDEXED: [&str; 2] = ["journal", "scripts"];
+const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
 /// Every file that Git doesn't ignore, by its path, with the text of those in Markdown.
 type Files = BTreeMap<String, String>;
