@@ -9,6 +9,7 @@ from check import READS, WRITES, out_of_order
 from record import GatewayError, lines_of
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
+TRUST_CLOCKS = "--gateway-arg=--trust-clocks"  # only the reads of such gateways rest on leases
 
 
 @contextlib.contextmanager

@@ -15,6 +15,7 @@ import shim
 from beside import beside, gauges, write_all
 from check_structures import counters, scans
 from cluster import wait_for
+from expectations import TRUST_CLOCKS
 from load import insist
 from record import Client, keys_by_word, lines_of
 from structures import COUNTERS, STABLE, Session, prepare_scans, scanner
@@ -25,7 +26,6 @@ MARKING_SECONDS = 0.7  # guessed: every connection that is in use sends somethin
 WAIT_SECONDS = 60
 RECOVERY_SECONDS = 30  # whether it recovers at all: `one_down` checks the 2 s, which needs a quiet machine
 NEWS_DELAY_SECONDS = 0.1  # guessed: far longer than a read takes, and well within a lease
-TRUST_CLOCKS = "--gateway-arg=--trust-clocks"
 
 
 class Drill:

@@ -11,7 +11,7 @@ import cuts
 import faults
 import shim
 from beside import beside, write_all
-from expectations import admin, copies_in_use
+from expectations import TRUST_CLOCKS, admin, copies_in_use
 from load import SHARED, query
 from record import Client, lines_of
 from scenarios.threads import freeze
@@ -21,7 +21,7 @@ QUIET = [f"quiet:{n}" for n in range(12)]
 
 def outlive_leases(run, stops_clocks):
     """Returns, for each fault, the times between which it was in force."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, TRUST_CLOCKS)
     shim.install(run)
     run.start_load("--clients", "0", "--think", "2")
     writer, spans, is_apart = Client(run.record, "latewriter"), {}, threading.Event()

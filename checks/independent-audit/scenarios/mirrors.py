@@ -8,15 +8,15 @@ import cuts
 import faults
 import shim
 from beside import beside, write_all
-from expectations import admin
+from expectations import TRUST_CLOCKS, admin
 from load import SHARED, query
 from observer import CopyObserver
 from record import Client
 from scenarios.leases import stale_reads
 
 
-def start(run):
-    run.start("--servers", 12, "--copies", 0, "--gateway-arg=--mirrors=on", copies=0)
+def start(run, *arguments):
+    run.start("--servers", 12, "--copies", 0, "--gateway-arg=--mirrors=on", *arguments, copies=0)
 
 
 @contextlib.contextmanager
@@ -71,7 +71,7 @@ def failing_mirrors(run):
 
 def outlive_lease(run, stops_clock):
     """Cuts a mirror off, and only then writes its keys. Returns when the stale reads began."""
-    start(run)
+    start(run, TRUST_CLOCKS)
     shim.install(run)
     run.start_load("--clients", "0", "--think", "2")
     writer = Client(run.record, "latewriter")

@@ -9,7 +9,7 @@ import cuts
 import faults
 import shim
 from beside import beside
-from expectations import counting
+from expectations import TRUST_CLOCKS, counting
 from load import ITEMS, SHARED, query
 from scenarios.loud import COPIES, FAULTS, MIRRORS, on_a_mirror
 from structures import CELLS, Session, is_error
@@ -125,7 +125,7 @@ def changed_mirrors(run):
 
 def sabotaged_copies(run):
     """A gateway is cut off while its clock stands still, so that it keeps its copies. It passes if the checks object."""
-    run.start("--servers", 12, "--gateway-arg=--deadline-ms=700")
+    run.start("--servers", 12, "--gateway-arg=--deadline-ms=700", TRUST_CLOCKS)
     shim.install(run)
     run.must_fail = ["a copy is never stale"]
 
