@@ -149,5 +149,9 @@ impl World {
         }
         self.wide_mut().stand_in = None;
         self.note_superseded(first);
+        // The disk that goes on is as good as a backup from when the other took over.
+        if self.scenario.older_build.is_some() {
+            self.wide_mut().bad_disks.restored_early.insert(first);
+        }
     }
 }
