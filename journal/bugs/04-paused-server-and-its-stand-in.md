@@ -19,3 +19,4 @@ if each peer welcomes another of them last, both join.
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.
 
 **Review.** A review's random runs in format 7, with stand-ins on empty and copied disks, lost nothing. During an upgrade it made a lasting outage of one death and a cut of 2.5 s, which is mended (`upgrades::`).
+The wide simulation's excuse for what is left would have covered two machines without lives in format 7 too. It now needs one of them to be below that. None of 4,800 seeds uses it.

@@ -17,3 +17,5 @@ One backup that was taken during an upgrade, beside a dead server, may be taken 
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended
 (`upgrades::two_backups_from_before_the_upgrade_stop…`, `forks::two_old_disks_stop_even_if…`).
+The wide simulation excused the third's replacement even if the two had heard it first. It no longer does, and none of 4,800 seeds uses that excuse.
+No test shows the deletion of the third's disk.

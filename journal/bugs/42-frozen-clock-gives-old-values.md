@@ -23,3 +23,4 @@ At format 5 only leaders answer reads. Format 7 has a new read mode and a new mi
 
 Each costs a round trip inside the cell. If the leader's other peer is silent and not yet excluded, a server that starts waits for its second hello.
 The simulation has no freezes beside bad disks and replacements (`--wide`), since its judges there take leases for true.
+A second review read the checks before a welcome and a roll call's answer, for lost checks, a lost lead and an excluded peer, and ran the thawed leader beside a successor in formats 5 and 6. It found nothing.

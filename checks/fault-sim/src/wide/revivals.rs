@@ -90,7 +90,8 @@ impl World {
             is_revived |= has_two_old_disks
                 || (group == Group::Coordinator && self.could_not_know(replica.seats()));
             let third = self.third_beside_two_old_disks(machine, group);
-            has_replaced_third |= third.is_some_and(|it| !holders(replica.seats()).contains(&it));
+            has_replaced_third |= has_two_old_disks
+                && third.is_some_and(|it| !holders(replica.seats()).contains(&it));
             let is_older = has_two_old_disks || self.is_outlived(group, replica.seats());
             let took_entry = replica.leader().is_some() && replica.last().term == replica.term();
             // A log may be as long, and end with entries that were replaced.
@@ -175,6 +176,7 @@ impl World {
         let revival = self.wide().revivals.happened.as_ref().expect("there was one");
         // Earlier formats can't carry the proof.
         if !revival.map.format_version.is_at_least_0_5() {
+            probe::hit("open bugs 3 and 9: an older group went on during an upgrade");
             return Ok(());
         }
         if revival.has_replaced_third {

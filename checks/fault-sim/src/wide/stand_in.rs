@@ -112,7 +112,11 @@ impl World {
             BTreeSet::from_iter(joined.map(|(group, _)| group))
         };
         let [first, second] = both.map(joined_without_life);
-        self.wide_mut().had_twins |= both.contains(&machine) && !first.is_disjoint(&second);
+        let is_upgrading = both.iter().any(|&it| {
+            self.servers[it].folder.borrow().format_version.is_none_or(|it| !it.is_at_least_0_5())
+        });
+        self.wide_mut().had_twins |=
+            is_upgrading && both.contains(&machine) && !first.is_disjoint(&second);
     }
 
     /// Whether this is a wrong answer or a lost write after that. It is counted, and fails no run.
