@@ -1,18 +1,18 @@
 # 77. A simulated surge is answered at 62 to 80% of capacity
 
-**Open.**
+**Fixed in part.**
 
-**How it showed.** About one surge in 500 misses the check's 80%. [The earlier list](../bugs.md#open) has two traces.
+**How it showed.** About one surge in 700 misses the check's 80%, or recovers late. During the work on 0.5, seeds 200 and 1000 of `cargo test` came to do so.
 
-**Cause.** Nothing shares full servers among routers by what their queries cost.
+**Cause.** There are two at least. In those seeds a router gave up all its copies for a review, in the middle of the surge, and its queries then took 7.3 requests, not 4.
+Moves were paused, so the review could lead to nothing. In [earlier seeds](../bugs.md#open), nothing shares full servers among routers by what their queries cost.
 
-**Fix.** None yet.
+**Fix.** No review begins while moves are paused (`placement/src/copies.rs`). Those two seeds went from 0.77 to 1.32 and 1.07. The other cause is open:
+of 1,500 new surges, the same two fail with and without the fix. Any change to the messages shifts every seed, so it can come to fail one in `cargo test`.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): the simulation with `--surges --first 100144`. It shows the bug only now and then.
+**Test.** `no_copy_is_given_up_for_a_review_while_moves_are_paused`, in `crates/placement/tests/scenarios`. For what is open, [the list of cases](../../checks/faults/bugs.txt) has a seed that is expected to fail.
 
-**Cost.** None so far.
+**Cost.** None.
 
 **What failed.** Two changes to a router's limit, each tried on about 540 surges: judging a query by its slowest request and not its mean round trip; and that with
 counting a query once for each round trip that queries usually take. The worst share was 0.72 before, and 0.69 and 0.74 with them. Neither was kept.
-
-Any change to the messages shifts every seed, so this bug can come to fail one of the seeds in `cargo test`. It did so once during the work on 0.5, with seed 480.

@@ -106,7 +106,7 @@ pub struct CopyChooser {
     reads_since_halving: usize,
     loudness: Loudness,
     queries: u64,
-    /// The rank of the latest query's first key. A mirror sees no whole queries, and has none.
+    /// The rank of the latest query's first key, for reviews. A mirror sees no whole queries, and has none.
     first_rank: Option<u64>,
     /// What copies of loud items have lately saved, less the cost of writes. With many routers, a set
     /// is written between any two of one router's reads, and each item would have to learn that alone.
@@ -138,7 +138,8 @@ impl CopyChooser {
         workload: Workload,
         items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
-        self.first_rank = items.clone().map(rank_of).min();
+        // A review can lead to no move while those are paused, and would only cost the copy.
+        self.first_rank = items.clone().map(rank_of).min().filter(|_| !workload.moves_paused);
         let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
         let mut loudness = std::mem::take(&mut self.loudness);
         self.queries += 1;

@@ -38,6 +38,8 @@ pub struct Workload {
     pub cells: usize,
     /// The part of its CPU that the mean server uses.
     pub utilization: f32,
+    /// Whether an operator has paused moves.
+    pub moves_paused: bool,
 }
 
 /// A router's counts of its recent reads.
@@ -59,7 +61,7 @@ impl Loudness {
         u8::MAX as f32 / LOUD_COUNT as f32 * CELL_TIME_SHARE;
 
     /// Says how much work the cluster has.
-    pub fn set_workload(&mut self, Workload { cells, utilization }: Workload) {
+    pub fn set_workload(&mut self, Workload { cells, utilization, .. }: Workload) {
         let loud_share = CELL_TIME_SHARE / (cells as f32 * utilization);
         let headroom = COPIED_PART_OF_HEADROOM * (COMFORTABLE_UTILIZATION - utilization);
         self.copied_count = (f32::from(LOUD_COUNT) * (headroom / CELL_TIME_SHARE).max(1.0)) as u8;

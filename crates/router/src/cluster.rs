@@ -106,7 +106,9 @@ impl Cluster {
                 .map(|it| it.utilization(now))
                 .sum();
             let utilization = busy_servers / (3 * cells.max(1)) as f32;
-            self.workload = (Workload { cells, utilization }, now + WORKLOAD_INTERVAL);
+            let moves_paused = self.map.settings.moves_paused;
+            self.workload =
+                (Workload { cells, utilization, moves_paused }, now + WORKLOAD_INTERVAL);
         }
         self.workload.0
     }

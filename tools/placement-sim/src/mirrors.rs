@@ -67,9 +67,11 @@ impl Mirrors {
         served: &[[u64; 3]],
         policy: &mut dyn Policy,
     ) -> MirrorVisit {
-        let width = self.choosers[router]
-            .width
-            .among(Workload { cells: self.cells, utilization: UTILIZATION });
+        let width = self.choosers[router].width.among(Workload {
+            cells: self.cells,
+            utilization: UTILIZATION,
+            moves_paused: false,
+        });
         let first = self.random.random_range(0..width);
         let seat_at = |index: usize| (self.cells - 1 - index % self.cells, 2 - index / self.cells);
         let index = (first..first + CHOICES).map(|index| index % width);

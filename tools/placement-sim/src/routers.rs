@@ -108,7 +108,11 @@ impl Routers {
         self.hints.prefetch(self.places.iter().map(|place| place.hash));
         if self.finds_loud_items {
             let utilization = self.cores.as_ref().map_or(UTILIZATION, |cores| cores.utilization);
-            let workload = huddle_placement::Workload { cells: self.served.len(), utilization };
+            let workload = huddle_placement::Workload {
+                cells: self.served.len(),
+                utilization,
+                moves_paused: false,
+            };
             let hashes = self.places.iter().map(|place| place.hash);
             self.routers[router].chooser.count_query(workload, hashes);
         }

@@ -104,7 +104,7 @@ impl MirrorWidth {
     }
 
     /// How many of the cluster's servers to use as mirrors.
-    pub fn among(&self, Workload { cells, utilization }: Workload) -> usize {
+    pub fn among(&self, Workload { cells, utilization, .. }: Workload) -> usize {
         let servers = 3 * cells;
         let servers_of_work =
             servers as f32 * self.mirrored_micros.get() / self.all_micros.get().max(1.0);
