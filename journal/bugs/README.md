@@ -104,3 +104,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |
+| [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |

@@ -68,7 +68,8 @@ impl Read {
 pub enum ReadMode {
     /// That a peer has vouched for it since the read came. Up to 0.4, servers went by their lease.
     Checked,
-    /// That it believes it leads. The answer counts only if a witness reports the same stamp.
+    /// That it believes it leads, and from 0.5 that a peer has vouched for it too. The answer counts
+    /// only if a witness reports the same stamp.
     Quorum,
     /// Nothing: as a *witness* to a leader's answer, it only reports its stamp.
     Witness,

@@ -25,7 +25,7 @@ impl ReadAuthority {
         Self { lease_until, leads: replica.leads(), joined: replica.joined() }
     }
 
-    /// A read that is [`ReadMode::Checked`] needs its check as well.
+    /// A read that is [`ReadMode::Checked`] or [`ReadMode::Quorum`] needs its check as well.
     pub fn admit(self, now: Time, read: &Read) -> Result<(), Refusal> {
         if !is_within_limits(read) {
             return Err(Refusal::Invalid);

@@ -130,7 +130,8 @@ impl Reading<'_> {
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         match (authority.admit(now, &read), read.mode) {
-            (Ok(()), ReadMode::Checked)
+            // A witness may be a process that a stand-in has superseded. No check counts such a one.
+            (Ok(()), ReadMode::Checked | ReadMode::Quorum)
             | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
                 self.answer_after_check(now, Question::Read(requester, read))
             }

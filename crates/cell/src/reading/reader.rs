@@ -129,6 +129,7 @@ impl Reader {
     pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
         match self.authority.admit(now, read) {
             Ok(()) | Err(Refusal::NotReady) if read.mode == ReadMode::Checked => return None,
+            Ok(()) if read.mode == ReadMode::Quorum => return None,
             Ok(()) => {}
             Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
             Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),

@@ -58,13 +58,17 @@ fn ask_with_proof(
 }
 
 fn ask_and_wait(shop: &mut Shop, server: u32, item: u32) -> Reply {
+    ask_in_mode_and_wait(shop, server, item, ReadMode::Lease)
+}
+
+fn ask_in_mode_and_wait(shop: &mut Shop, server: u32, item: u32, mode: ReadMode) -> Reply {
     let find = |shop: &Cluster| {
         shop.network.iter().find_map(|packet| match packet {
             Packet::Reply(to, reply) if *to == Cluster::operator(server) => Some(reply.clone()),
             _ => None,
         })
     };
-    ask(shop, server, item, ReadMode::Lease).unwrap_or_else(|| {
+    ask(shop, server, item, mode).unwrap_or_else(|| {
         shop.step();
         shop.wait_until("it answers", |cluster| find(cluster).is_some());
         find(shop).unwrap()
@@ -330,7 +334,7 @@ fn reads_go_on_while_a_dead_leader_is_replaced() {
 fn nobody_witnesses_for_a_leader_that_has_been_deposed() {
     let mut shop = Shop::open(6, 6);
     let (old, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
-    let claim = ask(&mut shop, old, item, ReadMode::Quorum).unwrap().quorum_stamp.unwrap();
+    let claim = ask_in_mode_and_wait(&mut shop, old, item, ReadMode::Quorum).quorum_stamp.unwrap();
     let stamps = |shop: &mut Shop| {
         let witnesses = (3..6).filter(|&server| server != old);
         Vec::from_iter(
@@ -366,7 +370,7 @@ fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
     shop.order(Order::Replace(ServerId(unseated))).unwrap();
     shop.run(seconds(2));
 
-    let claim = ask(&mut shop, leader, item, ReadMode::Quorum).unwrap();
+    let claim = ask_in_mode_and_wait(&mut shop, leader, item, ReadMode::Quorum);
     let witness = ask(&mut shop, unseated, item, ReadMode::Witness).unwrap();
     assert!(matches!(witness.body, ReplyBody::Read { .. }), "it still takes itself to be seated");
     assert_eq!(claim.term, witness.term);

@@ -1,0 +1,17 @@
+# 99. A superseded process witnesses a quorum read, which gives an old value
+
+**Fixed.**
+
+**How it showed.** Seed 413987 of the simulation with `--wide --reading-threads`, at `284f8fd`. A stand-in took the seat of a server that was cut off. It and the third server then elected a leader and saved a write.
+A router with `--reads quorum` asked the deposed leader, took the first machine as its witness, and got the old value.
+
+**Cause.** `Replica::quorum_stamp` is made of the seats' generation and the term. The first machine hasn't heard that it was superseded, so it gives the deposed leader's stamp.
+
+**Fix.** A leader answers a quorum read only after a read check, as it does any other (`cell/src/reading`). A check counts only over the link to the seat's latest process.
+The witness is still asked, since servers of earlier releases make no check.
+
+**Test.** `frozen_clocks::a_superseded_process_is_no_witness_for_a_deposed_leader`, in `crates/node/tests/cluster`.
+
+**Cost.** One more round trip inside the cell for each quorum read, which a server answers on its one thread.
+
+**What failed.** Putting the seats' lives into the stamp was only thought through. A claim that reaches one peer, from a server that then dies, would leave the two survivors with different stamps.
