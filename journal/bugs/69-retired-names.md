@@ -8,6 +8,6 @@
 
 **Fix.** None yet. An idea: resolve on threads of their own, once at a time for each name.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `names_of_retired_servers_stop_writes`.
+**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `names_of_retired_servers_stop_writes`. It passed in one run after bug 58's fix, perhaps because the leader now hands over. The cause is still there.
 
 **Cost.** None so far.
