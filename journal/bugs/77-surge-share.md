@@ -16,3 +16,7 @@ of 1,500 new surges, the same two fail with and without the fix. Any change to t
 
 **What failed.** Two changes to a router's limit, each tried on about 540 surges: judging a query by its slowest request and not its mean round trip; and that with
 counting a query once for each round trip that queries usually take. The worst share was 0.72 before, and 0.69 and 0.74 with them. Neither was kept.
+
+**Review.** By reading only. The change can give no wrong answer: it only decides whether a valid copy is kept. Reviews go on within 0.1 s of a router's hearing of `RESUME`.
+But the simulation's surges always pause moves. With moves on, which is the default, a review can still take a router's copies in the middle of a surge, and no surge tests that.
+Reviews also go on when moves can't begin for another reason, such as a spent budget.
