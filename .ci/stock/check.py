@@ -20,6 +20,8 @@ from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 
 
 class Clients(ClusterTest):
+    may_copy = True  # a set that is all the traffic is loud, if the servers are busy enough
+
     def test_redis_cli(self):
         for protocol in [], ["-3"]:
             cli = ["redis-cli", "-p", self.port, *protocol]
@@ -95,6 +97,8 @@ class Clients(ClusterTest):
                         pipeline.get(key)
                     self.assertEqual(pipeline.execute(), list(items.values()))
                 fanout = client.execute_command("HUDDLE.LAST")
+                if fanout == 0 and self.may_copy:
+                    return True
                 return fanout == 1 and len(set(client.execute_command("HUDDLE.LOCATE", *items))) == 1
 
             wait_until(is_gathered, "the pipeline to be gathered")
@@ -142,13 +146,16 @@ class Clients(ClusterTest):
 
 
 class ClientsWithoutCopies(ClusterTest):
-    """By default, the small set that ioredis reads without pause is copied. Here it must move."""
+    """By default, a set that is read without pause may be copied. Here it must move."""
+
+    may_copy = False
 
     @classmethod
     def options(cls):
         return ["--copies", 0]
 
     test_ioredis = Clients.test_ioredis
+    test_redis_py_pipelines_are_gathered = Clients.test_redis_py_pipelines_are_gathered
 
 
 class Applications(ClusterTest):

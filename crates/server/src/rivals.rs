@@ -56,8 +56,8 @@ impl Rivals {
             if unlisted >= UNLISTED_MIN || 2 * (servers.len() - unlisted) > map.servers.len() {
                 return Err(format!(
                     "{CONTESTED}: its folder belongs to {ours}, and server {} and \
-                     others call it as part of {theirs}. Stop the servers of the one that is wrong, \
-                     or give a gateway --cluster-id",
+                     others call it as part of {theirs}. Of the two, start the one that is wrong \
+                     on new, empty folders, or give a gateway --cluster-id",
                     servers[0]
                 ));
             }
