@@ -24,3 +24,5 @@ At format 5 only leaders answer reads. Format 7 has a new read mode and a new mi
 Each costs a round trip inside the cell. If the leader's other peer is silent and not yet excluded, a server that starts waits for its second hello.
 The simulation has no freezes beside bad disks and replacements (`--wide`), since its judges there take leases for true.
 A second review read the checks before a welcome and a roll call's answer, for lost checks, a lost lead and an excluded peer, and ran the thawed leader beside a successor in formats 5 and 6. It found nothing.
+
+A set that is all of a small cluster's traffic is now sooner taken for loud, and copied. So the stock test of redis-py's pipelines, like that of ioredis, accepts copies by default, and demands the moves with `--copies 0`.

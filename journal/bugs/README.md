@@ -106,3 +106,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | **open** |
+| [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |

@@ -17,6 +17,8 @@ const ARRIVAL_SECONDS: f32 = 2.0;
 const EXTRA_PART_OF_SHARE: f32 = 0.75;
 /// It may always gather this many. Derived: the largest query of the main job.
 const EXTRA_ITEMS_MIN: f32 = 200.0;
+/// The largest part of all items that is one cell's share. Derived: with one cell nothing arrives.
+const PART_OF_ALL_MAX: f32 = 0.5;
 /// A query reads at least about half of an ordinary set. Guessed.
 const SET_ITEMS_PER_VISIT_ITEM: f32 = 2.0;
 /// The size of queries is averaged over about this many. Guessed.
@@ -26,12 +28,19 @@ const WINDOW_QUERIES: f32 = 64.0;
 pub(super) struct Share {
     /// What the cell would own with hashing. None until the coordinator has said.
     pub items: Option<u64>,
+    /// As much of it as the last count believed.
+    believed_items: f32,
+    /// Items that have arrived since the last count, and before it; those fade.
+    new_arrivals: f32,
+    earlier_arrivals: f32,
     /// The size of the query in which the average item is read.
     query_items: DecayingAverage,
     /// As of the last count, less the items that have arrived since.
     room_items: Option<i64>,
     /// Items that were admitted and have yet to arrive.
     arriving_items: f32,
+    /// Items that were admitted since the last count. They haven't had the time to fade.
+    fresh_items: f32,
     counted_at: Time,
 }
 
@@ -46,8 +55,17 @@ impl Share {
     /// Works the room out again, from the items that the cell owns and the usual size of a visit.
     pub fn count(&mut self, now: Time, owned_items: u64, visit_items: f32) {
         let seconds = (now - std::mem::replace(&mut self.counted_at, now)).as_secs_f32();
-        self.arriving_items *= decay(seconds, ARRIVAL_SECONDS);
-        let Some(share_items) = self.items.map(|items| items as f32) else { return };
+        let fresh_items = std::mem::take(&mut self.fresh_items).min(self.arriving_items);
+        let faded_items = (self.arriving_items - fresh_items) * decay(seconds, ARRIVAL_SECONDS);
+        self.arriving_items = fresh_items + faded_items;
+        self.earlier_arrivals *= decay(seconds, ARRIVAL_SECONDS);
+        self.earlier_arrivals += std::mem::take(&mut self.new_arrivals);
+        let Some(items) = self.items.map(|items| items as f32) else { return };
+        // Until its source reports, an item that has arrived is counted twice, which raises the share.
+        // Believing that would let gathering make its own room.
+        let sure_items = items - self.earlier_arrivals * PART_OF_ALL_MAX;
+        let share_items = self.believed_items.max(sure_items).min(items);
+        self.believed_items = share_items;
         let set_items = self.query_items.get().max(SET_ITEMS_PER_VISIT_ITEM * visit_items);
         let extra_items = (EXTRA_PART_OF_SHARE * share_items).max(EXTRA_ITEMS_MIN).max(set_items);
         self.room_items = Some((share_items + extra_items - owned_items as f32) as i64);
@@ -61,11 +79,42 @@ impl Share {
     /// So many items were admitted.
     pub fn admit(&mut self, items: usize) {
         self.arriving_items += items as f32;
+        self.fresh_items += items as f32;
     }
 
     /// One of them was adopted.
     pub fn arrived(&mut self) {
+        self.new_arrivals += 1.0;
         self.arriving_items = (self.arriving_items - 1.0).max(0.0);
         self.room_items = self.room_items.map(|items| items - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_that_were_just_admitted_count_in_full_and_fade_later() {
+        let mut share = Share { items: Some(400), ..Share::default() };
+        share.admit(200);
+        let rooms = [1, 100].map(|seconds| {
+            share.count(Time::ZERO + std::time::Duration::from_secs(seconds), 500, 1.0);
+            share.room_items()
+        });
+        assert_eq!(rooms, [0, 200]);
+    }
+
+    #[test]
+    fn a_rise_of_the_share_that_arrivals_explain_gives_no_room_until_they_fade() {
+        let mut share = Share { items: Some(400), ..Share::default() };
+        share.count(Time::ZERO, 400, 1.0);
+        (0..300).for_each(|_| share.arrived());
+        share.items = Some(480);
+        let rooms = [1, 100].map(|seconds| {
+            share.count(Time::ZERO + std::time::Duration::from_secs(seconds), 700, 1.0);
+            share.room_items()
+        });
+        assert_eq!(rooms, [0, 140]);
     }
 }

@@ -1,0 +1,17 @@
+# 101. A cell that gathers quickly passes the bound on its share
+
+**Fixed.**
+
+**How it showed.** `pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell` failed in 3 of 48 runs on a busy machine. A cell whose bound was 656 items took over 750. No answer was wrong.
+
+**Cause.** The coordinator adds up reports of different instants. A cell that gathers reports often, and its sources seldom, so its arrivals were counted twice. That raised its share, and so its room.
+Also, items that had just been admitted faded from the count as if they were a second old.
+
+**Fix.** A cell doesn't believe a rise of its share that its recent arrivals could explain, and only earlier admissions fade (`placement/src/ledger/share.rs`).
+In 48 runs the fullest cell then held 638 to 685 items, and once 714.
+
+**Test.** The two in that file.
+
+**Cost.** After a burst of arrivals, a share that really grew counts a few seconds later.
+
+**What failed.** Taking the lower of the last two shares, since counts can be 0.1 s apart; and letting one move pass the bound by less, since these moves are small.
