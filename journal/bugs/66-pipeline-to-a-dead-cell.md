@@ -11,7 +11,7 @@ is *late*, up to the same horizon as in [bug 16](16-pipeline-overtakes-unknown-w
 other keys keep a whole deadline. A cell that has missed only a write gets a tenth of a deadline to answer a read. The note ends with the cell's next answer, or after one deadline.
 
 Replies are in order, so healthy keys in the same pipeline still wait for that first deadline. `DBSIZE` doesn't ask through the router, so once one has run out of time, the pipeline's later ones fail at once.
-Nor does the operator's `HUDDLE.MOVE`, and each still takes its own deadline.
+So do its later `HUDDLE.MOVE`s ([bug 68](68-quick-scripts-starve.md)).
 
 **Test.** `crates/router/tests/scenarios/outages.rs`, and `a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts` on real processes.
 

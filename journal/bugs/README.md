@@ -73,7 +73,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
 | [66](66-pipeline-to-a-dead-cell.md) | A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys | fixed |
 | [67](67-dead-cell-crowds-out-queries.md) | A dead cell makes queries fail that don't need it | fixed |
-| [68](68-quick-scripts-starve.md) | Quick scripts starve together, and one takes two deadlines | **fixed in part** |
+| [68](68-quick-scripts-starve.md) | Quick scripts starve together, and one takes two deadlines | fixed |
 | [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | **open** |
 | [70](70-coordinators-in-another-order.md) | One start with `--coordinators` in another order costs the coordinator a host for good | fixed |
 | [71](71-much-evidence-and-no-leader-lasts.md) | With a large `--evidence-bytes`, no leader lasts | fixed |

@@ -42,8 +42,16 @@ pub(crate) enum Call {
     List(List, Caller<Option<Page>>),
 }
 
-/// A call, and whether it is [hasty](Router::hasten).
-type Queued = (Call, bool);
+/// How long a call waits for the cluster.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Patience {
+    /// As in [`Router::hasten`].
+    pub is_hasty: bool,
+    /// As in [`Router::end_by`].
+    pub ends_by: Option<Time>,
+}
+
+type Queued = (Call, Patience);
 
 /// A client's hold on its task.
 pub(crate) struct Task {
@@ -138,7 +146,7 @@ impl Driver {
     }
 
     fn begin_calls(&mut self, now: Time) {
-        for (call, is_hasty) in self.taken.drain(..) {
+        for (call, Patience { is_hasty, ends_by }) in self.taken.drain(..) {
             let ticket = match call {
                 Call::Read(keys, want, bytes_max, caller) => {
                     let begun = self.router.read(now, keys, want);
@@ -159,6 +167,9 @@ impl Driver {
             };
             if let Some(ticket) = ticket.filter(|_| is_hasty) {
                 self.router.hasten(ticket);
+            }
+            if let Some((ticket, deadline)) = ticket.zip(ends_by) {
+                self.router.end_by(ticket, deadline);
             }
         }
     }

@@ -51,7 +51,7 @@ pub use unsaved::Unsaved;
 use admin::MoveCounts;
 use admin_connections::AdminConnections;
 use dialer::Dialer;
-use driver::{Call, Caller, Task};
+use driver::{Call, Caller, Patience, Task};
 
 /// How long a new client looks for leaders before it takes calls regardless. Guessed.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -65,7 +65,7 @@ const HINT_BYTES_MAX: usize = (u32::MAX as usize).saturating_mul(4);
 pub struct Client {
     inner: Arc<Inner>,
     database: Database,
-    is_hasty: bool,
+    patience: Patience,
 }
 
 struct Inner {
@@ -93,7 +93,7 @@ impl Client {
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
         let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
-        Ok(Self { inner, database: Database::default(), is_hasty: false })
+        Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
     /// A client with a task and data connections of its own, on the runtime that calls this. It
@@ -123,7 +123,15 @@ impl Client {
     /// its keys fail at once. It is for the rest of a pipeline, which would wait out one deadline after another.
     #[must_use]
     pub fn hasty(self, is_hasty: bool) -> Self {
-        Self { is_hasty, ..self }
+        Self { patience: Patience { is_hasty, ..self.patience }, ..self }
+    }
+
+    /// A handle whose reads and writes end within `left` from now, if that is sooner than their own
+    /// deadline. It is for a command that takes several calls, or has waited already.
+    #[must_use]
+    pub fn within(self, left: Duration) -> Self {
+        let ends_by = Some(clock::now() + left.min(FOR_EVER));
+        Self { patience: Patience { ends_by, ..self.patience }, ..self }
     }
 
     /// The latest value of each key; none where it is known to be absent. A key that holds
@@ -219,7 +227,7 @@ impl Client {
         self.inner
             .task
             .calls
-            .send((call(caller), self.is_hasty))
+            .send((call(caller), self.patience))
             .await
             .map_err(|_| Error::Stopped)?;
         Ok(result.await.map_err(|_| Error::Stopped)??)

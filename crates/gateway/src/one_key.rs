@@ -2,11 +2,10 @@
 //!
 //! Invariant: as in a chunk, only a write that can never be applied is called unavailable.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
 use huddle_wire::guard::Snapshot;
+use tokio::time::Instant;
 
 use crate::failure::{Failure, name_keys};
 use crate::gateway::Worker;
@@ -17,6 +16,15 @@ use crate::setbacks::{IN_DOUBT, Setbacks};
 pub struct Key {
     pub database: Database,
     pub name: Bytes,
+}
+
+/// How long a command waits for the cluster.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    /// Whether its pipeline is [late](crate::setbacks).
+    pub is_hasty: bool,
+    /// All its turns with the cluster share this.
+    pub deadline: Instant,
 }
 
 /// What went wrong, and perhaps why.
@@ -30,9 +38,9 @@ impl Trouble {
 }
 
 impl Key {
-    pub async fn snapshot(&self, worker: &Worker, is_hasty: bool) -> Result<Snapshot, Trouble> {
+    pub async fn snapshot(&self, worker: &Worker, patience: Patience) -> Result<Snapshot, Trouble> {
         let asked = vec![(self.name.clone(), Projection::Snapshot)];
-        match self.client(worker, is_hasty).await?.peek(asked).await.map(|mut it| it.values.pop()) {
+        match self.client(worker, patience).await?.peek(asked).await.map(|mut it| it.values.pop()) {
             Ok(Some(Value::Snapshot(snapshot))) => Ok(*snapshot),
             Ok(_) | Err(Error::Unreachable { .. }) => Err(Trouble(Failure::Unavailable, None)),
             Err(error) => Err(Trouble::unavailable(error)),
@@ -44,9 +52,9 @@ impl Key {
         &self,
         worker: &Worker,
         edit: Edit,
-        is_hasty: bool,
+        patience: Patience,
     ) -> Result<Written, Trouble> {
-        let (client, started) = (self.client(worker, is_hasty).await?, Instant::now());
+        let (client, started) = (self.client(worker, patience).await?, Instant::now());
         let written = client.write_each(vec![Change { key: self.name.clone(), edit }]).await;
         worker.observe_write(started.elapsed());
         match written.map(|mut written| written.remove(0)) {
@@ -83,11 +91,12 @@ impl Key {
         named + &reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default()
     }
 
-    async fn client(&self, worker: &Worker, is_hasty: bool) -> Result<Client, Trouble> {
+    async fn client(&self, worker: &Worker, patience: Patience) -> Result<Client, Trouble> {
         let client = worker.client().await.map_err(Trouble::unavailable)?;
         if !worker.gateway.upgrade.is_complete(client).await {
             return Err(Trouble::unavailable(Rejected::NeedsUpgrade));
         }
-        Ok(client.database(self.database).hasty(is_hasty))
+        let left = patience.deadline.saturating_duration_since(Instant::now());
+        Ok(client.database(self.database).hasty(patience.is_hasty).within(left))
     }
 }

@@ -24,6 +24,9 @@ pub const IN_DOUBT: &str = "an earlier write of this pipeline may yet be applied
 const KEYS_MAX: usize = 1 << 16;
 /// Derived: the router ends an operation a little before its deadline.
 const DEADLINE_MARGIN_DIVISOR: u32 = 10;
+/// An errand that fails after this long has run out of time. Measured: a cell gives up a move to a silent
+/// one after 1.2 s.
+const ERRAND_TIME_MAX: Duration = Duration::from_secs(1);
 const OPEN: u64 = u64::MAX;
 
 /// Shared with the connection's scripts, which may run on another thread.
@@ -38,8 +41,8 @@ struct State {
     /// The horizon of a doubt about every key.
     all_keys: Option<u64>,
     late: Option<u64>,
-    /// Whether a count of keys has failed, since the pipeline became late.
-    has_failed_count: bool,
+    /// Whether an errand has failed, since the pipeline became late.
+    has_failed_errand: bool,
     /// The nearest horizon that isn't open.
     nearest: Option<u64>,
     has_open: bool,
@@ -77,15 +80,16 @@ impl Setbacks {
         self.lock().late.is_some()
     }
 
-    /// A count of keys has failed after `took`. Counts don't go through the router, so can't be hasty.
-    pub fn note_failed_count(&self, took: Duration, deadline: Duration) {
-        if self.note_time(took, deadline) {
-            self.lock().has_failed_count = true;
+    /// An *errand*, which is a count of keys or a move, has failed after `took`. Errands don't only go
+    /// through the router, so can't be hasty.
+    pub fn note_failed_errand(&self, took: Duration, deadline: Duration) {
+        if self.note_time(took, deadline.min(ERRAND_TIME_MAX)) {
+            self.lock().has_failed_errand = true;
         }
     }
 
-    pub fn has_failed_count(&self) -> bool {
-        self.lock().has_failed_count
+    pub fn has_failed_errand(&self) -> bool {
+        self.lock().has_failed_errand
     }
 
     pub fn is_in_doubt(&self, database: Database, key: &[u8]) -> bool {
@@ -115,13 +119,13 @@ impl Setbacks {
 
     /// Every command that begins before `position` has been answered.
     pub fn pass(&self, position: u64) {
-        let State { keys, all_keys, late, has_failed_count, nearest, .. } = &mut *self.lock();
+        let State { keys, all_keys, late, has_failed_errand, nearest, .. } = &mut *self.lock();
         if nearest.is_some_and(|horizon| horizon <= position) {
             keys.retain(|_, horizon| position < *horizon);
             keys.shrink_to_fit();
             all_keys.take_if(|horizon| *horizon <= position);
             late.take_if(|horizon| *horizon <= position);
-            *has_failed_count &= late.is_some();
+            *has_failed_errand &= late.is_some();
             *nearest = keys
                 .values()
                 .chain(&*all_keys)

@@ -74,7 +74,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Keys(pattern) => {
             list_keys(client, pattern, chunk.reservation, chunk.other_bytes).await?
         }
-        Task::CountKeys => Reply::Integer(count_keys(chunk, client).await? as i64),
+        Task::CountKeys => Reply::Integer(run_errand(chunk, client.key_count(), 0).await? as i64),
         Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
         Task::FlushAll => client.admin().flush_all().await.map(|()| Reply::OK)?,
         Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
@@ -84,10 +84,14 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Status => json(json!(Status::new(client.status().await))),
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
-        Task::Move(target, keys) => match client.admin().move_to(*target, keys.clone()).await {
-            Err(Error::Unknown(reason)) => Reply::Error(name_all(Failure::Unknown, keys, &reason)),
-            moved => Reply::Integer(moved? as i64),
-        },
+        Task::Move(target, keys) => {
+            match run_errand(chunk, client.admin().move_to(*target, keys.clone()), 1).await {
+                Err(Error::Unknown(reason)) => {
+                    Reply::Error(name_all(Failure::Unknown, keys, &reason))
+                }
+                moved => Reply::Integer(moved? as i64),
+            }
+        }
         Task::Dump(range, after, count) => {
             dump::page(chunk, client, range.clone(), after.as_ref(), *count).await?
         }
@@ -103,14 +107,22 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
     })
 }
 
-/// A pipeline waits only once for a cell that doesn't give its count.
-async fn count_keys(chunk: &Chunk<'_>, client: &Client) -> Result<u64, Error> {
-    if chunk.setbacks.has_failed_count() {
-        return Err(Error::Unavailable("an earlier count of this pipeline ran out of time".into()));
+/// A pipeline waits only once for a cell that doesn't give its count, or doesn't take a move. An errand
+/// has failed unless it counts or moves at least `count_min`.
+async fn run_errand(
+    chunk: &Chunk<'_>,
+    errand: impl Future<Output = Result<u64, Error>>,
+    count_min: u64,
+) -> Result<u64, Error> {
+    if chunk.setbacks.has_failed_errand() {
+        let reason = "an earlier count or move of this pipeline ran out of time";
+        return Err(Error::Unavailable(reason.into()));
     }
-    let (began, deadline) = (Instant::now(), chunk.worker.gateway.deadline());
-    let count = client.key_count().await;
-    count.inspect_err(|_| chunk.setbacks.note_failed_count(began.elapsed(), deadline))
+    let (began, count) = (Instant::now(), errand.await);
+    if !count.as_ref().is_ok_and(|&count| count >= count_min) {
+        chunk.setbacks.note_failed_errand(began.elapsed(), chunk.worker.gateway.deadline());
+    }
+    count
 }
 
 /// A whole scan, which is given up if the gateway has no room for its keys.

@@ -12,10 +12,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use huddle_client::{Edit, ItemError, Operation, Value, Written};
 use huddle_wire::guard::Version;
+use tokio::time::Instant;
 
 use crate::chunk::Chunk;
 use crate::failure::Failure;
-use crate::one_key::{Key, Trouble};
+use crate::one_key::{Key, Patience, Trouble};
 use crate::resp::{Outbox, Reply};
 use crate::step::{Access, Transaction};
 
@@ -103,6 +104,8 @@ impl Watch {
 
     async fn write(&self, chunk: &Chunk<'_>, edit: Edit) -> Result<Written, Trouble> {
         self.key.check_doubt(chunk.setbacks)?;
-        self.key.write(chunk.worker, edit, chunk.setbacks.is_late()).await
+        let deadline = Instant::now() + chunk.worker.gateway.deadline();
+        let patience = Patience { is_hasty: chunk.setbacks.is_late(), deadline };
+        self.key.write(chunk.worker, edit, patience).await
     }
 }

@@ -1,6 +1,6 @@
 //! What becomes of the rest of a pipeline, after one of its commands has met a cell that is frozen.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use huddle_launch::{Process, Signal};
 
@@ -100,6 +100,48 @@ fn nor_for_each_count_of_its_keys() {
     }
     signal(&cluster, &[0, 1, 2], Signal::CONT);
     wait_until("it counts them again", || talk.ask("DBSIZE") == ":0");
+}
+
+#[test]
+fn nor_for_each_move() {
+    let cluster = TestCluster::start(6);
+    let mut talk = Talk::open(cluster.address());
+    wait_until("the cell takes writes", || talk.ask("SET k 0") == "+OK");
+    let source = if talk.ask("HUDDLE.LOCATE k") == "*1 :0" { 0 } else { 1 };
+    let servers = cluster.servers();
+    let others = servers.iter().filter(|it| it["cell"] != source);
+    let others: Vec<_> = others.map(|it| it["id"].as_u64().unwrap() as u32).collect();
+    signal(&cluster, &others, Signal::STOP);
+    talk.send(format!("HUDDLE.MOVE {} k\r\n", 1 - source).repeat(300));
+    let began = Instant::now();
+    for answered in 0..300 {
+        let reply = talk.reply();
+        assert!(began.elapsed() < PATIENCE, "only {answered} moves have been answered: {reply}");
+    }
+    signal(&cluster, &others, Signal::CONT);
+}
+
+#[test]
+fn a_scripts_swap_has_only_what_is_left_of_its_deadline() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=10000".into());
+    });
+    let mut talk = Talk::open(cluster.address());
+    wait_until("the cell takes scripts", || talk.ask(SCRIPT) == "+OK");
+    talk.send("EVAL \"for i = 1, 6e7 do end return redis.call('SET', KEYS[1], 1)\" 1 k\r\n");
+    let began = Instant::now();
+    // Its item has been read by now, and the gateway loses most of its time before it can swap.
+    std::thread::sleep(Duration::from_millis(100));
+    cluster.signal(Process::Gateway(0), Signal::STOP);
+    signal(&cluster, &[0, 1, 2], Signal::STOP);
+    std::thread::sleep(Duration::from_secs(8));
+    cluster.signal(Process::Gateway(0), Signal::CONT);
+    let reply = talk.reply();
+    assert!(began.elapsed() < Duration::from_secs(16), "{reply} after {:?}", began.elapsed());
+    signal(&cluster, &[0, 1, 2], Signal::CONT);
+    if reply.starts_with("-UNAVAILABLE") {
+        wait_until("nothing was written", || talk.ask("GET k") == "$6 script");
+    }
 }
 
 #[test]

@@ -6,10 +6,12 @@
 //!
 //! Invariants: a batch is fixed before its snapshot is read, so one that changes nothing needs no write.
 //! Nobody is answered until the swap is saved. A swap is sent again only with a newer snapshot, which
-//! its cell gives only when it has changed nothing. Every script is answered, soon after its deadline.
+//! its cell gives only when it has changed nothing. Every script is answered by its own deadline,
+//! unless a script is running just then.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,15 +28,19 @@ use crate::chunk::Chunk;
 use crate::command::Refusal;
 use crate::failure::Failure;
 use crate::gateway::Worker;
-use crate::one_key::{Key, Trouble};
+use crate::one_key::{Key, Patience, Trouble};
 use crate::setbacks::Setbacks;
 
 /// Guessed: running so many takes about as long as a slow sync.
 pub const BATCH_SCRIPTS_MAX: usize = 64;
 /// A batch takes no more scripts once its replies hold this much. Guessed.
 const BATCH_REPLY_BYTES_MAX: usize = 8 << 20;
-/// Nor once it has run this long, on a key that others write. Derived: well within a cell's turn of 50 ms.
-const CONTENDED_BATCH_TIME_MAX: Duration = Duration::from_millis(15);
+/// Nor once it has run this long, if others write its key or half of a script's time is gone. Derived:
+/// well within a cell's turn of 50 ms.
+const HURRIED_BATCH_TIME_MAX: Duration = Duration::from_millis(15);
+/// No script begins in the last one of this many parts of its time, since its outcome would most likely be
+/// unknown. Derived: its pipeline counts as late by then, and may give it another round.
+const LAST_START_DIVISOR: u32 = 10;
 
 /// A key has a queue exactly while a task is draining it. Each connection adds a bounded number.
 #[derive(Default)]
@@ -126,7 +132,10 @@ impl Drain {
     async fn settle(&mut self, mut batch: Vec<Job>) {
         let deadline = batch.iter().map(|job| job.deadline).max().expect("a batch has a script");
         let is_hasty = batch.iter().all(|job| job.setbacks.is_late());
-        let read = timeout_at(deadline, self.key.snapshot(&self.worker, is_hasty)).await;
+        let patience = Patience { is_hasty, deadline };
+        let read = timeout_at(deadline, self.key.snapshot(&self.worker, patience));
+        let unread = |job| self.fail(job, &Trouble(Failure::Unavailable, None));
+        let read = answering_the_late(read, &mut batch, |job| job.deadline, unread).await;
         let mut snapshot = match read.unwrap_or(Err(Trouble(Failure::Unavailable, None))) {
             Ok(snapshot) => snapshot,
             Err(trouble) => return self.fail_unread(batch, &trouble),
@@ -137,16 +146,21 @@ impl Drain {
             if !snapshot.stored.as_mut().is_none_or(|item| room.admit(item)) {
                 return self.fail_unread(batch, &Trouble::unavailable(NO_ROOM));
             }
-            let (tentative, scratch) = self.run_all(batch, &snapshot).await;
+            let (mut tentative, scratch) = self.run_all(batch, &snapshot).await;
             let Some(swap) = scratch.into_swap(&snapshot) else {
                 tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
                 if has_failed {
                     // The cell is holding other writes back for the next try, and can stop.
-                    drop(self.key.write(&self.worker, Edit::Run(Vec::new()), is_hasty).await);
+                    drop(self.key.write(&self.worker, Edit::Run(Vec::new()), patience).await);
                 }
                 return;
             };
-            let written = self.key.write(&self.worker, swap, is_hasty).await;
+            let last = tentative.iter().map(|it| it.job.deadline).max();
+            let deadline = last.expect("some script has written");
+            let write = self.key.write(&self.worker, swap, Patience { deadline, ..patience });
+            let unsaved = |late| self.fail_unsaved(vec![late], &Trouble(Failure::Unknown, None));
+            let written =
+                answering_the_late(write, &mut tentative, |it| it.job.deadline, unsaved).await;
             snapshot = match &written {
                 Ok(Written::Applied { .. }) => {
                     return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
@@ -169,12 +183,16 @@ impl Drain {
         let (read_at, mut has_read_time) = (Instant::now(), false);
         let mut micros = self.worker.gateway.scripts.clock.take_micros(batch.len());
         let (mut jobs, mut reply_bytes) = (batch.into_iter(), 0);
-        let is_long = || self.is_contended && read_at.elapsed() > CONTENDED_BATCH_TIME_MAX;
+        let span = self.worker.gateway.deadline();
+        let must_swap = |first: &Tentative| {
+            (self.is_contended || first.job.deadline <= Instant::now() + span / 2)
+                && read_at.elapsed() > HURRIED_BATCH_TIME_MAX
+        };
         while reply_bytes < BATCH_REPLY_BYTES_MAX
-            && (tentative.is_empty() || !is_long())
+            && !tentative.first().is_some_and(must_swap)
             && let Some((job, micros)) = jobs.next().zip(micros.next())
         {
-            if job.deadline <= Instant::now() {
+            if job.deadline <= Instant::now() + span / LAST_START_DIVISOR {
                 self.fail(job, &Trouble::unavailable("the script didn't get its turn on this key"));
                 continue;
             }
@@ -230,6 +248,24 @@ impl Drain {
     }
 }
 
+/// Waits for `call`, which ends by the last deadline of those `waiting`. Each with an earlier one is
+/// taken out when that comes, and given to `answer`.
+async fn answering_the_late<T, Waiting>(
+    call: impl Future<Output = T>,
+    waiting: &mut Vec<Waiting>,
+    deadline_of: impl Fn(&Waiting) -> Instant,
+    answer: impl Fn(Waiting),
+) -> T {
+    let (mut call, last) = (pin!(call), waiting.iter().map(&deadline_of).max());
+    while let Some(next) = waiting.iter().map(&deadline_of).min().filter(|&it| Some(it) < last) {
+        match timeout_at(next, &mut call).await {
+            Ok(result) => return result,
+            Err(_) => waiting.extract_if(.., |it| deadline_of(it) <= next).for_each(&answer),
+        }
+    }
+    call.await
+}
+
 impl Job {
     fn end(self, reply: Result<Bytes, Refusal>) {
         // Its connection may have closed.
@@ -245,6 +281,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_script_behind_another_fails_at_its_own_deadline() {
+        assert_second_fails_in_time(false).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_does_one_whose_batch_has_a_later_script() {
+        assert_second_fails_in_time(true).await;
+    }
+
+    async fn assert_second_fails_in_time(is_followed: bool) {
         let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
         let (reservation, setbacks) = (&worker.gateway.memory.join(), &Arc::default());
         let chunk = Chunk { worker: &worker, reservation, other_bytes: 0, setbacks };
@@ -259,6 +304,10 @@ mod tests {
         let _first = join();
         tokio::time::sleep(Duration::from_millis(300)).await;
         let (second, deadline) = join();
+        if is_followed {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            drop(join());
+        }
         assert!(second.await.unwrap_err().starts_with("UNAVAILABLE k"));
         assert!(deadline.elapsed() < Duration::from_millis(10), "{:?} late", deadline.elapsed());
     }

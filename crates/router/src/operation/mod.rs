@@ -55,12 +55,20 @@ impl Operation {
     }
 
     pub fn hasten(&mut self) {
-        let search = match self {
+        self.search().is_hasty = true;
+    }
+
+    pub fn end_by(&mut self, deadline: Time) {
+        let search = self.search();
+        search.deadline = search.deadline.min(deadline);
+    }
+
+    fn search(&mut self) -> &mut search::Search {
+        match self {
             Self::Query(query) => &mut query.search,
             Self::Batch(batch) => &mut batch.search,
             Self::Listing(listing) => &mut listing.search,
-        };
-        search.is_hasty = true;
+        }
     }
 
     pub fn has_ended(&self, now: Time) -> bool {

@@ -45,6 +45,8 @@ pub(crate) struct WaitingQuery {
     pub projections: Option<Vec<Projection>>,
     pub value_bytes_max: usize,
     pub is_hasty: bool,
+    /// Its caller's own deadline, if that is sooner than the usual one.
+    pub ends_by: Time,
 }
 
 /// What a query that servers have answered shows of the load.
@@ -118,7 +120,8 @@ impl Admission {
             shedding.is_in_spell(now) && Shedding::is_too_old(lag)
         });
         self.has_shed |= is_shed;
-        self.waiting.pop_front_if(|_| is_shed || now - oldest_at > self.wait_max)
+        self.waiting
+            .pop_front_if(|it| is_shed || now - oldest_at > self.wait_max || it.ends_by <= now)
     }
 
     /// Takes the oldest query if there is room for it. It then counts as running.

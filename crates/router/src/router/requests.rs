@@ -63,6 +63,16 @@ impl Router {
         }
     }
 
+    /// Makes an operation that has just begun end by `deadline`, if that is sooner than its own. It
+    /// is for a caller that has spent part of its time. A write that is sent by then ends as unknown.
+    pub fn end_by(&mut self, ticket: Ticket, deadline: Time) {
+        if let Some(operation) = self.operations.get_mut(&ticket) {
+            operation.end_by(deadline);
+        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
+            query.ends_by = deadline;
+        }
+    }
+
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].iter())?;
@@ -79,8 +89,16 @@ impl Router {
     ) -> Result<Ticket, Rejected> {
         let ticket = self.admit(keys.iter())?;
         let (arrived_at, value_bytes_max, is_hasty) = (now, usize::MAX, false);
-        let query =
-            WaitingQuery { ticket, arrived_at, keys, want, projections, value_bytes_max, is_hasty };
+        let query = WaitingQuery {
+            ticket,
+            arrived_at,
+            keys,
+            want,
+            projections,
+            value_bytes_max,
+            is_hasty,
+            ends_by: Time::NEVER,
+        };
         self.admission.push(query);
         self.begin_waiting_queries(now);
         Ok(ticket)
@@ -101,6 +119,7 @@ impl Router {
             query.backdate(waiting.arrived_at, shared);
             query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
+            self.end_by(ticket, waiting.ends_by);
             if waiting.is_hasty {
                 self.hasten(ticket);
             }

@@ -91,3 +91,15 @@ fn none_fails_for_a_slow_cell_while_one_can_be_asked_again_in_parts() {
     let [waiting, crowded] = crowd_beside_a_slow_cell([1000, usize::MAX]);
     assert!(waiting.too_large && !crowded.too_large);
 }
+
+#[test]
+fn a_write_with_little_time_left_is_unknown_only_if_it_was_sent() {
+    for (left, outcome) in [(700, Written::Unknown), (100, Written::NotApplied)] {
+        let (mut cluster, _, lost) = with_a_frozen_cell(plain());
+        let (change, began) = (Change::set(lost, "1"), cluster.now);
+        let ticket = cluster.router.write(began, vec![change]).unwrap();
+        cluster.router.end_by(ticket, began + millis(left));
+        assert_eq!(cluster.end_write(ticket), [outcome]);
+        assert!(cluster.now - began <= millis(left + 20));
+    }
+}
