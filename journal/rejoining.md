@@ -53,7 +53,7 @@ until one of these has happened *since it met its peers' present processes*:
 - A peer answers that it leads, under a lease. That is the usual case, and needs nobody else.
 - The coordinator's leader says that its map is the latest.
 - In the coordinator's own group, which has nobody above it: it has asked every other server of the map, and one at least has answered, with no later map
-  (`crates/node/src/witnesses.rs`). A map that lists no others confirms itself.
+  (`crates/node/src/witnesses.rs`). It also asks the hosts that it has heard, since their maps may list servers that its own lacks. If none lists any, that is enough.
 
 And a server that no member has answered invites nobody. 0.4 made [an exception](one-death.md) for three machines, of which one is dead, one restarts and one is empty.
 The one that restarts can't tell that from being a backup beside an emptied former member: its disk and all that it hears are the same. So it now waits for the override.

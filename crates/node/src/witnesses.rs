@@ -3,7 +3,8 @@
 //! A host with an empty disk may be a former one, which was given an old map by a host with an old
 //! disk. A cell's server asks the coordinator about that, but the coordinator has nobody above it. So
 //! while it has no leader, such a host takes no part until every server that is up has been asked for a
-//! later map, and one has answered. Any that the map lists could have been given the seat.
+//! later map, and one has answered. Any that the map lists could have been given the seat. The hosts
+//! that it has heard are asked too, since their maps may list more servers than its own.
 //!
 //! It leaves out a later map that only unreachable servers have: see `journal/rejoining.md`.
 

@@ -48,12 +48,14 @@ impl Node {
             return;
         };
         let (me, map) = (self.membership.me().id, self.membership.map());
-        let servers = witnesses::servers_to_ask(me, replica.seats(), map.map(|map| &**map));
-        if is_founding || self.witnesses.confirm(&servers) {
+        let mut servers = witnesses::servers_to_ask(me, replica.seats(), map.map(|map| &**map));
+        let peers = Vec::from_iter(replica.peers_heard().filter(|it| !servers.contains(it)));
+        if is_founding || (self.witnesses.confirm(&servers) && self.witnesses.confirm(&peers)) {
             replica.confirm_seats();
             self.witnesses = Witnesses::default();
             return;
         }
+        servers.extend(peers);
         for to in self.witnesses.advance(now, servers) {
             let server = self.membership.me().clone();
             self.send(to, PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS });

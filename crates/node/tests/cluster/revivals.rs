@@ -99,6 +99,35 @@ fn a_backup_from_before_any_spare_was_added_meets_two_former_members() {
 }
 
 #[test]
+fn an_emptied_host_does_not_rely_on_the_older_of_its_peers_maps() {
+    let mut shop = Shop::open(3, 3);
+    shop.kill(1);
+    for spare in [3, 4] {
+        shop.servers.push(Default::default());
+        shop.start(spare);
+    }
+    shop.run(seconds(3));
+    let backup = back_up(&shop, 0);
+    replace(&mut shop, 1);
+    replace(&mut shop, 2);
+    shop.write(ITEMS);
+
+    // Only the backup's map lists the spares, and it is the later to come.
+    shop.wipe(2);
+    (0..5).for_each(|server| shop.kill(server));
+    shop.servers[0].folder.replace(backup);
+    shop.loses = Box::new(|it| {
+        matches!(it, Packet::Peer { from: ServerId(0), message: PeerMessage::Map(_), .. })
+    });
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(1));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(20));
+    let has_joined = |it: &huddle_node::Node| it.coordinator().unwrap().replica().joined();
+    assert!(!shop.nodes().any(|(_, node)| has_joined(node)), "the old coordinator goes on");
+}
+
+#[test]
 fn a_confirmation_from_before_its_peer_was_restored_does_not_count() {
     let (mut shop, [restored, former, third]) = (Shop::open(7, 6), [3, 4, 5]);
     shop.kill(third);

@@ -6,7 +6,7 @@
 
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Incarnation, Lineage, ReplicaMessage, ReplicaStatus, Token};
-use huddle_wire::{Seats, Time, probe};
+use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answer, Phase};
@@ -67,6 +67,13 @@ impl Replica {
                 self.events.push_back(Event::Send(self.server(peer), self.hello(peer)));
             }
         }
+    }
+
+    /// The peers that have greeted or answered this incarnation.
+    pub fn peers_heard(&self) -> impl Iterator<Item = ServerId> {
+        let heard =
+            self.peers().into_iter().filter(|&it| self.fencing.outgoing_token(it).is_some());
+        heard.map(|peer| self.server(peer))
     }
 
     pub(super) fn hello(&self, peer: Seat) -> ReplicaMessage {

@@ -64,8 +64,12 @@ impl Replica {
         self.write_log();
         if self.writer.is_synced() && !self.has_unwritten() {
             let had_both_answers = self.peers().into_iter().all(|peer| answers.has_answered(peer));
-            self.guards.is_unchecked |=
-                self.life.is_none() && !had_both_answers && self.has_excluded_peer();
+            let is_unchecked = self.life.is_none() && !had_both_answers && self.has_excluded_peer();
+            if is_unchecked && self.must_claim() {
+                // The upgrade has ended since it made its plan, which didn't wait for the third.
+                return self.begin_incarnation();
+            }
+            self.guards.is_unchecked |= is_unchecked;
             self.phase = Phase::Joined;
             self.restart_consensus();
             if self.campaigns_first() {

@@ -112,6 +112,37 @@ fn during_an_upgrade_the_override_on_the_excluded_server_keeps_the_survivors_wri
 }
 
 #[test]
+fn two_backups_that_hear_of_the_upgrade_before_they_have_joined_wait_for_the_third() {
+    for millis in 0..30 {
+        let mut group = Group::started_in(FormatVersion(6));
+        group.crash(2);
+        group.run(10_000);
+        let backups = [0, 1].map(|server| group.servers[server].disk.image());
+        group.start(2);
+        group.settle();
+        group.end_upgrade();
+        group.write(5);
+
+        (0..3).for_each(|server| group.crash(server));
+        group.format_version = FormatVersion(6);
+        for (server, backup) in backups.into_iter().enumerate() {
+            group.servers[server].disk.restore(backup);
+            group.servers[server].is_unchecked = true;
+            group.start(server);
+        }
+        group.run(millis);
+        group.end_upgrade();
+        for server in (0..2).cycle().take(100) {
+            // A server answers reads between any two steps of its replica.
+            group.servers[server].tick();
+            let now = group.servers[server].now;
+            group.replica_mut(server).advance(now);
+            assert!(!group.joined(server), "an old disk joined, at {millis} ms");
+        }
+    }
+}
+
+#[test]
 fn two_backups_from_before_the_upgrade_stop_when_the_third_returns() {
     for restarts in [false, true] {
         let mut group = Group::started_in(FormatVersion(6));
