@@ -6,7 +6,7 @@
 
 mod waits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use huddle_node::Node;
@@ -32,6 +32,8 @@ pub(crate) struct Survival {
     joined_in: BTreeMap<(usize, Group), u64>,
     /// The latest answer to a hello, by asker, group and answerer: to whom, and what it said.
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
+    /// Those of them that came in a format without lives.
+    without_lives: BTreeSet<(usize, Group, usize)>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
@@ -72,6 +74,12 @@ impl World {
             && shows_lives
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
+            match message {
+                ReplicaMessage::Welcome { .. } => {
+                    death.survival.without_lives.insert((to, group, from))
+                }
+                _ => death.survival.without_lives.remove(&(to, group, from)),
+            };
         }
         self.aim_death_at_copy(group, message);
     }
@@ -200,6 +208,8 @@ impl Survival {
             let mut pairs = holders(before.seats(group)?).into_iter().zip(holders(seats));
             let (former, successor) = pairs.find(|(former, successor)| former != successor)?;
             self.seat_moves.remove(&group);
+            // What it was told in a seat that it had earlier says nothing of what was saved since.
+            self.answers.retain(|&(asker, it, _), _| (asker, it) != (successor, group));
             if group == Group::Coordinator || before.format_version.is_at_least_0_4() {
                 self.seat_moves.insert(group, SeatMove { former, successor, at: now });
             }

@@ -72,7 +72,10 @@ impl World {
         let longest = replicas().map(Replica::last).max()?;
         let still_needs_dead = |server| {
             let Some(replica) = self.replica(server, group) else { return true };
-            let answer = survival.answers.get(&(server, group, dead));
+            // Once the format has lives, only the answer to a claim counts.
+            let is_void = map.format_version.is_at_least_0_5()
+                && survival.without_lives.contains(&(server, group, dead));
+            let answer = survival.answers.get(&(server, group, dead)).filter(|_| !is_void);
             !replica.joined()
                 && answer
                     .is_none_or(|&(to, said)| to != replica.incarnation() || said.last > longest)
