@@ -68,7 +68,13 @@ fresh numbers, and counts all its permits as spent. Recoveries then do three thi
 - An item that two cells own stays with the higher epoch. After the Rebuild, each owner has the homes verify its items, and drops the others.
 - Every pointer, and every item's next move, gets an epoch above all earlier ones. Without that, a late Repoint of a forgotten move left a pointer to nothing.
 
-To serve nothing until then would be exact, but the override must work while other cells are down. So the cell waits for 8 s at most.
+The cell serves nothing until then. A rebuild and write-offs can always end that wait, since they need a cell's leader, and not its service.
+
+The coordinator *clears* it to serve sooner if it can't have given anything away (`crates/coordinator/src/overrides.rs`). Each item that leaves spends a permit, so the disk must account for all that were ever granted.
+No slot may have changed hands, or have been about to. A coordinator that was itself rebuilt or overridden clears nobody.
+
+The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off.
+A later override is numbered above the map's count, so any disk can still be chosen.
 
 ## Written-off servers that come back
 
@@ -89,6 +95,12 @@ key absent until every surviving cell has logged the write-off, and a pass has h
 **Stop one cell of two while it runs.** Cell 1 hears nothing of cell 0. Either cell 0 is down, and cell 1 must go on ("other queries go on"), or it is
 itself cut off and written off, and must stop. It gets the same messages in both cases, so it does the same. The same holds for any half of the cells. We keep
 the promise, and `huddle admin write-off` says that the servers must be stopped. Once they stop or pause for 8 s, they never serve again.
+
+**Stop two servers that an override left behind,** in the same places. They hear nothing of their third, nor of the cells that know. Either those are down, and the two must go on, or there was an override.
+
+**Know what an overridden disk never saw.** Its map has one cell, and nobody else answers. Either there is one cell, and the override must bring it back, or a second was added later, and is down.
+Or its key `k` is in no other cell. Either `k` never moved, and must be kept, or it moved and was deleted, while another key did so in the first history. The other cells end the same in both, unless they
+keep every deleted key for ever, and then a delete would free no room.
 
 **Serve after a cold start, beside a cell without a leader.** That cell has servers A, B and C, and B doesn't return. Either nothing else happened. Or C and all other cells
 were down, A and B wrote those cells off, and A has now come back with an old disk. A and C hold the same in both cases. A cell with two servers must be

@@ -6,16 +6,22 @@
 
 **Cause.** Nothing reconciled the old disk with the other cells' items and directories.
 
-**Fix.** The override begins [a recovery](../recovery.md#after-the-override), which rebuilds every directory, and takes slots and items from a second holder. The cell waits for it for up to 8 s.
-What is left: if it takes longer, as while another cell or the coordinator is down, or can't begin before the format is 7, the cell meanwhile answers for keys that it had given away. And if
-the overridden cell is a key's home, the key returns though it was deleted elsewhere.
+**Fix.** The override begins [a recovery](../recovery.md#after-the-override), which rebuilds every directory, and takes slots and items from a second holder. The cell serves nothing until that has ended,
+unless the coordinator can show that it has given nothing away since its disk was current. During an upgrade the override itself waits for format 7.
 
-**Test.** `keys_that_had_moved_in_or_out_…`, `a_key_that_was_deleted_in_a_sound_cell_…` and `the_override_comes_at_a_random_moment_…`, in `crates/node/tests/cluster/overrides.rs`.
-`an_overridden_cell_beside_one_that_is_down_…` shows what is left.
+**Still open.** [No rule can tell](../recovery.md#what-no-rule-can-do) these from an override that must work:
 
-**Cost.** An overridden cell serves up to 8 s later, and no item moves until every cell has taken part. A cell that was overridden under an earlier release does this once, when the format becomes 7. Each later recovery
-passes over the keys twice. Format 7 adds four log entries, a record, and the messages `Overridden`, `Reconcile`, `Verify` and `Verified`. The map lists an override as the loss of cell 65535, which earlier gateways show.
+- The trusted disk is of the first cell, from before any other was added, and no other cell is up. The cell takes itself for the only one, and serves all that it had then.
+- A key left its home, and was deleted elsewhere. The delete's last record went back to that home, and was lost with its disks. The key returns, as after any delete that the trusted disk lacks.
 
-**What failed.** The first version kept the old disk's epochs. The random test then lost an item: its home kept a later pointer, of a forgotten move.
+A server that still runs 0.4 overrides as 0.4 did.
 
-**Review.** A review followed the guide through the override on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. It found bug 97, and nothing else.
+**Test.** `crates/node/tests/cluster/overrides.rs`. `a_key_that_was_deleted_elsewhere_…` is expected to fail.
+
+**Cost.** A new wait: an overridden cell needs the coordinator and every other cell, or a rebuild and write-offs. No item moves meanwhile. A cell that was overridden under an earlier release waits so once, for about 12 s,
+when the format becomes 7. Each later recovery passes over the keys twice. Format 7 adds five log entries, a record, and the messages `Overridden`, `Reconcile`, `Clear`, `Verify` and `Verified`.
+The map lists an override as the loss of cell 65535, which earlier gateways show.
+
+**What failed.** The first version kept the old disk's epochs. The random test then lost an item: its home kept a later pointer, of a forgotten move. The second waited for 8 s at most, and then gave old values.
+
+**Review.** A review followed the guide through that second version on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. It found bug 97, and nothing else.

@@ -5,17 +5,17 @@
 **How it showed.** In a review, on real processes under load. Two servers of a cell were cut off, and the third was overridden beside a new machine. When the cut ended, the old two got passes from other
 cells, and served for 0.2 s, until they heard from the third. A key read 36 after 77 was saved. If they can't reach the third, they go on.
 
-**Cause.** Other cells vouch for a cell, whichever of its histories asks.
+**Cause.** Other cells vouched for a cell, whichever of its histories asked.
 
-**Fix.** The first step of the recovery after an override waits for two servers of every cell. So at most one server of a sound cell can miss it. One that did takes a pass only from a server of
-its own cell, until one has shared it 8 s later (`crates/node/src/roll_call.rs`). Two that were left behind have none to share.
+**Fix.** The map [names each cell's history](../recovery.md#after-the-override), by how many overrides it has had. A server whose term shows fewer serves nothing, reports nothing and vouches for nobody, also after a restart.
+Other cells vouch only for a server that has that map. The new history serves only once the old one's passes have run out.
 
-**Still open.** They serve if they restart after they got the new map and before they heard from the third, or return while the recovery is at its first step. In a cluster of one or two cells they never lose their passes.
-So the guide says to stop them, and move their folders aside. Left to try: record the doubt in the folder, and name the overridden cell's term in the map.
+**Still open.** Two servers that keep running, and hear from nobody who has the map, go on in a cluster of one or two cells, or beside half of the cells. [No rule can stop them](../recovery.md#what-no-rule-can-do).
+Two overrides of one cell get the same number if the second is made on a disk that missed the first, and hears of it from nobody before it acts. The servers of the first must then be stopped by hand.
 
-**Test.** `two_servers_that_were_cut_off_during_the_override_…`, in `crates/node/tests/cluster/overrides.rs`. The one with a restart is expected to fail.
+**Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` is expected to fail.
 
-**Cost.** A new wait. Two servers of a *sound* cell can both seem to have missed an override, if one was down and the other comes back from an old backup. If the third dies within 8 s, they stop until
-it returns, or one of them is restarted.
+**Cost.** An overridden cell serves 10 s later, unless it is the only one. From then on every recovery takes at least that long. In format 7 the map's losses have an entry for each history that was given up, which earlier gateways
+show as a lost cell. Cells' numbers end at 32,766.
 
-**Review.** A second review tried a peer's death just after such a server's return, two overrides in a row, an override on a disk that had missed one, and a new cell that was down. It found only that wait.
+**What failed.** At first a server only doubted itself, in memory, if it had missed the first step of the recovery. A restart ended the doubt, and a sound cell could fall under it.

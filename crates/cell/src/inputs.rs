@@ -46,6 +46,7 @@ impl Cell {
                 leader.direct(now, directive);
             }
             (CellMessage::Reconcile(answer), Some(leader)) => leader.reconcile(answer),
+            (CellMessage::Clear { mark }, Some(leader)) => leader.clear(mark),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, from, me, silent_for);

@@ -4,6 +4,8 @@
 
 use huddle_item::Stored;
 use huddle_wire::control::CellStatus;
+use huddle_wire::coordination::Report;
+use huddle_wire::recovery::Override;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
 use crate::Cell;
@@ -55,14 +57,32 @@ impl Cell {
         self.context.state.is_lost(cell)
     }
 
-    /// Whether the cell was overridden, and no recovery has since taken from it what it had given away.
-    pub fn is_reconciling(&self) -> bool {
-        self.context.is_reconciling()
+    /// Whether the cell was overridden, and may still hold items or slots that it had given away.
+    pub fn may_hold_given_keys(&self) -> bool {
+        let reconciling = self.context.state.reconciling;
+        let is_latest = self.context.replica.override_count() <= reconciling.override_count;
+        self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
     }
 
-    /// What it calls its override, until the coordinator has begun that recovery.
-    pub fn override_mark(&self) -> Option<u64> {
-        self.context.state.reconciling.mark
+    /// Whether the map has given up this replica's history, for that of a later override.
+    pub fn is_left_behind(&self) -> bool {
+        self.context.replica.override_count() < self.context.map.losses.override_count(self.id())
+    }
+
+    /// Whether the log has begun a recovery that the map lacks.
+    pub fn is_ahead_of_map(&self) -> bool {
+        self.context.state.totals.recovery.serial > self.context.map.losses.serial()
+    }
+
+    /// What goes with a report, until the coordinator has begun a recovery for the cell's override.
+    pub fn override_news(&self, report: &Report) -> Option<Override> {
+        let reconciling = self.context.state.reconciling;
+        reconciling.mark.map(|mark| Override {
+            mark,
+            count: reconciling.override_count,
+            moved_total: report.moved_total,
+            slots: report.slots.clone(),
+        })
     }
 
     /// The permits that the cell was ever granted, as far as this replica has heard.

@@ -193,6 +193,10 @@ impl Cell {
             self.context.replica.set_seats(entry.seats);
         }
         self.context.replica.set_format_version(map.format_version);
+        self.context.replica.set_override_floor(map.losses.override_count(self.context.state.id));
+        // Before 0.5 no recovery could take from it what it had given to another cell.
+        let has_others = map.live_cells().nth(1).is_some();
+        self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);

@@ -149,7 +149,7 @@ impl Bids {
             (after != before || is_opening).then_some((report.cell, after))
         };
         // A lost cell may have spent all that it held.
-        let lost = map.losses.cells.iter().map(|&cell| (cell, permits.account(cell)));
+        let lost = map.losses.written_off().map(|cell| (cell, permits.account(cell)));
         let lost = lost.filter(|(_, account)| account.outstanding() > 0);
         let spent = lost.map(|(cell, account)| (cell, account.reported(u64::MAX, 0)));
         self.latest.values().filter_map(change).chain(spent).collect()

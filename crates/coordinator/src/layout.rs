@@ -16,7 +16,7 @@ use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::Supported;
 use huddle_wire::{
     CellEntry, CellId, CellStage, Group, Homes, Map, Promised, SeatChange, Seats, ServerEntry,
-    ServerId, Settings, Time,
+    ServerId, Settings, SlotRange, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -205,6 +205,14 @@ impl Layout {
         self.handover_counts.set(ALL_SLOTS, count);
         let map = self.map_mut();
         (map.homes, map.losses.handover_count) = (homes, count);
+    }
+
+    /// Whether `cell` is home to all of `slots`, and none has changed hands more than `count` times.
+    pub fn has_left_with(&self, cell: CellId, slots: SlotRange, count: u32) -> bool {
+        let kept = self.handover_counts.below(slots, count.saturating_add(1));
+        slots.first <= slots.last
+            && kept.into_iter().map(homes::slot_count).sum::<usize>() == homes::slot_count(slots)
+            && self.map.homes.runs_within(slots).all(|(_, home)| home == cell)
     }
 
     /// The cells that should be homes.

@@ -70,6 +70,7 @@ use huddle_replica::{Event, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Settings, Time};
 
@@ -156,9 +157,10 @@ impl Coordinator {
     }
 
     /// Takes a cell's word that it was overridden. Only the leader acts on it.
-    pub fn handle_overridden(&mut self, now: Time, from: ServerId, cell: CellId, mark: u64) {
+    pub fn handle_overridden(&mut self, now: Time, from: ServerId, cell: CellId, news: &Override) {
+        let is_own_log_whole = self.replica.override_count() == 0;
         if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_overridden(&mut context, from, cell, mark);
+            leader.handle_overridden(&mut context, from, (cell, news), is_own_log_whole);
         }
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use huddle_wire::coordination::{Order, Report};
+use huddle_wire::recovery::Losses;
 use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId, Time, probe};
 
 use crate::bids::Bids;
@@ -117,7 +118,7 @@ impl<'a> Observations<'a> {
     }
 
     fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
-        if draft.map.cells.len() >= usize::from(u16::MAX) {
+        if draft.map.cells.len() >= usize::from(Losses::CELLS_MAX - 1) {
             return Err(Never("every cell number has been used".into()));
         }
         self.check_no_cell_is_unknown(&draft.map)?;

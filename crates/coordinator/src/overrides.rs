@@ -1,53 +1,118 @@
 //! Begins a recovery for each cell that says that it was overridden, and tells it so.
 //!
+//! The map then gives up that cell's earlier history. The cell serves once the recovery has ended,
+//! which needs every cell. It is *cleared* to serve sooner if it can't have forgotten giving
+//! anything away: each item that leaves a cell spends a permit, and slots move only toward the goal.
+//!
 //! Nothing here is replicated. A cell asks until it has an answer, so a new leader at worst begins
 //! one recovery more than was needed.
 
 use std::collections::BTreeMap;
 
-use huddle_wire::CellId;
-use huddle_wire::recovery::{Losses, Reconciliation, RecoveryStep};
+use huddle_wire::recovery::{Losses, Override, PASS_WAIT, Reconciliation, RecoveryStep};
+use huddle_wire::{CellId, Time, stretched};
 
 use crate::bids::Bids;
-use crate::layout::Draft;
+use crate::homes;
+use crate::layout::{Draft, Layout};
 use crate::state::State;
 
 #[derive(Default)]
 pub(crate) struct Overrides {
-    /// Each cell's latest mark, and the serial of the recovery that was begun for it.
-    marks: BTreeMap<CellId, (u64, Option<u32>)>,
+    /// Each cell's latest.
+    marks: BTreeMap<CellId, Mark>,
+    /// Whether all cells have reported their slots since any handover was last wanted.
+    are_homes_settled: bool,
+}
+
+struct Mark {
+    mark: u64,
+    count: u64,
+    /// The recovery that was begun for it.
+    serial: Option<u32>,
+    /// When that was first seen to be committed.
+    committed_at: Option<Time>,
 }
 
 impl Overrides {
     /// Notes a mark. It is answered once every cell has stopped moving items.
-    pub fn handle(&mut self, cell: CellId, mark: u64, state: &State) -> Option<Reconciliation> {
-        let latest = self.marks.entry(cell).or_insert((mark, None));
-        if latest.0 != mark {
-            *latest = (mark, None);
-        }
+    pub fn handle(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        news: &Override,
+        state: &State,
+    ) -> Option<Reconciliation> {
         let (losses, account) = (&state.map()?.losses, state.permits.account(cell));
-        let has_stopped = losses.step != Some(RecoveryStep::Stop);
-        let serial = latest.1.filter(|&serial| serial <= losses.serial() && has_stopped)?;
+        let (mark, count) = (news.mark, news.count);
+        if count < losses.override_count(cell) || count > u64::from(Losses::SERIAL_MAX) {
+            return None;
+        }
+        let new = || Mark { mark, count, serial: None, committed_at: None };
+        let latest = self.marks.entry(cell).or_insert_with(new);
+        if latest.mark != mark {
+            *latest = new();
+        }
+        let serial = latest.serial.filter(|&serial| serial <= losses.serial())?;
+        latest.committed_at.get_or_insert(now);
         let (granted_total, returned_total) = (account.granted, account.returned);
-        Some(Reconciliation { mark, serial, granted_total, returned_total })
+        (losses.step != Some(RecoveryStep::Stop)).then_some(Reconciliation {
+            mark,
+            serial,
+            granted_total,
+            returned_total,
+        })
+    }
+
+    /// Whether the cell may serve before its recovery ends. The servers that the override left
+    /// behind must first have had time to lose their passes.
+    pub fn may_clear(&self, now: Time, cell: CellId, news: &Override, state: &State) -> bool {
+        let latest = self.marks.get(&cell).filter(|it| it.mark == news.mark);
+        let since = latest.and_then(|it| it.committed_at);
+        let Some((since, layout)) = since.zip(state.layout.as_ref()) else { return false };
+        let account = state.permits.account(cell);
+        // A rebuilt coordinator has its accounts from the cells themselves.
+        !layout.map.is_rebuilt()
+            && now - since >= stretched(PASS_WAIT)
+            && account.granted.saturating_sub(account.returned) <= news.moved_total
+            && self.are_homes_settled
+            && news.slots.iter().all(|&(slots, count)| layout.has_left_with(cell, slots, count))
+    }
+
+    /// Call it in every cycle. After a cancelled drain the map is at its goal, though a cell that
+    /// is silent may have taken slots.
+    pub fn watch_handovers(&mut self, now: Time, layout: &Layout, bids: &Bids) {
+        let count_of = |(cell, _)| {
+            let held = bids.recent(now, cell)?.slots.iter();
+            let kept = held.filter(|&&(slots, count)| layout.has_left_with(cell, slots, count));
+            Some(kept.map(|&(slots, _)| homes::slot_count(slots)).sum::<usize>())
+        };
+        let reported = || layout.map.live_cells().map(count_of).sum::<Option<usize>>();
+        self.are_homes_settled = layout.goal == layout.map.homes
+            && (self.are_homes_settled || reported() == Some(homes::SLOT_COUNT));
     }
 
     /// Begins a recovery if a mark has none, or if a cell has begun one that a rebuild forgot.
     /// Call it first in a cycle.
     pub fn begin_recovery(&mut self, draft: &mut Draft<'_>, bids: &Bids) {
         let serial = draft.map.losses.serial();
-        let is_unserved = |(_, begun): &(u64, Option<u32>)| begun.is_none_or(|it| it > serial);
+        let is_unserved = |mark: &Mark| mark.serial.is_none_or(|it| it > serial);
         let reported = bids.reports().filter_map(|report| Some(report.recovery?.serial)).max();
         let latest = reported.filter(|_| draft.map.is_rebuilt()).unwrap_or(0).max(serial);
         let is_needed = latest > serial || self.marks.values().any(is_unserved);
-        if !is_needed || latest >= Losses::SERIAL_MAX || !draft.map.format_version.is_at_least_0_5()
-        {
+        if !is_needed || !draft.map.format_version.is_at_least_0_5() {
+            return;
+        }
+        let overridden = Vec::from_iter(self.marks.iter().flat_map(|(&cell, mark)| {
+            (draft.map.losses.override_count(cell)..mark.count).map(move |_| cell)
+        }));
+        if latest as usize + overridden.len() >= Losses::SERIAL_MAX as usize {
             return;
         }
         let losses = &mut draft.to_mut().map_mut().losses;
-        losses.begin_after_override(latest);
-        for (_, begun) in self.marks.values_mut().filter(|mark| is_unserved(mark)) {
-            *begun = Some(losses.serial());
+        losses.begin_after_override(latest, &overridden);
+        for mark in self.marks.values_mut().filter(|mark| is_unserved(mark)) {
+            mark.serial = Some(losses.serial());
         }
     }
 }

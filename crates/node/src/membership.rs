@@ -47,6 +47,8 @@ pub(crate) struct Membership {
     me: ServerEntry,
     incarnation: u64,
     map: Option<Arc<Map>>,
+    /// The version of the first map with these losses that this process has held.
+    losses_version: u64,
     /// While a map is being synced, the version that it had before. Its heartbeats name that one.
     version_before_sync: Option<u64>,
     founding_hosts: Seats,
@@ -89,6 +91,7 @@ impl Membership {
             identity,
             me: config.server.clone(),
             incarnation,
+            losses_version: map.as_ref().map_or(0, |map| map.version),
             map: map.map(Arc::new),
             version_before_sync: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
@@ -124,6 +127,11 @@ impl Membership {
         self.map.as_ref().map_or(0, |map| map.version)
     }
 
+    /// A map of this version or a later one has all the losses of the one that it holds.
+    pub fn losses_version(&self) -> u64 {
+        self.losses_version
+    }
+
     /// The version for its heartbeats: no power cut can take that map's essentials from this server.
     pub fn synced_version(&self) -> u64 {
         self.version_before_sync.unwrap_or(self.map_version())
@@ -151,6 +159,9 @@ impl Membership {
         let is_later = map.version > self.map_version()
             && map.coordinator.generation >= self.mapped_hosts().generation;
         if is_later {
+            if self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells) {
+                self.losses_version = map.version;
+            }
             self.map = Some(Arc::clone(map));
             self.newcomers.retain(|&id, _| map.server(id).is_none());
             // Until the coordinator has answered, the map may be from before every address changed.

@@ -49,8 +49,6 @@ pub(crate) struct RollCall {
     pass_until: Time,
     /// The operator's override stands in for other cells, until enough of them have vouched once.
     is_overridden: bool,
-    /// When it learnt that it had missed an override, until a peer has long shared its pass.
-    doubted_at: Option<Time>,
     /// The latest answer of each server of the map, while it can count.
     answers: BTreeMap<ServerId, Answer>,
     /// When it asked the last question that a server of its own cell has answered.
@@ -72,12 +70,6 @@ impl RollCall {
         if self.cell.replace(cell).is_some_and(|former| former != cell) {
             *self = Self { cell: Some(cell), ..Self::default() };
         }
-    }
-
-    /// Notes that its cell took part in an override's recovery without it. The override may have
-    /// left it behind with another server, so only a peer's pass will do for now.
-    pub fn note_missed_override(&mut self, now: Time) {
-        self.doubted_at = Some(now);
     }
 
     pub fn has_pass(&self, now: Time) -> bool {
@@ -151,9 +143,6 @@ impl RollCall {
             true => renewed,
             false => renewed.min(serving).max(by_all),
         };
-        // By then a peer that was left behind too has no pass to share.
-        self.doubted_at.take_if(|&mut at| self.pass_until > now.max(at + 2 * PASS_SPAN));
-        let since = since.filter(|_| self.doubted_at.is_none());
         if since.is_some() && !self.has_pass(now) {
             probe::hit("node: passed its roll call without a serving peer");
         }

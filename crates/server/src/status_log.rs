@@ -21,7 +21,6 @@ struct Status {
     cell: Option<u16>,
     ready: bool,
     awaits_other_cells: bool,
-    awaits_reconciling: bool,
     leads: bool,
     leads_coordinator: bool,
 }
@@ -51,7 +50,6 @@ impl StatusLog {
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),
             awaits_other_cells: node.awaits_roll_call(),
-            awaits_reconciling: node.awaits_reconciling(now),
             leads: status.as_ref().is_some_and(|cell| cell.leads),
             leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
         };
@@ -59,11 +57,6 @@ impl StatusLog {
             let Status { cell, ready, leads, leads_coordinator, .. } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
             tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
-            if latest.awaits_reconciling {
-                tracing::info!(
-                    "after the override, waiting a moment to agree with the other cells"
-                );
-            }
             if latest.awaits_other_cells {
                 tracing::info!(
                     "serving nothing until other cells say that this one wasn't written off: \

@@ -14,7 +14,7 @@ use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
-use crate::recovery::Reconciliation;
+use crate::recovery::{Override, Reconciliation};
 use crate::replica::ReplicaMessage;
 use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
 
@@ -55,7 +55,7 @@ pub enum PeerMessage {
     /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
     ReportWithGrants { report: Report, granted_total: u64 },
     /// To the coordinator: `cell` was overridden, and needs a recovery. From 0.5.
-    Overridden { cell: CellId, mark: u64 },
+    Overridden { cell: CellId, news: Override },
 }
 
 impl PeerMessage {
@@ -91,6 +91,8 @@ pub enum CellMessage {
     Reconcile(Reconciliation),
     /// From a follower to its leader, for as long as its disk has no room for growth. From 0.5.
     ShortOfSpace,
+    /// From the coordinator: the disk of that override has forgotten no move away. From 0.5.
+    Clear { mark: u64 },
 }
 
 /// Something for the shell to send.

@@ -7,11 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellEntry, CellId, CellStage, Map, Seats, ServerId};
+use crate::{CellEntry, CellId, CellStage, Map, Seats, ServerId, SlotRange};
 
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
 /// several elections, and less than a write-off takes anyway.
 pub const PASS_SPAN: Duration = Duration::from_secs(8);
+/// A pass that was given has surely ended after this, and so have the leases of replicas and of
+/// copies. Derived from those.
+pub const PASS_WAIT: Duration = PASS_SPAN.saturating_add(Duration::from_millis(1500));
 /// Guessed: four cells are seldom cut off together, and in a large cluster every server shouldn't
 /// keep asking half of the others.
 const VOUCHERS_MAX: usize = 3;
@@ -26,7 +29,8 @@ pub fn vouchers_needed(cell_count: usize) -> usize {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
     /// Every cell that was ever written off, in order. The map calls them removed. From 0.5
-    /// it also has [`Losses::OVERRIDE`] for each recovery that followed an override.
+    /// it also has [`Losses::OVERRIDE`] for each recovery that followed an override, and
+    /// [`Losses::history_of`] a cell for each history of it that an override has left behind.
     pub cells: Vec<CellId>,
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
@@ -37,32 +41,38 @@ pub struct Losses {
 impl Losses {
     /// Stands for what an overridden cell may have forgotten. No cell has this number.
     pub const OVERRIDE: CellId = CellId(u16::MAX);
+    /// No cell has this number or a higher one.
+    pub const CELLS_MAX: u16 = 1 << 15;
     /// Derived: each recovery raises epochs, which have a limit.
     pub const SERIAL_MAX: u32 = u16::MAX as u32;
 
     /// Whether a recovery is under way that will make a written-off cell's keys absent.
     pub fn is_writing_off(&self) -> bool {
-        self.step.is_some() && self.cells.last() != Some(&Self::OVERRIDE)
+        self.step.is_some() && self.cells.last().is_some_and(|it| it.0 < Self::CELLS_MAX)
     }
 
-    /// Begins a recovery with a serial above `serial`, in place of any that is under way.
-    pub fn begin_after_override(&mut self, serial: u32) {
+    /// Stands for a history of `cell` that an override has left behind.
+    pub fn history_of(cell: CellId) -> CellId {
+        CellId(cell.0 | Self::CELLS_MAX)
+    }
+
+    /// How many overrides the present history of `cell` has had. One with fewer was left behind.
+    pub fn override_count(&self, cell: CellId) -> u64 {
+        self.cells.iter().filter(|&&it| it == Self::history_of(cell)).count() as u64
+    }
+
+    /// Begins a recovery with a serial above `serial`, in place of any that is under way. It gives
+    /// up one history of each of the `overridden` cells.
+    pub fn begin_after_override(&mut self, serial: u32, overridden: &[CellId]) {
         let lost = if self.is_writing_off() { self.cells.pop() } else { None };
         self.cells.resize(serial as usize + usize::from(lost.is_none()), Self::OVERRIDE);
-        self.cells.extend(lost);
+        self.cells.extend(overridden.iter().copied().map(Self::history_of).chain(lost));
         self.step = Some(RecoveryStep::Stop);
-    }
-
-    /// Whether a server that knew only of `earlier` has missed the first step after an override. That
-    /// step waits for two servers of every cell, so at most one of a sound cell can miss it.
-    pub fn has_overridden_unseen_by(&self, earlier: &Self) -> bool {
-        let mut unseen = self.cells.iter().skip(earlier.cells.len());
-        self.step != Some(RecoveryStep::Stop) && unseen.any(|&cell| cell == Self::OVERRIDE)
     }
 
     /// The cells that were written off, in order.
     pub fn written_off(&self) -> impl Iterator<Item = CellId> {
-        self.cells.iter().copied().filter(|&cell| cell != Self::OVERRIDE)
+        self.cells.iter().copied().filter(|cell| cell.0 < Self::CELLS_MAX)
     }
 
     /// Names the latest recovery. Each loss starts a new one, in place of any that is under way.
@@ -107,6 +117,19 @@ pub enum RecoveryMessage {
     Verify { serial: u32, keys: Vec<(Bytes, u64)> },
     /// Home to owner: it does for all but those that are `outdone`. From 0.5.
     Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
+}
+
+/// What a cell that was overridden tells the coordinator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Override {
+    /// What the cell calls it.
+    pub mark: u64,
+    /// How many overrides its history has had, with this one.
+    pub count: u64,
+    /// The permits that the trusted disk knows to have been spent.
+    pub moved_total: u64,
+    /// The slots that it holds, each with its handover count.
+    pub slots: Vec<(SlotRange, u32)>,
 }
 
 /// The coordinator's answer to a cell that was overridden.

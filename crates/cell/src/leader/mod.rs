@@ -118,6 +118,10 @@ impl Leader {
         self.recovering.answer = Some(answer);
     }
 
+    pub fn clear(&mut self, mark: u64) {
+        self.recovering.cleared = Some(mark);
+    }
+
     pub fn explain(&self, id: RequestId, key: &[u8]) -> Notice {
         let Explanation { rents, expected_gain, price, move_price } =
             self.ledger.explain(KeyHash::of(key));

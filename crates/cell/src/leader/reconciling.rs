@@ -18,7 +18,7 @@ impl Context {
         self.replica.override_count() > reconciling.override_count || reconciling.mark.is_some()
     }
 
-    /// Whether the cell may hold items or slots that it gave away before an override.
+    /// Whether the cell has been overridden, and the recovery after that has yet to end.
     pub fn is_reconciling(&self) -> bool {
         self.is_marked() || self.state.reconciling.is_under_way()
     }
@@ -28,6 +28,7 @@ impl Context {
 pub(super) fn opening(
     context: &Context,
     answer: Option<Reconciliation>,
+    cleared: Option<u64>,
 ) -> Option<ReconcileCommand> {
     let (reconciling, override_count) =
         (context.state.reconciling, context.replica.override_count());
@@ -35,6 +36,9 @@ pub(super) fn opening(
         let mark =
             ReconcileCommand::Mark { override_count, mark: context.config.seed ^ override_count };
         return context.map.format_version.is_at_least_0_5().then_some(mark);
+    }
+    if let Some(mark) = cleared.filter(|_| cleared == reconciling.mark && !reconciling.is_cleared) {
+        return Some(ReconcileCommand::Clear { mark });
     }
     let answer = answer.filter(|answer| Some(answer.mark) == reconciling.mark)?;
     let cells = (0..).map(CellId).zip(&context.map.cells);

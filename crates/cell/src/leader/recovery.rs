@@ -44,6 +44,8 @@ pub(super) struct Recovering {
     announcing: Announcing,
     /// The coordinator's latest answer to an override.
     pub answer: Option<Reconciliation>,
+    /// The override that the coordinator has last cleared.
+    pub cleared: Option<u64>,
     /// Items that their home says have a later owner, or none.
     outdone: Vec<(Bytes, u64)>,
 }
@@ -136,7 +138,7 @@ impl Recovering {
     }
 
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
-        if let Some(command) = reconciling::opening(context, self.answer) {
+        if let Some(command) = reconciling::opening(context, self.answer, self.cleared) {
             return Some(RecoveryCommand::Reconcile(command));
         }
         let (losses, recovery) = (&context.map.losses, context.state.totals.recovery);

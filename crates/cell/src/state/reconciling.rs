@@ -31,6 +31,8 @@ pub(crate) struct Reconciling {
     pub mark: Option<u64>,
     /// That recovery's serial, until it or a later one has ended.
     pub serial: Option<u32>,
+    /// Whether the coordinator has shown that it holds nothing that it had given away.
+    pub is_cleared: bool,
 }
 
 impl Reconciling {
@@ -50,6 +52,8 @@ pub(crate) enum ReconcileCommand {
     Disown { slots: SlotRange, home: CellId },
     /// Drops those of the items that still have these epochs, since they have a later owner.
     Drop { keys: Vec<(Bytes, u64)> },
+    /// Lets the cell serve before the recovery has ended.
+    Clear { mark: u64 },
 }
 
 impl State {
@@ -76,6 +80,7 @@ impl Applier<'_> {
                     override_count,
                     mark: Some(mark),
                     serial: None,
+                    is_cleared: false,
                 });
             }
             ReconcileCommand::Begin { answer, gone } if before.mark == Some(answer.mark) => {
@@ -90,7 +95,10 @@ impl Applier<'_> {
                     self.settle(number, Decision::CANCELLED);
                 }
             }
-            ReconcileCommand::Begin { .. } => {}
+            ReconcileCommand::Clear { mark } if before.mark == Some(mark) => {
+                self.set_reconciling(Reconciling { is_cleared: true, ..before });
+            }
+            ReconcileCommand::Begin { .. } | ReconcileCommand::Clear { .. } => {}
             ReconcileCommand::Disown { slots, home } => {
                 probe::hit("cell: gave up slots that had a later home");
                 let pointers = self.directory(slots, u64::MAX).expect("there is no limit");

@@ -48,6 +48,7 @@ impl Leader {
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
         self.overrides.begin_recovery(&mut draft, &self.bids);
+        self.overrides.watch_handovers(context.now, committed, &self.bids);
         if let Some(earlier) = self.earlier_map.take() {
             rebuilding::recall_cells(&mut draft, &earlier);
         }

@@ -14,6 +14,7 @@ use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::recovery::Override;
 use huddle_wire::{
     CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerId, Time, probe,
 };
@@ -190,8 +191,8 @@ impl Leader {
         &mut self,
         context: &mut Context<'_>,
         from: ServerId,
-        cell: CellId,
-        mark: u64,
+        (cell, news): (CellId, &Override),
+        is_own_log_whole: bool,
     ) {
         let seats = context.state.map().and_then(|map| map.seats(Group::Cell(cell)));
         if seats.is_none_or(|it| !it.servers.contains(&from))
@@ -199,7 +200,12 @@ impl Leader {
         {
             return;
         }
-        match self.overrides.handle(cell, mark, context.state) {
+        let answer = self.overrides.handle(context.now, cell, news, context.state);
+        if is_own_log_whole && self.overrides.may_clear(context.now, cell, news, context.state) {
+            let message = CellMessage::Clear { mark: news.mark };
+            context.send(from, PeerMessage::Cell { cell, message });
+        }
+        match answer {
             Some(answer) => context
                 .send(from, PeerMessage::Cell { cell, message: CellMessage::Reconcile(answer) }),
             None => self.schedule_cycle_soon(),

@@ -21,7 +21,7 @@ use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_router::Mirror;
 use huddle_wire::coordination::Report;
-use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
@@ -55,8 +55,6 @@ pub struct Node {
     /// At most one of each server.
     unanswered_calls: BTreeMap<ServerId, UnansweredCall>,
     fence: Fence,
-    /// Since when its cell has been able to serve, if that awaits the recovery after an override.
-    reconciling_since: Option<Time>,
     witnesses: Witnesses,
     mirror: Mirror,
     relay: Relay,
@@ -89,7 +87,6 @@ impl Node {
             roll_call,
             unanswered_calls: BTreeMap::new(),
             fence: Fence::default(),
-            reconciling_since: None,
             witnesses: Witnesses::default(),
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -214,13 +211,8 @@ impl Node {
         }
         let sync = self.membership.sync_needed(map);
         let (is_first, held_version) = (self.map().is_none(), self.membership.map_version());
-        let has_missed_override =
-            self.map().is_some_and(|held| map.losses.has_overridden_unseen_by(&held.losses));
         if !self.membership.adopt(map) {
             return;
-        }
-        if has_missed_override && self.cell().is_some() {
-            self.roll_call.note_missed_override(now);
         }
         if is_first {
             self.expect_mapped_addresses(now);
@@ -281,16 +273,16 @@ impl Node {
             cell.set_wall_clock(wall_clock);
             cell.advance(now);
         }
-        let reconciling = self.cell().filter(|cell| cell.is_reconciling());
-        self.reconciling_since = reconciling.and_then(|cell| {
-            self.reconciling_since.or(cell.replica().may_read(now).then_some(now))
-        });
         self.collect_outputs();
     }
 
     fn collect_outputs(&mut self) {
         while let Some(output) = self.replicas.poll_output() {
             match self.holders.redirect(output) {
+                Some(Output::Peer(
+                    _,
+                    PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
+                )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
                 output => self.outputs.extend(output),
             }
@@ -304,11 +296,14 @@ impl Node {
         let Some((seat, map)) = self.replicas.seat.as_ref().zip(self.membership.map()) else {
             return;
         };
+        if seat.cell.is_left_behind() {
+            return;
+        }
         let (term, granted_total) = (seat.cell.replica().term(), seat.cell.granted_total());
         self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
         let wants_grants = map.is_rebuilt() && map.format_version.is_at_least_0_5();
-        if let Some(mark) = seat.cell.override_mark() {
-            self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, mark });
+        if let Some(news) = seat.cell.override_news(&report) {
+            self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, news });
         }
         self.send_to_coordinator(match wants_grants {
             true => PeerMessage::ReportWithGrants { report, granted_total },

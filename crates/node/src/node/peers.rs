@@ -101,9 +101,9 @@ impl Node {
                     coordinator.handle_report_with_grants(now, from, report, granted_total);
                 }
             }
-            PeerMessage::Overridden { cell, mark } => {
+            PeerMessage::Overridden { cell, news } => {
                 if let Some(coordinator) = &mut self.replicas.coordinator {
-                    coordinator.handle_overridden(now, from, cell, mark);
+                    coordinator.handle_overridden(now, from, cell, &news);
                 }
             }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
@@ -119,7 +119,7 @@ impl Node {
             }
             PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
-                self.answer_roll_call(now, sender, cell, nonce);
+                self.answer_roll_call(now, sender, (cell, nonce), map_version);
             }
             PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);

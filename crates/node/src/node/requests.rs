@@ -12,12 +12,6 @@ use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
 use huddle_wire::{ConnectionId, Map, RequestId, Time, probe};
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How long an overridden cell waits for its recovery before it serves all the same. That needs the
-/// coordinator and every cell, and the override is for when much is down. Guessed: a small cluster
-/// needs two seconds.
-const RECONCILING_WAIT: Duration = Duration::from_secs(8);
 
 impl Node {
     /// Takes a request from the data port.
@@ -147,16 +141,19 @@ impl Node {
     }
 
     pub(super) fn may_serve(&self, now: Time) -> bool {
-        self.roll_call.has_pass(now) && !self.awaits_reconciling(now)
+        self.roll_call.has_pass(now) && !self.awaits_reconciling() && !self.is_left_behind()
     }
 
     /// Whether it holds back because its cell was overridden, and may have items that it gave away.
-    pub fn awaits_reconciling(&self, now: Time) -> bool {
-        let can_reconcile =
-            |map: &Arc<Map>| map.cells.len() > 1 && map.format_version.is_at_least_0_5();
-        self.cell().is_some_and(Cell::is_reconciling)
-            && self.map().is_some_and(can_reconcile)
-            && self.reconciling_since.is_none_or(|since| now - since < RECONCILING_WAIT)
+    pub(super) fn awaits_reconciling(&self) -> bool {
+        let can_reconcile = |map: &Arc<Map>| {
+            map.format_version.is_at_least_0_5() && map.live_cells().nth(1).is_some()
+        };
+        self.cell().is_some_and(Cell::may_hold_given_keys) && self.map().is_some_and(can_reconcile)
+    }
+
+    pub(super) fn is_left_behind(&self) -> bool {
+        self.cell().is_some_and(Cell::is_left_behind)
     }
 
     fn not_coordinator(&self, id: RequestId) -> Notice {

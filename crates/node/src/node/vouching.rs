@@ -8,7 +8,7 @@ use std::time::Duration;
 use huddle_replica::ReadCheck;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::recovery::PASS_SPAN;
+use huddle_wire::recovery::{Losses, PASS_SPAN};
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, ServerId, Time};
 
@@ -20,6 +20,8 @@ use crate::roll_call::Answer;
 pub(super) struct UnansweredCall {
     cell: CellId,
     nonce: u64,
+    /// The asker's.
+    map_version: u64,
     check: ReadCheck,
 }
 
@@ -60,14 +62,20 @@ impl Node {
         }
     }
 
-    pub(super) fn answer_roll_call(&mut self, now: Time, asker: Sender, cell: CellId, nonce: u64) {
+    pub(super) fn answer_roll_call(
+        &mut self,
+        now: Time,
+        asker: Sender,
+        (cell, nonce): (CellId, u64),
+        map_version: u64,
+    ) {
         let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
-        let Some(own) = self.cell().filter(|_| is_listed) else { return };
+        let Some(own) = self.cell().filter(|it| is_listed && !it.is_left_behind()) else { return };
         if own.id() == cell && self.uses(FormatVersion::is_at_least_0_5) {
             let left = self.roll_call.pass_left(now);
             return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
         }
-        let may_vouch = own.replica().may_read(now) && !own.has_written_off(cell);
+        let may_vouch = own.replica().may_read(now) && self.may_vouch(cell, map_version);
         // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
         let wants_followers = !asker.versions.supported.newest.is_at_least_0_5();
         if own.id() == cell || (may_vouch && wants_followers) {
@@ -78,7 +86,7 @@ impl Node {
             && let Some(check) = own.replica_mut().request_read_check(now)
         {
             // The first is kept, or a slow peer would never be in time for any.
-            let call = UnansweredCall { cell, nonce, check };
+            let call = UnansweredCall { cell, nonce, map_version, check };
             self.unanswered_calls.entry(asker.server).or_insert(call);
         }
     }
@@ -87,7 +95,7 @@ impl Node {
     fn answer_confirmed_calls(&mut self, now: Time) {
         for (asker, call) in std::mem::take(&mut self.unanswered_calls) {
             let Some(own) = self.cell().filter(|it| it.replica().may_read(now)) else { return };
-            if !own.replica().leads() || own.has_written_off(call.cell) {
+            if !own.replica().leads() || !self.may_vouch(call.cell, call.map_version) {
                 continue;
             }
             match own.replica().has_confirmed_lead(call.check) {
@@ -95,6 +103,16 @@ impl Node {
                 false => _ = self.unanswered_calls.insert(asker, call),
             }
         }
+    }
+
+    /// A server of a cell that was ever overridden must have a map that shows it whether it was
+    /// left behind. It has just been sent this one.
+    fn may_vouch(&self, cell: CellId, map_version: u64) -> bool {
+        let Some((own, map)) = self.cell().zip(self.map()) else { return false };
+        let was_overridden =
+            map.losses.override_count(cell) > 0 || own.has_written_off(Losses::history_of(cell));
+        let is_informed = map_version >= self.membership.losses_version() && !own.is_ahead_of_map();
+        !own.has_written_off(cell) && !own.is_left_behind() && (is_informed || !was_overridden)
     }
 
     fn vouch(&mut self, now: Time, asker: ServerId, cell: CellId, nonce: u64) {

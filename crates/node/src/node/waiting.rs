@@ -23,7 +23,19 @@ impl Node {
                  answered this one, so its folder may be old"
             )
         });
-        waits.chain(uninvited).collect()
+        let has_joined = self.cell().is_some_and(|cell| cell.replica().joined());
+        let overridden = if self.is_left_behind() && has_joined {
+            Some("an override has left its disk behind: stop it, and move its folder aside")
+        } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
+            Some("the override waits for the upgrade to end: upgrade and start every server")
+        } else {
+            self.awaits_reconciling().then_some(
+                "its cell was overridden, and may hold keys that it gave away: it waits for a \
+                 recovery, which needs the coordinator and every cell. Start them, or rebuild the \
+                 one and write off the others",
+            )
+        };
+        waits.chain(uninvited).chain(overridden.map(str::to_owned)).collect()
     }
 
     /// The coordinator's leader has just said that this server's map is the latest.

@@ -1,28 +1,36 @@
 //! The override loses only the writes that its disk lacks. Afterwards every key has one owner.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use huddle_router::{Change, Found, Options, Want};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::harness::Packet;
+use crate::recovery::{order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
-use crate::write_offs::cut_off;
+use crate::write_offs::{assert_serve_nothing, write_off};
 
 /// Cell 1 goes on from the disk of server 3, which was killed earlier.
-fn override_with_old_disk(shop: &mut Shop) {
-    (4..6).for_each(|server| shop.wipe(server));
-    shop.servers[3].trusts_own_disk = true;
-    (3..6).for_each(|server| shop.start(server));
+pub fn override_with_old_disk(shop: &mut Shop) {
+    start_override(shop);
     shop.wait_until_ready();
 }
 
-fn kill_one_of_cell_1(shop: &mut Shop) {
+fn start_override(shop: &mut Shop) {
+    (4..6).for_each(|server| shop.wipe(server));
+    shop.servers[3].trusts_own_disk = true;
+    (3..6).for_each(|server| shop.start(server));
+}
+
+pub fn kill_one_of_cell_1(shop: &mut Shop) {
     shop.run(seconds(1));
     shop.kill(3);
     shop.run(seconds(2));
@@ -76,94 +84,127 @@ fn a_key_that_was_deleted_in_a_sound_cell_stays_deleted_after_the_override() {
     assert_eq!(owners(&shop, item), []);
 }
 
-/// Overrides cell 1 beside servers 4 and 5, which are only cut off. A new machine stands in for 4.
-fn override_beside_two_that_run() -> Shop {
-    let mut shop = Shop::open(10, 9);
-    shop.wipe(9);
+// Expected to fail: bug 31. The delete's last record was on the disks that were lost.
+#[test]
+#[should_panic(expected = "a deleted key has returned")]
+fn a_key_that_was_deleted_elsewhere_stays_deleted_after_the_override_of_its_home() {
+    let mut shop = Shop::open(6, 6);
+    let item = shop.native_of(CellId(1));
     kill_one_of_cell_1(&mut shop);
-    cut_off(&mut shop, 4..6);
-    shop.run(seconds(11));
-    shop.servers[3].trusts_own_disk = true;
-    shop.servers[9].borrowed_id = Some(ServerId(4));
-    [3, 9].into_iter().for_each(|server| shop.start(server));
-    shop.run(seconds(20));
-    shop.write(ITEMS);
-    shop
-}
-
-/// Lets them reach all but the overridden server and its new peer.
-fn cut_off_the_old_pair(shop: &mut Shop) {
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { from, to, .. } => [(from, to), (to, from)]
-            .iter()
-            .any(|(a, b)| (4..6).contains(&a.0) && [3, 9].contains(&b.0)),
-        _ => false,
+    shop.gather(item..item + 1, CellId(0));
+    shop.delete(item..item + 1);
+    shop.wait_until("its tombstone is home", |it| {
+        it.node(0).cell().unwrap().inspect(&key(item)).owned.is_none()
     });
-}
-
-fn assert_old_pair_stays_silent(shop: &mut Shop) {
-    cut_off_the_old_pair(shop);
-    let end = shop.now + seconds(30);
-    while shop.now < end {
-        shop.step();
-        let now = shop.now;
-        assert!((4..6).all(|server| !shop.node(server).is_ready(now)), "the old pair serves");
-    }
-}
-
-#[test]
-fn two_servers_that_were_cut_off_during_the_override_serve_only_beside_the_third() {
-    let mut shop = override_beside_two_that_run();
-    assert_old_pair_stays_silent(&mut shop);
-    shop.kill(4);
-    shop.loses = Box::new(|_| false);
-    shop.run(seconds(10));
-    shop.read(ITEMS);
-}
-
-#[test]
-fn a_server_of_a_sound_cell_that_missed_an_override_goes_on_when_a_peer_dies() {
-    for delay in [1, 5, 12] {
-        let mut shop = Shop::open(9, 9);
-        shop.kill(8);
-        kill_one_of_cell_1(&mut shop);
-        override_with_old_disk(&mut shop);
-        shop.run(seconds(20));
-        shop.start(8);
-        shop.run(seconds(delay));
-        shop.kill(7);
-        shop.run(seconds(30));
-        shop.read(ITEMS);
-    }
-}
-
-// Expected to fail: bug 97. Their disks don't record that they missed the override.
-#[test]
-#[should_panic(expected = "the old pair serves")]
-fn two_servers_that_were_cut_off_during_the_override_stay_silent_after_a_restart() {
-    let mut shop = override_beside_two_that_run();
-    cut_off_the_old_pair(&mut shop);
     shop.run(seconds(3));
-    (4..6).for_each(|server| shop.kill(server));
-    (4..6).for_each(|server| shop.start(server));
-    assert_old_pair_stays_silent(&mut shop);
+    override_with_old_disk(&mut shop);
+    assert_eq!(owners(&shop, item), [], "a deleted key has returned");
 }
 
-// Expected to fail: bug 31. The recovery needs every cell, and the override must work without.
 #[test]
-#[should_panic(expected = "it answers for an item that it gave away")]
-fn an_overridden_cell_beside_one_that_is_down_gives_no_old_value() {
+fn during_an_upgrade_the_override_waits_for_its_end() {
     let mut shop = Shop::open(9, 9);
     let item = shop.native_of(CellId(1));
     kill_one_of_cell_1(&mut shop);
     shop.gather(item..item + 1, CellId(2));
-    shop.change(vec![Change::set(key(item), "new")]);
-    (6..9).for_each(|server| shop.kill(server));
-    override_with_old_disk(&mut shop);
+    shop.write(item..item + 1);
+    (0..9).for_each(|server| shop.kill(server));
+    let mut folder = shop.servers[3].folder.borrow_mut();
+    folder.format_version = Some(FormatVersion(6));
+    let map = Arc::make_mut(folder.map.as_mut().unwrap());
+    (map.version, map.format_version) = (map.version - 1, FormatVersion(6));
+    drop(folder);
+    start_override(&mut shop);
+    shop.run(seconds(20));
+    let now = shop.now;
+    assert!(!shop.node(3).is_ready(now), "it serves what it gave away");
+    assert!(shop.node(3).waits(now).iter().any(|it| it.contains("waits for the upgrade")));
+
+    (0..3).chain(6..9).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+/// Cell 1 is overridden with a disk that lacks a move to cell 2, while these servers are down.
+fn override_while_down(down: Range<u32>) -> Shop {
+    let mut shop = Shop::open(9, 9);
+    let item = shop.native_of(CellId(1));
+    kill_one_of_cell_1(&mut shop);
+    shop.gather(item..item + 1, CellId(2));
+    shop.write(item..item + 1);
+    down.for_each(|server| shop.kill(server));
+    start_override(&mut shop);
+    shop.run(seconds(40));
 
     shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
     let found = shop.query(item..item + 1, Want::Values).found;
     assert_eq!(found, [Found::Unreachable], "it answers for an item that it gave away");
+    let now = shop.now;
+    assert!(shop.node(3).waits(now).iter().any(|it| it.contains("its cell was overridden")));
+    shop
+}
+
+#[test]
+fn an_overridden_cell_beside_one_that_is_down_gives_no_old_value() {
+    for down in [6..9, 0..3] {
+        let mut shop = override_while_down(down.clone());
+        down.for_each(|server| shop.start(server));
+        shop.wait_until_ready();
+        shop.read(ITEMS);
+    }
+}
+
+#[test]
+fn a_write_off_or_a_rebuild_ends_an_overridden_cells_wait() {
+    for lost in [2, 0] {
+        let mut shop = override_while_down(lost * 3..lost * 3 + 3);
+        if lost == 0 {
+            rebuild_coordinator(&mut shop, [3, 6, 7]).unwrap();
+            shop.run(seconds(2));
+        }
+        write_off(&mut shop, &[lost as u16]);
+        shop.wait_until_ready();
+        shop.write(ITEMS);
+        shop.read(ITEMS);
+    }
+}
+
+#[test]
+fn every_cell_and_the_coordinator_are_overridden_at_once() {
+    let mut shop = Shop::open(9, 9);
+    shop.gather(0..100, CellId(1));
+    shop.run(seconds(3));
+    (0..9).for_each(|server| if server % 3 == 0 { shop.kill(server) } else { shop.wipe(server) });
+    (0..9).step_by(3).for_each(|server| shop.servers[server].trusts_own_disk = true);
+    (0..9).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn an_overridden_cell_that_may_have_handed_slots_over_waits_for_their_taker() {
+    for cancels in [false, true] {
+        let mut shop = Shop::open(9, 9);
+        shop.delete(ITEMS);
+        kill_one_of_cell_1(&mut shop);
+        // The coordinator never hears of the handover.
+        shop.loses = Box::new(|packet| match packet {
+            Packet::Peer { from, message: PeerMessage::Report(report), .. } => {
+                from.0 >= 6 && report.slots.len() > 1
+            }
+            _ => false,
+        });
+        order(&mut shop, Order::DrainCell(CellId(1))).unwrap();
+        let item = shop.native_of(CellId(1));
+        shop.wait_until("a handover", |it| !it.node(4).cell().unwrap().inspect(&key(item)).is_home);
+        (4..9).for_each(|server| shop.kill(server));
+        if cancels {
+            order(&mut shop, Order::CancelDrain(CellId(1))).unwrap();
+        }
+        start_override(&mut shop);
+        shop.run(seconds(30));
+        assert_serve_nothing(&mut shop, 3..6);
+    }
 }
 
 #[test]

@@ -57,6 +57,9 @@ const SLOW_DISK_PINGS: u32 = 2;
 /// One replica.
 pub struct Replica {
     config: Config,
+    /// How many overrides the group is known to have had.
+    override_floor: u64,
+    is_override_held: bool,
     /// The cluster's, as far as the caller has said. It decides which messages may be sent.
     format_version: FormatVersion,
     /// The time of the latest input.
@@ -156,6 +159,8 @@ impl Replica {
             throttle: Throttle::default(),
             random,
             config,
+            override_floor: 0,
+            is_override_held: false,
         };
         replica.begin_incarnation();
         replica

@@ -92,7 +92,7 @@ impl Replica {
             last: self.log().last(),
             trusted: self.state.trusted,
             is_blank: table_is_empty && self.unapplied(0).all(|entry| entry.command.is_empty()),
-            overrides: self.config.trust_own_disk,
+            overrides: self.config.trust_own_disk && !self.is_override_held,
             leads: self.is_leader() && self.may_read(self.now),
             saw_seat_change: false,
         }
@@ -124,6 +124,21 @@ impl Replica {
         self.reason_to_keep_quiet() == Some(Wait::Confirmation)
     }
 
+    /// Says how many overrides the group is known to have had. The next is numbered above them.
+    pub fn set_override_floor(&mut self, count: u64) {
+        self.override_floor = count;
+    }
+
+    /// Keeps the operator's override from acting, or lets it act.
+    pub fn hold_override(&mut self, is_held: bool) {
+        self.is_override_held = is_held;
+    }
+
+    /// Whether it has the override, can't rejoin without, and may not use it yet.
+    pub fn awaits_override(&self) -> bool {
+        self.config.trust_own_disk && self.is_override_held && !self.joined()
+    }
+
     fn judge_answers(&mut self, answers: Answers) {
         self.learn_floor(&answers);
         if self.reason_to_keep_quiet().is_some() {
@@ -133,7 +148,10 @@ impl Replica {
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
             return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         }
-        let safe_plan = self.safe_plan(answers, own);
+        let floor = self.override_floor.saturating_mul(OVERRIDE_TERM_GAP);
+        // On a history that an earlier override left behind, this one must begin a new one.
+        let safe_plan = (self.safe_plan(answers, own))
+            .filter(|plan| plan.term >= floor || !self.config.trust_own_disk);
         if safe_plan.is_none() && !answers.are_overridden(self.now, own, self.config.timing) {
             return;
         }
@@ -152,7 +170,8 @@ impl Replica {
             }
         }
         let plan = answers.plan(own.term);
-        self.follow_plan(Plan { term: plan.term + OVERRIDE_TERM_GAP, ..plan }, Position::default());
+        let term = plan.term.max(floor) + OVERRIDE_TERM_GAP;
+        self.follow_plan(Plan { term, ..plan }, Position::default());
     }
 
     fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {

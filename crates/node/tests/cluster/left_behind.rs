@@ -1,0 +1,144 @@
+//! Two servers that were only out of reach during an override serve nothing of their old history.
+
+use huddle_wire::{CellId, ServerId};
+
+use crate::harness::Packet;
+use crate::overrides::{kill_one_of_cell_1, override_with_old_disk};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+use crate::write_offs::{assert_serve_nothing, cut_off};
+
+/// Overrides cell 1 beside servers 4 and 5, which are only cut off. A new machine stands in for 4.
+fn override_beside_two_that_run() -> Shop {
+    let mut shop = Shop::open(10, 9);
+    shop.wipe(9);
+    kill_one_of_cell_1(&mut shop);
+    cut_off(&mut shop, 4..6);
+    shop.run(seconds(11));
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[9].borrowed_id = Some(ServerId(4));
+    [3, 9].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    shop.write(ITEMS);
+    shop
+}
+
+/// Lets them reach all but the overridden server and its new peer.
+fn cut_off_the_old_pair(shop: &mut Shop) {
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => [(from, to), (to, from)]
+            .iter()
+            .any(|(a, b)| (4..6).contains(&a.0) && [3, 9].contains(&b.0)),
+        _ => false,
+    });
+}
+
+fn assert_old_pair_stays_silent(shop: &mut Shop) {
+    cut_off_the_old_pair(shop);
+    let end = shop.now + seconds(30);
+    while shop.now < end {
+        shop.step();
+        let now = shop.now;
+        assert!((4..6).all(|server| !shop.node(server).is_ready(now)), "the old pair serves");
+    }
+}
+
+#[test]
+fn two_servers_that_were_cut_off_during_the_override_serve_only_beside_the_third() {
+    let mut shop = override_beside_two_that_run();
+    assert_old_pair_stays_silent(&mut shop);
+    shop.kill(4);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(10));
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_server_of_a_sound_cell_that_missed_an_override_goes_on_when_a_peer_dies() {
+    for delay in [1, 5, 12] {
+        let mut shop = Shop::open(9, 9);
+        shop.kill(8);
+        kill_one_of_cell_1(&mut shop);
+        override_with_old_disk(&mut shop);
+        shop.run(seconds(20));
+        shop.start(8);
+        shop.run(seconds(delay));
+        shop.kill(7);
+        shop.run(seconds(30));
+        shop.read(ITEMS);
+    }
+}
+
+#[test]
+fn two_servers_that_were_cut_off_during_the_override_stay_silent_after_a_restart() {
+    let mut shop = override_beside_two_that_run();
+    cut_off_the_old_pair(&mut shop);
+    shop.run(seconds(3));
+    (4..6).for_each(|server| shop.kill(server));
+    (4..6).for_each(|server| shop.start(server));
+    assert_old_pair_stays_silent(&mut shop);
+}
+
+#[test]
+fn two_servers_that_are_left_behind_have_stopped_before_the_new_history_serves() {
+    // They hear from nobody, from the last cell, or from all but the new history.
+    for (servers, reached) in [(9, 0..0), (9, 6..9), (9, 0..3), (6, 0..3)] {
+        let mut shop = Shop::open(10, servers);
+        shop.wipe(9);
+        kill_one_of_cell_1(&mut shop);
+        // The coordinator takes no second machine for server 4 while it hears the first.
+        cut_off(&mut shop, 4..6);
+        shop.run(seconds(4));
+        shop.servers[3].trusts_own_disk = true;
+        shop.servers[9].borrowed_id = Some(ServerId(4));
+        [3, 9].into_iter().for_each(|server| shop.start(server));
+        shop.wait_until("it has a map", |it| it.node(9).map().is_some());
+        let reaches = move |a: ServerId, b: ServerId| {
+            !(4..6).contains(&a.0) || (4..6).contains(&b.0) || reached.contains(&b.0)
+        };
+        shop.loses = Box::new(move |packet| match *packet {
+            Packet::Peer { from, to, .. } => !reaches(from, to) || !reaches(to, from),
+            _ => false,
+        });
+        shop.wait_until("the new history serves", |it| {
+            it.nodes().any(|(id, node)| id == 3 && node.is_ready(it.now))
+        });
+        assert_serve_nothing(&mut shop, 4..6);
+        let now = shop.now;
+        let says_why = shop.node(5).waits(now).iter().any(|it| it.contains("left its disk behind"));
+        assert_eq!(says_why, shop.node(5).map().unwrap().losses.serial() > 0);
+    }
+}
+
+// Expected to fail: bug 97. They can't tell this from the death of all others, in which they go on.
+#[test]
+#[should_panic(expected = "written-off server 4 serves")]
+fn two_servers_that_hear_from_nobody_stop_in_a_cluster_of_two_cells_too() {
+    let mut shop = Shop::open(7, 6);
+    shop.wipe(6);
+    kill_one_of_cell_1(&mut shop);
+    cut_off(&mut shop, 4..6);
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[6].borrowed_id = Some(ServerId(4));
+    [3, 6].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(25));
+    assert_serve_nothing(&mut shop, 4..6);
+}
+
+#[test]
+fn the_override_brings_back_a_disk_that_an_earlier_one_left_behind() {
+    let mut shop = override_beside_two_that_run();
+    [3, 9].into_iter().for_each(|server| shop.wipe(server));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(15));
+    assert_serve_nothing(&mut shop, 4..6);
+
+    let count = shop.map().losses.override_count(CellId(1));
+    shop.kill(5);
+    shop.servers[5].trusts_own_disk = true;
+    shop.start(5);
+    shop.wait_until_ready();
+    assert!(shop.map().losses.override_count(CellId(1)) > count);
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
