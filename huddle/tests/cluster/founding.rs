@@ -253,7 +253,10 @@ fn an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks() {
     founded(command.output().unwrap());
 
     wait_until("it is rebuilt", || cluster.command("admin rebuild-coordinator").status.success());
-    wait_until("the first cell serves", || cluster.is_ready(survivors[0]));
+    // The first cell has a leader, which has told the new coordinator, and waits for the other.
+    wait_for_log(&cluster, survivors[0], "its cell was overridden");
+    let status = || String::from_utf8(cluster.command("status").stdout).unwrap();
+    wait_until("the recovery has begun", || status().contains("RECOVERING"));
     let mut redis = eventually("the gateway listens", || {
         std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
     });
