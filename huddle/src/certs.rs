@@ -68,7 +68,8 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
             let mut file =
                 File::options().write(true).create_new(true).mode(*mode).open(dir.join(name))?;
             file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
-        })
+        })?;
+        File::open(&dir)?.sync_all()
     };
     write().with_context(|| format!("can't write to {}", dir.display()))?;
     println!(

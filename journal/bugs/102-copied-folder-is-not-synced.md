@@ -1,6 +1,6 @@
 # 102. A power cut loses a folder that was copied shortly before, with writes that were saved since
 
-**Open.**
+**Fixed.**
 
 **How it showed.** In [the check of the promises](../../docs/runs/0.5-promises.md), two servers of a cell had been restored from copies, and had caught up. After a power cut both had lost their identities, and the cell stayed down.
 It needs no load and no old disk. Stop a cell's three servers, copy each folder with `cp -a`, start them on the copies, write, and cut the power.
@@ -8,4 +8,10 @@ It needs no load and no old disk. Stop a cell's three servers, copy each folder 
 
 **Cause.** At its start a server syncs the names in its folder, but not the contents of the files that it finds. It then acknowledges writes that depend on them. Linux writes them back after about 30 s by default.
 
-**Fix.** None yet. Syncing every file and folder before the server votes or answers should do.
+**Fix.** A server syncs every file and folder of its own as it claims the data folder, before it votes or answers (`crates/server/src/found_files.rs`).
+That includes disks that were set aside, and what links lead to. If a sync fails, it doesn't start.
+Three siblings are mended, without tests: the name of a link to the data folder, the folder of `huddle certs`, and a backup's new folders and the earlier backup that it keeps.
+
+**Test.** `a_folder_that_was_just_copied_outlasts_a_power_cut_once_it_is_claimed`, in `crates/server/src/folder_crash_test.rs`.
+
+**Cost.** A start takes one more sync for each file, 32 at a time. After a copy it waits until the copy is on the disk.

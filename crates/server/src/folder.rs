@@ -12,7 +12,7 @@
 //! The map and each disk carry the cluster's id too, since a folder may be restored piece by piece.
 //!
 //! The folder is locked while a server uses it. One that is refused is left exactly as it was.
-//! Any other is made private.
+//! Any other is made private, and synced.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -114,6 +114,7 @@ impl Folder {
                 folder.identity = check_identity(&found, &folder.identity)?;
             }
             crate::privacy::make_private(path, is_own_name)?;
+            crate::found_files::sync(path, is_own_name)?;
             // The folder may be new, or the previous process may have crashed before it synced its
             // identity.
             huddle_store::sync_names(path)?;

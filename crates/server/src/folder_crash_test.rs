@@ -1,9 +1,10 @@
 //! Crashes a [`Folder`] at every file operation, and makes every one fail.
 
+use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use huddle_crash::{Fate, Files, record};
+use huddle_crash::{Fate, Files, record, run_unrecorded};
 use huddle_wire::ServerId;
 use huddle_wire::founding::{Affiliation, ClusterId};
 use rand::SeedableRng;
@@ -69,4 +70,29 @@ fn no_crash_or_failure_loses_a_saved_identity() {
             return assert!(!has_failed);
         }
     }
+}
+
+#[test]
+fn a_folder_that_was_just_copied_outlasts_a_power_cut_once_it_is_claimed() {
+    const FILES: [&str; 4] =
+        ["map", "cell-0/current/log/1.raftlog", "cell-0/kept/table-1", "coordinator/lock"];
+    let copy_and_claim = |root: &Path| {
+        let (original, copy) = (root.join("original"), root.join("new/parent/data"));
+        let mut folder = Folder::claim(&original, "shop", ServerId(1)).unwrap();
+        folder.save_affiliation(SAVES[1]).unwrap();
+        for name in FILES {
+            fs::create_dir_all(copy.join(name).parent().unwrap()).unwrap();
+            fs::write(copy.join(name), name).unwrap();
+        }
+        fs::write(copy.join("identity"), fs::read(original.join("identity")).unwrap()).unwrap();
+        claim(root).unwrap();
+    };
+    let claimed = record(&Files::default(), copy_and_claim, |_, _| Fate::Perform);
+    claimed.result.unwrap();
+    let look = |root: &Path| {
+        let read = |name| fs::read_to_string(root.join("new/parent/data").join(name)).ok();
+        (FILES.map(read), claim(root).unwrap().affiliation())
+    };
+    let found = run_unrecorded(&claimed.files.only_synced(), look).unwrap();
+    assert_eq!(found, (FILES.map(|name| Some(name.to_owned())), SAVES[1]));
 }

@@ -13,6 +13,7 @@ mod fairness;
 mod folder;
 #[cfg(all(test, target_os = "linux"))]
 mod folder_crash_test;
+mod found_files;
 mod inbound;
 pub mod init;
 mod metrics;

@@ -100,7 +100,9 @@ pub(crate) fn promote_draft(folder: &Path) -> Result<(), DiskError> {
 
 /// Syncs a folder and all above it. One that we can't read is not ours.
 pub fn sync_names(folder: &Path) -> io::Result<()> {
-    for folder in folder.canonicalize()?.ancestors() {
+    let (real, given) = (folder.canonicalize()?, std::path::absolute(folder)?);
+    // A link on the way has a name too.
+    for folder in real.ancestors().chain(given.ancestors().filter(|it| !real.starts_with(it))) {
         File::open(folder).map_or(Ok(()), |folder| folder.sync_all()).or_else(ignore_read_only)?;
     }
     Ok(())

@@ -72,7 +72,10 @@ impl Draft {
         let name = |time: i64| with_suffix(&self.destination, &format!(".kept-{time}"));
         let mut names = (0..KEPT_NAMES_TRIED).map(|later| name(started.wrapping_add(later)));
         let kept = names.find(|it| fs::symlink_metadata(it).is_err()).context("no name is free")?;
-        if fs::hard_link(&self.destination, &kept).is_err() {
+        if fs::hard_link(&self.destination, &kept).is_ok() {
+            // Somebody may just have copied it here.
+            earlier.sync_all()?;
+        } else {
             // Some file systems have no hard links.
             let mut copy = create_private(&kept)?;
             io::copy(&mut File::open(&self.destination)?, &mut copy)?;
@@ -83,7 +86,13 @@ impl Draft {
     }
 
     fn sync_folder(&self) -> anyhow::Result<()> {
-        Ok(File::open(self.destination.parent().context("it has no folder")?)?.sync_all()?)
+        let folder = self.destination.parent().context("it has no folder")?;
+        File::open(folder)?.sync_all()?;
+        // The folder may be new too. Those above it may be others', or read-only.
+        for above in folder.ancestors().skip(1) {
+            _ = File::open(above).and_then(|it| it.sync_all());
+        }
+        Ok(())
     }
 }
 
