@@ -87,14 +87,14 @@ key absent until every surviving cell has logged the write-off, and a pass has h
 | Nobody: tell the operator to empty the machines | A machine that was given up for dead is the one that nobody can empty. |
 | The coordinator | The old one may be on the same three machines, and would confirm its old map. And reads must go on without it. |
 | Two servers in each of a few cells, once after a start | 0.4. One may have missed the write-off, and the other have an old or empty disk. Many written-off cells answered each other, and one that ran on was never asked. |
-| Half of all cells, always | Every server of a large cluster would keep asking hundreds. So it is at most three. |
-| **To keep a pass, half of the cells or three. To get one, also a cell that serves, or else every cell** | Chosen. |
+| Half of the cells, but at most three | Four cells that were cut off together kept each other serving. |
+| **To keep a pass, half of the cells. To get one, also a cell that serves, or else every cell** | Chosen. In a large cluster only leaders ask so many, and share their passes. |
 
 ## What no rule can do
 
 **Stop one cell of two while it runs.** Cell 1 hears nothing of cell 0. Either cell 0 is down, and cell 1 must go on ("other queries go on"), or it is
-itself cut off and written off, and must stop. It gets the same messages in both cases, so it does the same. The same holds for any half of the cells. We keep
-the promise, and `huddle admin write-off` says that the servers must be stopped. Once they stop or pause for 8 s, they never serve again.
+itself cut off and written off, and must stop. It gets the same messages in both cases, so it does the same. The same holds for any half of the cells, which must go on when the other half dies.
+A higher bar would only move the line, since any number of cells may be lost. We keep the promise, and `huddle admin write-off` says that the servers must be stopped. Once they stop or pause for 8 s, they never serve again.
 
 **Stop two servers that an override left behind,** in the same places. They hear nothing of their third, nor of the cells that know. Either those are down, and the two must go on, or there was an override.
 

@@ -29,8 +29,8 @@ pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
 }
 
 /// Takes from an `earlier` map what the rebuild forgot of its cells, unless a server would then have
-/// two seats.
-pub(crate) fn recall_cells(draft: &mut Draft<'_>, earlier: &Map) {
+/// two seats. Then it returns that server.
+pub(crate) fn recall_cells(draft: &mut Draft<'_>, earlier: &Map) -> Option<ServerId> {
     let mut layout = Layout::clone(draft);
     // Later steps count on the cells that took the first.
     let may_remove = draft.map.losses.step <= Some(RecoveryStep::Stop);
@@ -43,14 +43,24 @@ pub(crate) fn recall_cells(draft: &mut Draft<'_>, earlier: &Map) {
             let unlisted =
                 known.seats.servers.into_iter().filter(|&it| draft.map.server(it).is_none());
             unlisted.filter_map(|it| earlier.server(it)).for_each(|it| layout.register(it.clone()));
-        } else if may_remove && layout.final_drains.contains(&cell) {
-            layout.remove_cell(cell, 0);
+        } else if may_remove {
+            let heirs = layout.members().into_iter().filter(|&it| it != cell);
+            let rooms = Vec::from_iter(heirs.map(|heir| (heir, 0)));
+            if layout.final_drains.contains(&cell) {
+                layout.remove_cell(cell, 0);
+            } else if !rooms.is_empty() {
+                layout.begin_drain(cell, &rooms);
+                layout.remove_cell(cell, 0);
+            }
         }
     }
     let mut seated = BTreeSet::new();
-    if layout.map.live_cells().flat_map(|(_, it)| it.seats.servers).all(|it| seated.insert(it)) {
+    let seated_twice =
+        layout.map.live_cells().flat_map(|(_, it)| it.seats.servers).find(|&it| !seated.insert(it));
+    if seated_twice.is_none() {
         *draft.to_mut() = layout;
     }
+    seated_twice
 }
 
 impl Layout {
@@ -66,6 +76,18 @@ impl Layout {
 }
 
 impl Observations<'_> {
+    /// Gives away the seat that `server` has here, so that it can go back to its forgotten one.
+    pub fn free_for_recall(self, draft: &mut Draft<'_>, server: ServerId, earlier: &Map) {
+        let Some(group) = draft.map.cell_of(server).map(Group::Cell) else { return };
+        let is_needed = |it: &ServerId| {
+            draft.map.forgotten_cells(earlier).any(|(_, known)| known.seats.servers.contains(it))
+        };
+        let successor = self.assigner(draft).successor(group, server).ok();
+        if let Some(successor) = successor.filter(|it| !is_needed(it)) {
+            draft.to_mut().reseat(group, server, successor);
+        }
+    }
+
     /// Refuses while the next cell's number may be in use.
     pub fn check_no_cell_is_unknown(self, map: &Map) -> Result<(), Refusal> {
         let mut disks = self.liveness.cell_disks(self.now);

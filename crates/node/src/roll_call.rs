@@ -4,8 +4,8 @@
 //! which lasts for [`PASS_SPAN`] from when it asked. Another cell *vouches* for this one through its
 //! leader, which alone knows that its cell's log has no write-off of it.
 //!
-//! - To keep its pass, a server needs enough cells to vouch to make half of all with its own, but
-//!   at most three ([`vouchers_needed`]). With two cells that is none.
+//! - To keep its pass, a server needs enough cells to vouch to make half of all with its own
+//!   ([`vouchers_needed`]). With two cells that is none.
 //! - To get a pass when it has none, one of those cells must itself be serving. If none is, *every*
 //!   other cell must vouch, since any one of them may have written off all the rest.
 //! - Either way a server of its own cell must answer too, and so bring its map up to date. Alone, it
@@ -27,10 +27,13 @@ const RENEWAL_AGE: Duration = Duration::from_secs(2);
 /// How often it asks again. Guessed: shorter than an election.
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How many other cells it asks at a time, so that a large cluster doesn't connect every server to
-/// every other. Derived: the most that it needs.
+/// every other. Guessed: enough for up to eight cells.
 const WINDOW_CELLS: usize = 3;
 /// After this many rounds without a pass, it turns to the next cells. Guessed.
 const ROUNDS_PER_WINDOW: usize = 5;
+/// Where a window is too few, a leader asks all cells in one round of each window, and shares its
+/// pass. A follower does so only after this many rounds. Guessed: longer than an election.
+const FOLLOWERS_PATIENCE_ROUNDS: usize = 15;
 
 /// A server of another cell has said that it knows of no write-off of this one.
 #[derive(Clone, Copy)]
@@ -97,7 +100,7 @@ impl RollCall {
 
     /// Extends the pass as far as the answers allow, and returns those that are to be asked now.
     /// Until every server `can_renew`, a pass runs out only while its own server is paused.
-    pub fn advance(&mut self, now: Time, map: &Map, can_renew: bool) -> Vec<ServerId> {
+    pub fn advance(&mut self, now: Time, map: &Map, can_renew: bool, leads: bool) -> Vec<ServerId> {
         let is_due = now >= self.next_round;
         let has_answers = !self.answers.is_empty() || self.peer_asked_at.is_some();
         let has_news = has_answers && !self.has_pass(now);
@@ -117,7 +120,11 @@ impl RollCall {
         if self.rounds.is_multiple_of(ROUNDS_PER_WINDOW) {
             self.windows += 1;
         }
-        let asked = self.cells_to_ask(now, cell, &others).chain(map.cell(cell));
+        let asks_all = can_renew
+            && vouchers_needed(others.len() + 1) > WINDOW_CELLS
+            && self.rounds % ROUNDS_PER_WINDOW == 1
+            && (leads || self.rounds > FOLLOWERS_PATIENCE_ROUNDS);
+        let asked = self.cells_to_ask(now, cell, &others, asks_all).chain(map.cell(cell));
         asked.flat_map(|entry| entry.seats.servers).collect()
     }
 
@@ -165,12 +172,13 @@ impl RollCall {
         now: Time,
         cell: CellId,
         others: &[(CellId, &'a CellEntry)],
+        asks_all: bool,
     ) -> impl Iterator<Item = &'a CellEntry> {
         let (has_pass, own) = (self.has_pass(now), others.partition_point(|&(id, _)| id < cell));
         let (count, first) = (others.len(), own + self.windows * WINDOW_CELLS);
         let is_asked = move |position: usize| {
             let is_in_window = (position + count - first % count) % count < WINDOW_CELLS;
-            is_in_window || (!has_pass && (own == 0 || position == 0))
+            asks_all || is_in_window || (!has_pass && (own == 0 || position == 0))
         };
         let asked = others.iter().enumerate().filter(move |&(position, _)| is_asked(position));
         asked.map(|(_, &(_, entry))| entry)

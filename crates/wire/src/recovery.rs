@@ -15,14 +15,11 @@ pub const PASS_SPAN: Duration = Duration::from_secs(8);
 /// A pass that was given has surely ended after this, and so have the leases of replicas and of
 /// copies. Derived from those.
 pub const PASS_WAIT: Duration = PASS_SPAN.saturating_add(Duration::from_millis(1500));
-/// Guessed: four cells are seldom cut off together, and in a large cluster every server shouldn't
-/// keep asking half of the others.
-const VOUCHERS_MAX: usize = 3;
 
 /// How many other cells must keep vouching for one of `cell_count`, if it is to go on serving. So
 /// this many can be written off together while they run, and are sure to stop.
 pub fn vouchers_needed(cell_count: usize) -> usize {
-    (cell_count.saturating_sub(1) / 2).min(VOUCHERS_MAX)
+    cell_count.saturating_sub(1) / 2
 }
 
 /// The cells that were lost for good, and how far the others have got in doing without them.
@@ -178,17 +175,22 @@ impl Map {
         earlier: &'a Self,
     ) -> impl Iterator<Item = (CellId, &'a CellEntry)> {
         let cells = self.live_cells().filter(|_| self.is_rebuilt());
+        // From 0.5 a cell is active only once every rebuild would know it, or during a recovery.
+        let is_number_sure =
+            earlier.format_version.is_at_least_0_5() && earlier.losses.step.is_none();
         cells.filter_map(move |(cell, entry)| {
             let known = earlier.cell(cell)?;
-            // The old coordinator may have given the same number to another cell.
-            let is_same = known.seats.servers.iter().any(|it| entry.seats.servers.contains(it));
+            // Otherwise the old coordinator may have given the same number to another cell.
+            let is_same = is_number_sure
+                || known.seats.servers.iter().any(|it| entry.seats.servers.contains(it));
             let is_later = match known.stage {
                 CellStage::New => false,
                 CellStage::Active | CellStage::Draining => {
                     known.seats.generation > entry.seats.generation
                 }
                 CellStage::Removed => {
-                    entry.stage == CellStage::Draining && !earlier.losses.cells.contains(&cell)
+                    (entry.stage == CellStage::Draining || is_number_sure)
+                        && !earlier.losses.cells.contains(&cell)
                 }
             };
             (is_same && is_later).then_some((cell, known))

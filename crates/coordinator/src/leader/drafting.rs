@@ -49,9 +49,8 @@ impl Leader {
         let mut draft = Cow::Borrowed(committed);
         self.overrides.begin_recovery(&mut draft, &self.bids);
         self.overrides.watch_handovers(context.now, committed, &self.bids);
-        if let Some(earlier) = self.earlier_map.take() {
-            rebuilding::recall_cells(&mut draft, &earlier);
-        }
+        let earlier = self.earlier_map.take();
+        let seated_twice = earlier.as_ref().and_then(|it| rebuilding::recall_cells(&mut draft, it));
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
@@ -87,6 +86,9 @@ impl Leader {
         }
         observations.promise_move_budget(&mut draft);
         observations.advance_recovery(&mut draft);
+        if let Some((server, earlier)) = seated_twice.zip(earlier) {
+            observations.free_for_recall(&mut draft, server, &earlier);
+        }
         if let Some(span) = context.config.replace_after {
             observations.replace_silent(&mut draft, span.max(SILENCE));
         }

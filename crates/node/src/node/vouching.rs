@@ -36,7 +36,9 @@ impl Node {
             self.roll_call.extend_pass(now + PASS_SPAN);
         }
         let (me, can_renew) = (self.id(), self.uses(FormatVersion::is_at_least_0_5));
-        for to in self.roll_call.advance(now, map, can_renew).into_iter().filter(|&to| to != me) {
+        let leads = self.cell().is_some_and(|it| it.replica().leads());
+        let asked = self.roll_call.advance(now, map, can_renew, leads);
+        for to in asked.into_iter().filter(|&to| to != me) {
             if self.uses(FormatVersion::is_at_least_0_4) {
                 self.call_roll(now, cell, to);
             } else {

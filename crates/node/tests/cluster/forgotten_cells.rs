@@ -91,20 +91,12 @@ fn seat_the_forgotten_successor_elsewhere() -> Shop {
 }
 
 #[test]
-fn replacing_a_forgotten_successor_that_sits_elsewhere_brings_its_cell_back() {
-    let mut shop = seat_the_forgotten_successor_elsewhere();
-    order(&mut shop, Order::Replace(ServerId(9))).unwrap();
-    shop.wait_until_ready();
-    shop.read(ITEMS);
-}
-
-// Expected to fail: bug 95. No map may seat a server twice, so the later seats aren't taken.
-#[test]
-#[should_panic(expected = "two sound servers don't serve")]
 fn a_cell_whose_forgotten_successor_sits_elsewhere_serves_again() {
     let mut shop = seat_the_forgotten_successor_elsewhere();
     let now = shop.now;
     assert!([6, 8].iter().all(|&it| shop.node(it).is_ready(now)), "two sound servers don't serve");
+    shop.wait_until_ready();
+    shop.read(ITEMS);
 }
 
 /// Cell 2 is drained and stopped, and the rebuild forgets even that its drain began.
@@ -130,11 +122,31 @@ fn writing_off_a_cell_whose_whole_drain_was_forgotten_loses_nothing() {
     shop.read(ITEMS);
 }
 
-// Expected to fail: bug 95. Only a cell that the rebuilt map calls draining is removed again.
 #[test]
-#[should_panic(expected = "waited in vain until it is removed again")]
 fn a_cell_whose_whole_drain_was_forgotten_is_removed_again() {
     let mut shop = forget_a_whole_drain();
     (6..9).for_each(|server| shop.start(server));
     shop.wait_until("it is removed again", |it| it.map().live_cells().count() == 2);
+    shop.wait_until_ready();
+    shop.trade_for(seconds(10));
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_cell_all_of_whose_seats_changed_unheard_serves_again() {
+    let mut shop = Shop::open(12, 9);
+    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
+    let before = shop.map();
+    for server in 6..9 {
+        shop.order(Order::Replace(ServerId(server))).unwrap();
+        shop.trade_for(seconds(10));
+    }
+    assert!(shop.map().cells[2].seats.servers.iter().all(|server| server.0 >= 9));
+    (6..12).for_each(|server| shop.kill(server));
+    lose_coordinator(&mut shop);
+    rebuild_from(&mut shop, &before);
+
+    (9..12).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.read(ITEMS);
 }

@@ -126,6 +126,29 @@ fn a_cell_that_is_only_cut_off_has_stopped_before_its_keys_become_absent() {
 }
 
 #[test]
+fn four_cells_of_nine_that_are_cut_off_together_stop() {
+    let mut shop = Shop::open(27, 27);
+    cut_off(&mut shop, 15..27);
+    write_off(&mut shop, &[5, 6, 7, 8]);
+    assert_serve_nothing(&mut shop, 15..27);
+    shop.write(ITEMS);
+}
+
+#[test]
+fn a_large_cluster_keeps_its_passes_though_a_leader_reaches_no_other_cell() {
+    let mut shop = Shop::open(48, 48);
+    let leader = ServerId(shop.leader_of(CellId(15)).unwrap());
+    shop.loses = Box::new(move |packet| match *packet {
+        Packet::Peer { from, to, .. } => from.max(to) == leader && from.min(to).0 < 45,
+        _ => false,
+    });
+    for _ in 0..20_000 {
+        shop.step();
+        assert!(shop.nodes().all(|(_, node)| !node.awaits_roll_call()));
+    }
+}
+
+#[test]
 fn a_cell_that_the_old_coordinator_adds_does_not_vouch_for_a_written_off_one() {
     let mut shop = Shop::open(12, 9);
     cut_off(&mut shop, 3..9);
@@ -173,7 +196,7 @@ fn one_server_that_was_only_cut_off_keeps_no_pass_for_its_written_off_peers() {
 
 #[test]
 fn half_of_the_cells_go_on_serving_and_one_of_them_may_restart() {
-    for (servers, dead) in [(6, 3..6), (9, 6..9), (12, 6..12), (27, 12..27)] {
+    for (servers, dead) in [(6, 3..6), (9, 6..9), (12, 6..12), (30, 15..30)] {
         let mut shop = Shop::open(servers, servers);
         let item = shop.native_of(CellId(0));
         dead.for_each(|server| shop.kill(server));
