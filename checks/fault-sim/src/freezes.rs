@@ -64,7 +64,7 @@ impl World {
         frozen
     }
 
-    fn freeze(&mut self, process: Process, until: Micros) {
+    pub fn freeze(&mut self, process: Process, until: Micros) {
         let (clock, paused_until) = match process {
             Process::Server(server) => {
                 let host = &mut self.servers[server];

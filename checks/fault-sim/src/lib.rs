@@ -108,12 +108,14 @@ pub struct Options {
     pub reading_threads: bool,
     /// Whether routers read at mirrors.
     pub mirrors: bool,
-    /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `wide` or `death`.
+    /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether one server dies for good.
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.
     pub wide: bool,
+    /// Whether a wide run also has the override, and rebuilds of the coordinator.
+    pub repairs: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// A bug to plant.

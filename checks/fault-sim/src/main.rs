@@ -27,7 +27,7 @@ struct Args {
     #[arg(long)]
     mirrors: bool,
     /// Pause servers, mirrors and routers with their clocks, alone and together.
-    #[arg(long, conflicts_with_all = ["wide", "death"])]
+    #[arg(long, conflicts_with = "death")]
     freezes: bool,
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
@@ -35,6 +35,9 @@ struct Args {
     /// Spoil disks beside replacements, drains and upgrades, and give ids to second machines.
     #[arg(long, conflicts_with = "death")]
     wide: bool,
+    /// Also lose two disks of a group or the whole coordinator, and repair that as an operator would.
+    #[arg(long, requires = "wide")]
+    repairs: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         freezes: args.freezes,
         death: args.death,
         wide: args.wide,
+        repairs: args.repairs,
         surges: args.surges,
         bug: args.plant,
         trace: args.trace,

@@ -154,7 +154,7 @@ impl World {
             crate::freezes::plan(&mut scenario, &mut random);
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
-        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
+        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options.repairs));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let mut clients = Clients::new(seed, scenario.keys);
@@ -216,6 +216,7 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
+        self.finish_rebuild()?;
         self.check_survival()?;
         self.bring_dead_server_back();
         match self.await_quiescence() {

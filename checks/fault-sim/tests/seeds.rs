@@ -310,6 +310,7 @@ fn every_planted_bug_is_caught() {
             freezes,
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
+            repairs: false,
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

@@ -13,6 +13,9 @@ use huddle_wire::{Group, Time};
 
 use super::{Checked, Promise, ensure};
 
+/// A rebuilt coordinator's log begins at the next multiple of 2 to this power.
+const REBUILD_BITS: u32 = 40;
+
 #[derive(Default)]
 pub(crate) struct Entries {
     /// Each group's applied commands, by index.
@@ -36,8 +39,8 @@ impl Entries {
         self.last(group).map_or(0, |entry| entry.index)
     }
 
-    /// Checks a server that has just worked.
-    pub(super) fn check(&mut self, server: usize, node: &Node, now: Time) -> Checked {
+    /// Checks a server that has just worked, and its leases if its clock is given.
+    pub(super) fn check(&mut self, server: usize, node: &Node, now: Option<Time>) -> Checked {
         for (group, replica) in replicas(node) {
             let before = self.pending.remove(&(server, group));
             if replica.leader() == Some(node.as_sender().server) {
@@ -50,9 +53,15 @@ impl Entries {
                 self.pending.insert((server, group), (replica.term(), unapplied));
             }
             let (held, needed) = (replica.last_index(), self.last_index(group));
-            ensure(held >= needed || !replica.may_read(now), Promise::Latest, || {
-                format!("server {server} may read {group:?} with {held} entries, of {needed}")
-            })?;
+            // A coordinator that a rebuild has replaced can't know so until it hears of it.
+            let is_replaced = self.last(group).is_some_and(|it| {
+                group == Group::Coordinator && held >> REBUILD_BITS < it.index >> REBUILD_BITS
+            });
+            ensure(
+                held >= needed || is_replaced || now.is_none_or(|now| !replica.may_read(now)),
+                Promise::Latest,
+                || format!("server {server} may read {group:?} with {held} entries, of {needed}"),
+            )?;
         }
         Ok(())
     }

@@ -129,7 +129,9 @@ impl World {
         }
         checks.identity.check_server(node)?;
         if let Some(wide) = &mut self.wide {
-            wide.entries.check(server, node, host.clock.read(self.now))?;
+            // A lease outlasts a freeze, and no read relies on it alone.
+            let now = (!self.has_freezes).then(|| host.clock.read(self.now));
+            wide.entries.check(server, node, now)?;
         }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;

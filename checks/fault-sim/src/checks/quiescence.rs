@@ -60,8 +60,14 @@ impl World {
             }
             overview = overview.or(node.coordinator().and_then(|it| it.overview(now)));
         }
+        // A rebuilt coordinator can't count the moves out of a cell that has been removed.
+        let may_count_fewer = self.newest_map().is_some_and(|map| {
+            map.is_rebuilt() && map.cells.iter().any(|it| it.stage == CellStage::Removed)
+        });
+        let is_counted =
+            |moves| moves == self.tally.moves || (may_count_fewer && moves < self.tally.moves);
         match overview {
-            Some(it) if it.permits_outstanding == 0 && it.moved_total == self.tally.moves => None,
+            Some(it) if it.permits_outstanding == 0 && is_counted(it.moved_total) => None,
             other => {
                 Some(format!("{} items moved, but the coordinator has {other:?}", self.tally.moves))
             }

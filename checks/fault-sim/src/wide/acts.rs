@@ -29,6 +29,9 @@ impl World {
             }),
             Act::Start(roles) => self.let_start(roles),
             Act::Pause(roles) => self.inject_at(roles, |world, server| {
+                if world.has_freezes {
+                    world.freeze(Process::Server(server), world.now + PAUSE);
+                }
                 world.servers[server].paused_until = world.now + PAUSE;
             }),
             Act::BackUp(roles) => self.players(roles).into_iter().for_each(|server| {
@@ -43,6 +46,12 @@ impl World {
             }),
             Act::EmptyBoth(roles) => self.empty_both(&self.players(roles)),
             Act::RestoreBoth(roles) => self.restore_both(&self.players(roles)),
+            Act::Override(kept, emptied) => {
+                let emptied = self.players(emptied);
+                self.inject_at(kept, |world, it| world.override_beside_lost_disks(it, &emptied));
+            }
+            Act::LoseCoordinator => self.lose_coordinator(),
+            Act::Rebuild => return self.rebuild_coordinator(),
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);
                 self.add_filter(others, some, Kind::Any, Effect::Lose);

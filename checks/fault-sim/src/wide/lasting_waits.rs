@@ -16,11 +16,14 @@ impl World {
     /// Whether some group is in such a wait, and every other has a leader or waits because of it.
     pub fn is_in_lasting_wait(&self) -> bool {
         let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return false };
-        let is_led = |group| {
-            self.nodes().any(|(it, _)| self.replica(it, group).is_some_and(|it| it.leads()))
-        };
-        let waits =
-            groups(&map).map(|it| it.0).filter(|&it| !is_led(it)).map(|it| self.lasting_wait(it));
+        // The override ends every wait.
+        if self.servers.iter().any(|it| it.trusts_own_disk) {
+            return false;
+        }
+        let waits = groups(&map)
+            .map(|it| it.0)
+            .filter(|&it| !self.has_led(it))
+            .map(|it| self.lasting_wait(it));
         let Some(waits) = waits.collect::<Option<Vec<_>>>() else { return false };
         waits.iter().for_each(|name| probe::hit(name));
         !waits.is_empty()

@@ -10,6 +10,7 @@ mod bad_disks;
 mod filters;
 mod lasting_waits;
 mod plots;
+mod repairs;
 mod revivals;
 mod stand_in;
 mod two_bad_disks;
@@ -24,7 +25,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::bad_disks::BadDisks;
 use self::filters::Filters;
-use self::plots::{A, B, C, N, REST, Roles, STAND_IN};
+use self::plots::{A, Act, B, C, N, REST, Roles, STAND_IN};
 use self::revivals::Revivals;
 use self::stand_in::StandIn;
 use crate::checks::Checked;
@@ -43,6 +44,10 @@ pub(crate) struct Wide {
     pub entries: Entries,
     /// The names of the plots so far.
     pub played: Vec<&'static str>,
+    /// Whether its plots end in the override, or a rebuild of the coordinator.
+    has_repairs: bool,
+    /// Whether the coordinator was lost or a rebuild begun, and no rebuilt one has led since.
+    owes_rebuild: bool,
     bad_disks: BadDisks,
     filters: Filters,
     revivals: Revivals,
@@ -65,7 +70,7 @@ struct Cast {
 
 impl Wide {
     /// Changes a scenario into a wide one: smaller, so that faults meet, and with spares.
-    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng) -> Self {
+    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, has_repairs: bool) -> Self {
         let cells = pick(random, &[1, 2, 2, 2, 3]);
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
@@ -96,7 +101,7 @@ impl Wide {
             scenario.older_build = Some(FormatVersion(pick(random, &[5, 6])));
             scenario.upgrades = false;
         }
-        Self::default()
+        Self { has_repairs, ..Self::default() }
     }
 }
 
@@ -117,9 +122,14 @@ impl World {
     pub fn play_plots(&mut self) -> Checked {
         self.run_for(2 * SECOND)?;
         for _ in 0..pick(&mut self.random, &[1, 1, 2]) {
-            let Some(cast) = self.choose_cast()? else { continue };
+            let has_repairs = self.wide().has_repairs;
+            // The usual plots also follow a repair, and come before one.
+            let repair = (has_repairs && self.random.random_bool(0.75))
+                .then(|| plots::choose_repair(&mut self.random));
+            let rebuilds = repair.iter().flat_map(|it| &it.1).any(|it| matches!(it, Act::Rebuild));
+            let Some(cast) = self.choose_cast(rebuilds)? else { continue };
             self.wide_mut().cast = Some(cast);
-            let (name, acts) = plots::choose(&mut self.random);
+            let (name, acts) = repair.unwrap_or_else(|| plots::choose(&mut self.random));
             probe::hit(name);
             self.wide_mut().played.push(name);
             self.note(format_args!("{name}, with {cast:?}"));
@@ -133,13 +143,14 @@ impl World {
     }
 
     /// Picks a group, and gives it some time to become whole.
-    fn choose_cast(&mut self) -> Checked<Option<Cast>> {
+    fn choose_cast(&mut self, is_coordinator: bool) -> Checked<Option<Cast>> {
         let Some(map) = self.newest_map() else { return Ok(None) };
         let all = Vec::from_iter(groups(&map).map(|(group, _)| group));
         // The last cell seldom hosts the coordinator, so news can be kept from it.
         let last_cell = all[all.len().saturating_sub(2)];
         let any = *all.choose(&mut self.random).expect("there is a coordinator");
         let group = pick(&mut self.random, &[last_cell, any]);
+        let group = if is_coordinator { Group::Coordinator } else { group };
         self.run_until(WHOLE_WITHIN, |world| world.is_whole(group))?;
         let Some(mut holders) = self.holders_of(group) else { return Ok(None) };
         holders.shuffle(&mut self.random);
@@ -151,6 +162,10 @@ impl World {
 
     fn holders_of(&self, group: Group) -> Option<[usize; 3]> {
         Some(self.newest_map()?.seats(group)?.servers.map(|id| id.0 as usize))
+    }
+
+    fn has_led(&self, group: Group) -> bool {
+        self.nodes().any(|(it, _)| self.replica(it, group).is_some_and(|it| it.leads()))
     }
 
     /// Whether all three holders have caught up in the latest seats, and count.

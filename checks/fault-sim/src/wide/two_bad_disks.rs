@@ -46,12 +46,7 @@ impl World {
             <[usize; 1]>::try_from(Vec::from_iter(others)).ok().map(|[third]| (group, third))
         };
         let thirds = Vec::from_iter(groups(&map).filter_map(|(group, _)| third_of(group)));
-        let has_everything = |&(group, third): &(Group, usize)| {
-            let (last, applied) =
-                (self.wide().entries.last(group), self.checks.durability.applied(group));
-            last.is_some_and(|it| self.entry_on_disk(third, group, it.index).as_ref() == Some(it))
-                && self.entry_on_disk(third, group, applied).is_some()
-        };
+        let has_everything = |&(group, third): &(Group, usize)| self.has_everything(third, group);
         if !(servers.iter().all(has_same_seats) && thirds.iter().all(has_everything)) {
             return;
         }
@@ -67,7 +62,17 @@ impl World {
         self.wide().bad_disks.thirds.get(&(server, group)).copied()
     }
 
-    fn may_spoil_two(&self, servers: &[usize]) -> bool {
+    /// Whether the server's disk has every command that the group has applied.
+    pub(super) fn has_everything(&self, server: usize, group: Group) -> bool {
+        let (last, applied) =
+            (self.wide().entries.last(group), self.checks.durability.applied(group));
+        // Only cells count what followers apply. Without `--repairs`, that leaves the coordinator out.
+        last.is_some_and(|it| self.entry_on_disk(server, group, it.index).as_ref() == Some(it))
+            && (self.entry_on_disk(server, group, applied).is_some()
+                || (applied == 0 && self.wide().has_repairs))
+    }
+
+    pub(super) fn may_spoil_two(&self, servers: &[usize]) -> bool {
         let mut affected =
             servers.iter().flat_map(|&it| self.groups_affected(it, &Backup::default()));
         let is_settled = |it| self.are_sound_but(it, &[]) && self.seat_in_transit(it).is_none();
@@ -77,7 +82,7 @@ impl World {
             && affected.all(is_settled)
     }
 
-    fn replace_anyway(&mut self, server: usize, backup: Backup) -> Folder {
+    pub(super) fn replace_anyway(&mut self, server: usize, backup: Backup) -> Folder {
         let affected = self.groups_affected(server, &backup);
         self.wide_mut().bad_disks.spoilt.extend(affected.into_iter().map(|group| (server, group)));
         self.crash_server(server, 20 * MILLISECOND);
