@@ -221,6 +221,9 @@ impl World {
         self.bring_dead_server_back();
         match self.await_quiescence() {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
+            Err(it) if it.promise == Promise::Rest && self.override_again() => {
+                self.await_quiescence()?;
+            }
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
                 return self.check_answers_so_far();
             }

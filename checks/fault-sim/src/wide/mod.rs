@@ -15,6 +15,7 @@ mod revivals;
 mod stand_in;
 mod two_bad_disks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_wire::version::FormatVersion;
@@ -48,6 +49,8 @@ pub(crate) struct Wide {
     has_repairs: bool,
     /// Whether the coordinator was lost or a rebuild begun, and no rebuilt one has led since.
     owes_rebuild: bool,
+    /// The server that was last given the override in each group.
+    overridden: BTreeMap<Group, usize>,
     bad_disks: BadDisks,
     filters: Filters,
     revivals: Revivals,

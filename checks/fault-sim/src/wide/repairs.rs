@@ -54,6 +54,21 @@ impl World {
             );
         }
         self.servers[kept].trusts_own_disk = true;
+        self.wide_mut().overridden.extend(overridden.into_iter().map(|group| (group, kept)));
+    }
+
+    /// The operator gives the override again where no peer has come to use it.
+    pub fn override_again(&mut self) -> bool {
+        let Some(wide) = &self.wide else { return false };
+        let is_unused = |&(&group, &kept): &(&Group, &usize)| {
+            let is_as_left = |it| self.went_bad(it, group) != (it == kept);
+            !self.has_led(group) && self.holders_of(group).is_some_and(|it| it.into_iter().all(is_as_left))
+        };
+        let Some((_, &kept)) = wide.overridden.iter().find(is_unused) else { return false };
+        probe::hit("sim: the override was given again");
+        self.crash_server(kept, MILLISECOND);
+        self.servers[kept].trusts_own_disk = true;
+        true
     }
 
     /// The operator gives the override at each start, until a peer has joined. After that the disk

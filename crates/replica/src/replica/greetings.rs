@@ -109,6 +109,7 @@ impl Replica {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
+        status.overrides &= self.override_offers[peer] == Some(incarnation);
         if status.leads {
             let Some(is_proven) = self.may_claim_lead(peer, incarnation) else { return };
             status.leads = is_proven;

@@ -13,6 +13,7 @@ mod greetings;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
+mod overriding;
 mod peers;
 mod queries;
 mod read_check_driver;
@@ -24,7 +25,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Exclusion, Incarnation, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
@@ -60,6 +61,8 @@ pub struct Replica {
     /// How many overrides the group is known to have had.
     override_floor: u64,
     is_override_held: bool,
+    /// The incarnation in each seat that may use this replica's override.
+    override_offers: [Option<Incarnation>; 3],
     /// The cluster's, as far as the caller has said. It decides which messages may be sent.
     format_version: FormatVersion,
     /// The time of the latest input.
@@ -161,6 +164,7 @@ impl Replica {
             config,
             override_floor: 0,
             is_override_held: false,
+            override_offers: [None; 3],
         };
         replica.begin_incarnation();
         replica

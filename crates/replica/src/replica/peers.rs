@@ -80,7 +80,10 @@ impl Replica {
                 }
             }
             ReplicaMessage::Unseated(_) => {}
-            ReplicaMessage::Hello { incarnation, token, .. } => {
+            ReplicaMessage::Hello { incarnation, token, seats } => {
+                if seats == self.state.seats {
+                    self.offer_override(peer, incarnation);
+                }
                 self.handle_hello(peer, incarnation, token);
             }
             ReplicaMessage::Welcome { .. } | ReplicaMessage::WelcomeWithLineage { .. } => {

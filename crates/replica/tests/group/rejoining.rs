@@ -182,6 +182,28 @@ fn the_override_brings_a_server_back_beside_a_dead_one() {
 }
 
 #[test]
+fn an_override_that_both_peers_have_used_does_not_act_again() {
+    let mut group = Group::started();
+    group.write(5);
+    group.run(1000);
+    [1, 2].into_iter().for_each(|server| group.wipe(server));
+    group.servers[0].config.trust_own_disk = true;
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("both peers join", |it| it.joined(1) && it.joined(2));
+    group.isolate(0);
+    group.write(5);
+
+    group.crash(1);
+    group.wipe(2);
+    group.heal();
+    group.start(2);
+    group.run(10_000);
+    assert!(!group.joined(2));
+    group.start(1);
+    group.settle();
+}
+
+#[test]
 fn a_spare_takes_the_seat_of_a_leader_that_still_runs() {
     let mut group = Group::started();
     group.write(300);
