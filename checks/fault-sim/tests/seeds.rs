@@ -7,6 +7,7 @@ use huddle_wire::planted::Bug;
 const SEEDS: u64 = 2000;
 const DEATH_SEEDS: u64 = 500;
 const WIDE_SEEDS: u64 = 800;
+const REPAIR_SEEDS: u64 = 200;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
@@ -183,6 +184,20 @@ fn no_write_is_lost_when_disks_go_bad_beside_replacements_stand_ins_and_upgrades
         "replica: it relies on the disk of its seat's former holder",
         "replica: it has been left behind, and rejoins",
         "replica: it has forked, and stops",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn the_override_on_a_sound_disk_and_a_rebuilt_coordinator_lose_nothing() {
+    let tally = run(REPAIR_SEEDS, Options { wide: true, repairs: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "sim: a peer joined an overridden disk",
+        "sim: the coordinator's disks were lost",
+        "node: rebuilt the coordinator",
+        "cell: rebuilt a directory",
     ] {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
     }

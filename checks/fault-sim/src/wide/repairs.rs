@@ -62,7 +62,8 @@ impl World {
         let Some(wide) = &self.wide else { return false };
         let is_unused = |&(&group, &kept): &(&Group, &usize)| {
             let is_as_left = |it| self.went_bad(it, group) != (it == kept);
-            !self.has_led(group) && self.holders_of(group).is_some_and(|it| it.into_iter().all(is_as_left))
+            !self.has_led(group)
+                && self.holders_of(group).is_some_and(|it| it.into_iter().all(is_as_left))
         };
         let Some((_, &kept)) = wide.overridden.iter().find(is_unused) else { return false };
         probe::hit("sim: the override was given again");
