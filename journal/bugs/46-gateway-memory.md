@@ -1,13 +1,27 @@
 # 46. A gateway's memory has no bound
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** A few hundred clients took it to 4 to 6 GB: with repeated reads of one set, with `DBSIZE`, or with commands of 60,000 keys.
 
-**Cause.** Work is charged to the budget only after it is done. Copies of a repeated key's list, and listed keys, are never charged.
+**Cause.** Work was charged to the budget only after it was done. Copies of a repeated key's list, and listed keys, were never charged. A member of a set counted as 4 bytes, and takes 64.
 
-**Fix.** `DBSIZE` now keeps no keys ([bug 93](93-dbsize-while-items-move.md)), and `dbsize_exhausts_a_gateway` passes. The other ways are open. An idea: charge all work before it is done, in one place.
+**Fix.** Before any command runs, `gateway/src/work` charges what its keys will take: to a pool, or to its connection's share of the budget. If neither has room, it waits in the order of arrival.
+Lists count as the memory that they take, and the router counts the copies in all the answers of one turn together. `DBSIZE` keeps no keys ([bug 93](93-dbsize-while-items-move.md)).
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `repeated_reads_of_a_set_exhaust_a_gateway`, `deletes_of_many_keys_exhaust_a_gateway`, `gateway_memory_with_many_keys`. The first of these passed in one run of 0.5, though its cause is still there.
+These other ways were found, and closed:
 
-**Cost.** None so far.
+- Results of writes, such as `GETEX`'s, piled up uncounted while another key of their chunk waited for a silent cell.
+- A small value that waited like that kept the whole buffer that it had come in. So did a parsed command.
+- A reply counted only as its unsent part, though all of it is kept. What TLS keeps of it didn't count.
+- An error that names keys can be four times their size.
+- A connection that was closed in the middle of a chunk gave its room back, while the router went on. Now its part of the pool is kept for a deadline.
+- Each idle connection kept up to 50 KB of buffers. Now it does so only while connections are few.
+- glibc kept large freed buffers for each thread.
+
+**Test.** `huddle/tests/cluster/gateway_memory.rs`, `crates/gateway/src/work/tests.rs`, and `a_reply_that_is_nearly_sent_still_counts`. The four cases pass. In the check's `limits` a gateway with 32 MiB of buffers took
+74 MiB, where it had taken 756. In `flood` it took 324 MiB, where it had taken 1,361.
+
+**Cost.** By default two commands of 65,536 keys run at once, and 25 of `KEYS`, `DBSIZE` and the flushes. Others wait, which counts toward their deadline, and are refused after half of it. That is so too while the first wait for a dead cell.
+While the pool is full, a pipeline is sent in smaller parts, so its fan-out is higher. One command can read fewer wide sets. Scripts' items and replies have half the room that they had, so the guide's sum is the same.
+While memory is short, a batch with large results ends early, and its other writes may be `UNKNOWN`. Values that wait are copied, and each buffer of a mebibyte is mapped anew. The cost in speed wasn't measured.

@@ -17,6 +17,7 @@ use crate::script::Scripts;
 use crate::session::Passwords;
 use crate::slow_log::SlowLog;
 use crate::upgrade::Upgrade;
+use crate::work::Work;
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
 const STRANGERS_MEMORY_DIVISOR: usize = 8;
@@ -28,6 +29,7 @@ pub struct Gateway {
     pub memory: Memory,
     /// For connections that haven't logged in, so that they can take nothing from the others.
     pub strangers_memory: Memory,
+    pub work: Work,
     pub overload: Overload,
     pub metrics: Metrics,
     pub connections: Connections,
@@ -68,11 +70,12 @@ impl Gateway {
             passwords,
             memory: Memory::new(args.buffer_bytes),
             strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
+            work: Work::new(args.buffer_bytes / 2, Duration::from_millis(args.deadline_ms)),
             overload: Overload::default(),
             metrics: Metrics::default(),
             connections: Connections::default(),
             monitors: Monitors::default(),
-            scripts: Scripts::new(args.buffer_bytes),
+            scripts: Scripts::new(args.buffer_bytes / 2),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             first_client: SetOnce::new(),

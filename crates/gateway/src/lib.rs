@@ -8,7 +8,7 @@
 //! 3. `session` checks the client's rights, and `command` turns each command into a `step`.
 //! 4. The steps wait in a `queue` until `pacing` takes the client's pipeline to be complete.
 //!    Under overload, reads that have waited too long are refused instead (`connection::backlog`).
-//! 5. `chunk` sends their reads to the cluster as one query, and their writes as one batch.
+//! 5. Once `work` has found memory for them, `chunk` sends their reads to the cluster as one query, and their writes as one batch.
 //! 6. Each command's `reply_format` turns its share of the results into its reply, in order.
 //!
 //! A `script` or a `watch` takes its own turns with the cluster, between two chunks.
@@ -16,6 +16,7 @@
 //!
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
+mod allocator;
 mod args;
 mod chunk;
 mod cluster_mode;
@@ -45,6 +46,7 @@ mod step;
 mod task;
 mod upgrade;
 mod watch;
+mod work;
 
 pub use args::Args;
 pub use observe::status;

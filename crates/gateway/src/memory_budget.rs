@@ -1,4 +1,5 @@
 //! One budget for what all connections hold: unfinished commands, values fetched, and unsent replies.
+//! Small [work](crate::work) is charged here too, when its pool is full.
 //!
 //! A connection's *share* is the budget divided by the number of connections. There are four
 //! rules.
@@ -13,8 +14,8 @@
 //!   grows beyond its share is closed. So the total stays under twice the budget.
 //! - While a read waits for room, a connection that has over half its share and is stalled is closed.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -23,6 +24,8 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// This much is never refused, so small reads work whatever others do. Guessed.
 const GUARANTEED_BYTES: usize = 16 << 10;
+/// Derived: twenty times the buffers that an idle connection may keep for its next commands.
+const CROWDED_SHARE_BYTES: usize = 1 << 20;
 
 /// What all connections hold.
 #[derive(Debug)]
@@ -40,6 +43,7 @@ pub struct Reservation<'a> {
     memory: &'a Memory,
     /// Only one task uses it, but several of that task's queries do at once.
     bytes: AtomicUsize,
+    is_overdrawn: AtomicBool,
 }
 
 /// Counts as a waiter until it is dropped.
@@ -69,6 +73,11 @@ impl Memory {
         self.is_short() || self.held_bytes() > self.budget_bytes / 2
     }
 
+    /// Whether there are so many connections that idle ones should keep no buffers.
+    pub fn is_crowded(&self) -> bool {
+        self.holders().saturating_mul(CROWDED_SHARE_BYTES) > self.budget_bytes
+    }
+
     /// Whether more replies may pile up for a client that reads none until it has sent everything.
     pub fn has_spare_room(&self) -> bool {
         !self.is_short() && self.held_bytes() < self.unreserved_bytes() - self.budget_bytes / 16
@@ -84,7 +93,7 @@ impl Memory {
 
     pub fn join(&self) -> Reservation<'_> {
         self.holders.fetch_add(1, Relaxed);
-        Reservation { memory: self, bytes: AtomicUsize::new(0) }
+        Reservation { memory: self, bytes: AtomicUsize::new(0), is_overdrawn: false.into() }
     }
 
     fn is_within_share(&self, bytes: usize) -> bool {
@@ -107,6 +116,26 @@ impl Reservation<'_> {
         bytes <= before
             || memory.held_bytes() <= memory.budget_bytes
             || memory.is_within_share(bytes)
+    }
+
+    /// Records it only if it is within the connection's share, however much the others hold.
+    pub fn try_share(&self, bytes: usize) -> bool {
+        self.memory.is_within_share(bytes) && self.set(bytes)
+    }
+
+    /// Records the results of writes, which can't be refused. If they don't fit, it is *overdrawn*.
+    pub fn force(&self, bytes: usize) {
+        self.is_overdrawn.fetch_or(!self.set(bytes), Relaxed);
+    }
+
+    /// Whether it has been overdrawn since this was last asked.
+    pub fn take_overdrawn(&self) -> bool {
+        self.is_overdrawn.swap(false, Relaxed)
+    }
+
+    /// Whether this much is at most half its share.
+    pub fn is_modest(&self, bytes: usize) -> bool {
+        self.memory.is_within_share(2 * bytes)
     }
 
     /// Raises what the connection holds to `bytes`, if there is room for values.
@@ -141,7 +170,7 @@ impl Reservation<'_> {
     /// Whether it holds over half its share while others wait for room. In a shortage, at least one
     /// connection does.
     pub fn keeps_others_waiting(&self) -> bool {
-        self.memory.is_short() && !self.memory.is_within_share(2 * self.bytes.load(Relaxed))
+        self.memory.is_short() && !self.is_modest(self.bytes.load(Relaxed))
     }
 }
 

@@ -7,7 +7,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::chunk::CHUNK_KEYS_MAX;
 use crate::step::Step;
+use crate::work::work_bytes;
 
 /// The most steps to parse ahead. A query can't be longer. Guessed.
 const STEPS_MAX: usize = 4096;
@@ -24,6 +26,9 @@ pub struct Queue {
     position: u64,
     held_bytes: usize,
     read_keys: usize,
+    /// What they will take while they run.
+    work_bytes: usize,
+    key_count: usize,
 }
 
 #[derive(Debug)]
@@ -33,6 +38,7 @@ struct Entry {
     name: Bytes,
     position: u64,
     held_bytes: usize,
+    work_bytes: usize,
 }
 
 /// A queue is full once it has reached either of these.
@@ -52,7 +58,10 @@ impl Queue {
     pub fn push(&mut self, step: Step, name: Bytes, held_bytes: usize) {
         self.held_bytes += held_bytes;
         self.read_keys += step.read_keys();
-        self.steps.push_back(Entry { step, name, position: self.position, held_bytes });
+        let (position, work_bytes) = (self.position, work_bytes(&step));
+        self.work_bytes += work_bytes;
+        self.key_count += step.key_count();
+        self.steps.push_back(Entry { step, name, position, held_bytes, work_bytes });
     }
 
     /// The next steps are those of the command that begins here.
@@ -67,13 +76,19 @@ impl Queue {
 
     /// Forgets the `count` oldest steps.
     pub fn remove(&mut self, count: usize) {
-        for Entry { step, held_bytes, .. } in self.steps.drain(..count) {
+        for Entry { step, held_bytes, work_bytes, .. } in self.steps.drain(..count) {
             self.held_bytes -= held_bytes;
             self.read_keys -= step.read_keys();
+            self.work_bytes -= work_bytes;
+            self.key_count -= step.key_count();
         }
         if self.steps.is_empty() {
             self.steps.shrink_to(KEPT_STEPS_MAX);
         }
+    }
+
+    pub fn shrink(&mut self) {
+        self.steps.shrink_to_fit();
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
@@ -98,6 +113,41 @@ impl Queue {
         self.steps.len() >= STEPS_MAX
             || self.held_bytes >= room.held_bytes
             || self.read_keys >= room.read_keys
+    }
+
+    /// What its steps hold now.
+    pub fn parsed_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub fn first_work_bytes(&self) -> usize {
+        self.steps.front().map_or(0, |entry| entry.work_bytes)
+    }
+
+    /// How many steps one chunk can take at most, and their work.
+    pub fn front_chunk(&self) -> (usize, usize) {
+        if self.key_count <= CHUNK_KEYS_MAX {
+            return (self.steps.len(), self.work_bytes);
+        }
+        self.front(CHUNK_KEYS_MAX, |entry| entry.step.key_count())
+    }
+
+    /// How many of the oldest steps have at most this much work, and their work.
+    pub fn front_within(&self, work_bytes_max: usize) -> (usize, usize) {
+        self.front(work_bytes_max, |entry| entry.work_bytes)
+    }
+
+    /// The same, for any `size`. The first step is taken, however large.
+    fn front(&self, size_max: usize, size: impl Fn(&Entry) -> usize) -> (usize, usize) {
+        let (mut count, mut work_bytes, mut total) = (0, 0, 0);
+        for entry in &self.steps {
+            if count > 0 && total + size(entry) > size_max {
+                break;
+            }
+            (count, work_bytes, total) =
+                (count + 1, work_bytes + entry.work_bytes, total + size(entry));
+        }
+        (count, work_bytes)
     }
 
     pub fn held_bytes(&self) -> usize {

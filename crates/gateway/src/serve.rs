@@ -23,7 +23,7 @@ use crate::connection::{LOGIN_TIMEOUT, Login};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Record;
 use crate::session::Passwords;
-use crate::{Args, connection, observe};
+use crate::{Args, allocator, connection, observe};
 
 /// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -36,6 +36,7 @@ const SEED_ADVICE: &str = "each seed must be a server's --peer-listen address, a
 
 /// Runs a gateway until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    allocator::return_large_buffers();
     let passwords =
         Passwords::load(args.password_file.as_deref(), args.operator_password_file.as_deref())?;
     check_exposure(&args)?;

@@ -107,6 +107,15 @@ impl Step {
         if let Self::Access(_, Access::Read { keys, .. }) = self { keys.len() } else { 0 }
     }
 
+    /// How many keys it adds to a chunk.
+    pub fn key_count(&self) -> usize {
+        match self {
+            Self::Access(_, access) => access.key_count(),
+            Self::Transaction(_, all) => all.accesses().map(Access::key_count).sum(),
+            _ => 0,
+        }
+    }
+
     /// Whether it is a read that forms one query with the reads sent along with it.
     pub fn is_pipelined_read(&self) -> bool {
         matches!(self, Self::Access(_, Access::Read { format, .. }) if !format.is_own_query())
@@ -114,6 +123,11 @@ impl Step {
 }
 
 impl Task {
+    /// Whether it goes through a whole database, a page at a time.
+    pub fn is_walk(&self) -> bool {
+        matches!(self, Self::Keys(_) | Self::CountKeys | Self::FlushDatabase | Self::FlushAll)
+    }
+
     /// Whether it reads or writes keys that its command doesn't name.
     pub fn may_touch_any_key(&self) -> bool {
         use Task::{CountKeys, Dump, FlushAll, FlushDatabase, Keys, Load, Scan};

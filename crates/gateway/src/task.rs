@@ -21,7 +21,7 @@ use crate::{dump, info, script};
 /// `HUDDLE.CLUSTER` lists every server's peer address only up to this many. Guessed.
 const SEEDS_MAX: usize = 32;
 /// A `SCAN` looks at no more keys than this, whatever its `COUNT`. Guessed: about 4 MiB at worst.
-const SCAN_KEYS_MAX: usize = 8192;
+pub const SCAN_KEYS_MAX: usize = 8192;
 /// What each key of a `KEYS` reply takes beside its bytes. Derived: a reply, and its framing.
 const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
 

@@ -104,7 +104,8 @@ impl Watch {
 
     async fn write(&self, chunk: &Chunk<'_>, edit: Edit) -> Result<Written, Trouble> {
         self.key.check_doubt(chunk.setbacks)?;
-        let deadline = Instant::now() + chunk.worker.gateway.deadline();
+        let deadline =
+            Instant::now() + chunk.worker.gateway.deadline().saturating_sub(chunk.waited);
         let patience = Patience { is_hasty: chunk.setbacks.is_late(), deadline };
         self.key.write(chunk.worker, edit, patience).await
     }

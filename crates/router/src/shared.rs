@@ -32,8 +32,12 @@ pub(crate) struct Shared {
     /// For asking homes about keys whose hinted cell is silent. It is apart, so that a cell that
     /// stays down leaves the hedges alone.
     pub fallback_budget: Budget,
-    /// Bytes of values that unfinished queries hold.
+    /// The memory of the values that unfinished queries hold.
     pub value_bytes: usize,
+    /// That of the results that unfinished writes hold.
+    pub result_bytes: usize,
+    /// That of the copies for repeated keys, in answers that the caller hasn't taken.
+    pub copied_bytes: usize,
     /// What the reply in hand has shown, so that the hints are locked once for all its keys.
     pub sightings: Vec<Sighting>,
     pub uncounted: Uncounted,
@@ -91,6 +95,8 @@ impl Shared {
             hedge_budget: Budget::full(now),
             fallback_budget: Budget::full(now),
             value_bytes: 0,
+            result_bytes: 0,
+            copied_bytes: 0,
             sightings: Vec::new(),
             uncounted: Uncounted::default(),
             cluster,

@@ -336,6 +336,29 @@ impl Item {
 }
 
 impl Value {
+    /// Gives a string a buffer of its own, as [`unshare`] does.
+    pub fn unshare(&mut self) {
+        if let Self::Bytes(bytes) = self {
+            unshare(bytes);
+        }
+    }
+
+    /// About the memory that it takes. For a wide hash or set, that is many times its encoding.
+    pub fn memory_bytes(&self) -> usize {
+        /// Derived: a handle, and the least allocation.
+        const STRING_BYTES: usize = 64;
+        let strings = match self {
+            Self::List(entries) => entries.len(),
+            Self::Item(item) => match &item.contents {
+                Contents::String(_) => 0,
+                Contents::Hash(pairs) => 2 * pairs.len(),
+                Contents::Set(members) => members.len(),
+            },
+            _ => 0,
+        };
+        self.size_bytes() + strings * STRING_BYTES
+    }
+
     /// No less than its encoding takes.
     pub fn size_bytes(&self) -> usize {
         /// A tag and a number.
@@ -350,6 +373,14 @@ impl Value {
                 Self::Version(_) => size_of::<Version>(),
                 Self::Absent | Self::Integer(_) | Self::Kind(_) | Self::Error(_) => 0,
             }
+    }
+}
+
+/// Copies a string that has to wait, if it may be a small part of the buffer that it was received in.
+/// It would keep all of that.
+pub fn unshare(bytes: &mut Bytes) {
+    if bytes.len() < crate::limits::WAITING_VALUE_BYTES_MIN {
+        *bytes = Bytes::copy_from_slice(bytes);
     }
 }
 

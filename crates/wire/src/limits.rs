@@ -19,6 +19,9 @@ pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
 pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;
+/// A value of this size may wait where it was received. Derived: it is half of the largest buffer that it can
+/// share with other connections' values.
+pub const WAITING_VALUE_BYTES_MIN: usize = 256 << 10;
 /// Larger values aren't copied, which bounds the memory that copies take.
 pub const COPY_BYTES_MAX: usize = 64 << 10;
 /// The most keys in one request for refills of copies.

@@ -24,7 +24,7 @@ fn metric(cluster: &TestCluster, name: &str) -> usize {
 }
 
 /// The most memory that the gateway has ever held, where the system tells.
-fn peak_bytes(cluster: &TestCluster) -> usize {
+pub fn peak_bytes(cluster: &TestCluster) -> usize {
     let path = format!("/proc/{}/status", cluster.manifest.gateways[0].pid);
     let status = std::fs::read_to_string(path).unwrap_or_default();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
@@ -32,7 +32,7 @@ fn peak_bytes(cluster: &TestCluster) -> usize {
 }
 
 #[track_caller]
-fn assert_serves(cluster: &TestCluster) {
+pub fn assert_serves(cluster: &TestCluster) {
     Talk::open(cluster.address()).script("SET well 1 -> +OK \n GET well -> $1 1");
 }
 

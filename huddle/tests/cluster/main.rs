@@ -14,6 +14,7 @@ mod fixtures;
 mod floods;
 mod founding;
 mod gateway_floods;
+mod gateway_memory;
 mod gathering;
 mod library;
 mod lifecycle;

@@ -14,7 +14,7 @@ mod plan;
 mod read;
 mod replies;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod unwritten;
 mod write;
 
@@ -22,6 +22,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Buf;
 use futures_util::future::{join, join_all};
@@ -36,6 +37,7 @@ use crate::setbacks::Setbacks;
 use crate::slow_log::Cost;
 use crate::step::Step;
 use crate::task;
+pub use plan::KEYS_MAX as CHUNK_KEYS_MAX;
 use plan::{Phase, Plan};
 use read::{Answers, Overflow};
 use replies::Results;
@@ -78,6 +80,9 @@ pub struct Chunk<'a> {
     /// What the connection holds, beside this chunk's values.
     pub other_bytes: usize,
     pub setbacks: &'a Arc<Setbacks>,
+    /// The most steps that it has room for, and how long it has waited for that.
+    pub steps_max: usize,
+    pub waited: Duration,
 }
 
 impl ChunkHistory {
@@ -90,6 +95,12 @@ impl ChunkHistory {
     /// The client has sent more without waiting for the replies of the chunk that has just run.
     pub fn note_backlog(&mut self) {
         self.is_backlog = true;
+    }
+
+    /// The oldest step has been refused, and contacted no server.
+    pub fn note_refused(&mut self) {
+        self.servers.clear();
+        self.dropped_steps = self.dropped_steps.saturating_sub(1);
     }
 
     pub fn is_backlog(&self) -> bool {
@@ -138,11 +149,11 @@ impl Chunk<'_> {
             history.splits_multi_gets = history.is_backlog;
         }
         history.is_upgrading = !self.worker.gateway.upgrade.is_known_complete(self.worker);
-        let mut has_waited = false;
+        let (mut has_waited, mut began) = (false, Instant::now() - self.waited);
         loop {
-            let mut plan = Plan::new(queue.iter(), history);
+            let mut plan = Plan::new(queue.iter().take(self.steps_max), history);
             let value_bytes = AtomicUsize::new(0);
-            let results = self.send(&mut plan, &value_bytes).await;
+            let results = self.send(&mut plan, &value_bytes, began).await;
             let Some(overflow) = results.overflow().filter(|_| !plan.has_writes) else {
                 self.size_next_chunk(history, plan.read_keys, value_bytes.load(Relaxed));
                 // Values that were dropped were not counted, so what was learned is wrong.
@@ -153,45 +164,74 @@ impl Chunk<'_> {
             if plan.can_be_cut() {
                 history.read_keys_max = Some((plan.read_keys / 4).clamp(1, SAFE_READ_KEYS));
                 self.reservation.set(self.other_bytes);
+                began = Instant::now();
             } else if outbox.has_remaining() && matches!(overflow, Overflow::Gateway { .. }) {
                 return 0;
             } else if std::mem::replace(&mut has_waited, true)
-                || !self.wait_for_room(overflow).await
+                || !self.wait_for_room(overflow, began).await
             {
                 return self.reply(queue, &plan, results, history, outbox);
             }
         }
     }
 
-    /// `value_bytes` adds up the values of all the chunk's queries.
-    async fn send(&self, plan: &mut Plan, value_bytes: &AtomicUsize) -> Results {
+    /// `value_bytes` adds up the values of all the chunk's queries. Its first deadline counts from `began`.
+    async fn send(&self, plan: &mut Plan, value_bytes: &AtomicUsize, began: Instant) -> Results {
         let bytes_max = if plan.can_be_cut() { 2 * VALUE_BYTES_USUAL } else { usize::MAX };
         let mut results = Results::default();
         if plan.read_keys == 0 && !plan.has_writes {
             return results;
         }
-        let (started, mut client) = (Instant::now(), client_of(self.worker, plan.database).await);
+        let mut client = client_of(self.worker, plan.database).await;
         if let Some(client) = client.as_ref().ok().filter(|_| plan.needs_0_4) {
             // If it isn't, the router refuses, and says why.
             self.worker.gateway.upgrade.is_complete(client).await;
         }
         let database = plan.database.unwrap_or_default();
+        let parts = |phase: &Phase| phase.queries.len() + usize::from(!phase.runs.is_empty());
+        let has_parts = plan.phases.iter().map(parts).sum::<usize>() > 1;
         for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
+            let mut spent = began.elapsed();
             if !results.phases.is_empty() {
-                self.setbacks.note_time(started.elapsed(), self.worker.gateway.deadline());
+                self.setbacks.note_time(std::mem::take(&mut spent), self.worker.gateway.deadline());
             }
             client = client.map(|client| client.hasty(self.setbacks.is_late()));
-            let read = |query| read::send(self, &client, database, query, bytes_max, value_bytes);
+            let reader = self.after_spending(spent, &client);
+            let read = async |query| {
+                let mut answers =
+                    read::send(self, &reader, database, query, bytes_max, value_bytes).await;
+                if has_parts {
+                    answers.unshare();
+                }
+                answers
+            };
             let reads = join_all(queries.into_iter().map(read));
-            let writes = write::send(self, &client, database, runs, plan.write_steps > 1);
+            let writes = write::send(
+                self,
+                &client,
+                database,
+                runs,
+                plan.write_steps > 1,
+                spent,
+                value_bytes,
+            );
             results.phases.push(join(reads, writes).await);
         }
         results
     }
 
-    async fn wait_for_room(&self, overflow: Overflow) -> bool {
+    /// A handle that has only the rest of a deadline.
+    fn after_spending(
+        &self,
+        spent: Duration,
+        client: &Result<Client, Error>,
+    ) -> Result<Client, Error> {
+        Ok(client.clone()?.within(self.worker.gateway.deadline().saturating_sub(spent)))
+    }
+
+    async fn wait_for_room(&self, overflow: Overflow, began: Instant) -> bool {
         let Overflow::Gateway { value_bytes } = overflow else { return false };
-        let deadline = Instant::now() + self.worker.gateway.deadline();
+        let deadline = began + self.worker.gateway.deadline();
         self.reservation.raise_to(self.other_bytes + value_bytes, deadline).await
     }
 

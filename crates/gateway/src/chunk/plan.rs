@@ -19,7 +19,7 @@ use crate::step::{Access, Step, Transaction};
 
 /// A chunk takes another step only while it stays within this many keys. Its first may be of any size.
 /// Guessed.
-const KEYS_MAX: usize = 4096;
+pub const KEYS_MAX: usize = 4096;
 /// And within this many phases. Guessed.
 const PHASES_MAX: usize = 16;
 /// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.

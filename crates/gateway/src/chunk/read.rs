@@ -34,6 +34,13 @@ pub enum Overflow {
     Gateway { value_bytes: usize },
 }
 
+impl Answers {
+    /// For values that wait for another part of their chunk, which may take a deadline.
+    pub fn unshare(&mut self) {
+        self.values.as_mut_slice().iter_mut().flatten().for_each(Value::unshare);
+    }
+}
+
 /// `chunk_bytes` adds up the values of all the queries of a chunk.
 pub async fn send(
     chunk: &Chunk<'_>,
@@ -68,7 +75,7 @@ pub async fn send(
 
     let (mut value_bytes, mut misses, mut overflow) = (0, 0, None);
     for value in each.values.iter().flatten() {
-        value_bytes += value.size_bytes();
+        value_bytes += value.memory_bytes();
         match value {
             Value::Absent => misses += 1,
             Value::Error(ItemError::ResultsTooLarge) => overflow = Some(Overflow::Query),

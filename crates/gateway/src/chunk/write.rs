@@ -10,7 +10,9 @@
 //! Invariants: only a write that is saved yields values, and only one that can never be applied is
 //! called unavailable. A run is sent only once the cell has judged the earlier ones on its key.
 
-use std::time::Instant;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use huddle_client::{
     Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Rejected,
@@ -44,12 +46,15 @@ struct Group {
     may_join: bool,
 }
 
+/// `spent` is gone from the first batch's deadline. `chunk_bytes` adds up the values of the whole chunk.
 pub async fn send(
-    &Chunk { worker, setbacks, .. }: &Chunk<'_>,
+    chunk @ &Chunk { worker, setbacks, .. }: &Chunk<'_>,
     client: &Result<Client, Error>,
     database: Database,
     mut runs: Vec<Run>,
     are_several_commands: bool,
+    mut spent: Duration,
+    chunk_bytes: &AtomicUsize,
 ) -> Outcomes {
     if runs.is_empty() {
         return Outcomes::default();
@@ -80,8 +85,13 @@ pub async fn send(
         let changes: Vec<_> = groups.iter().map(change).collect();
         let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
         let started = Instant::now();
-        let written = write_batch(&client, changes, &mut outcomes.error).await;
-        let took = started.elapsed();
+        let writer = chunk.after_spending(spent, &client);
+        let mut written = write_batch(&writer, changes, &mut outcomes.error).await;
+        if let bytes @ 1.. = keep_yields(&mut written) {
+            let all_bytes = chunk_bytes.fetch_add(bytes, Relaxed) + bytes;
+            chunk.reservation.force(chunk.other_bytes + all_bytes);
+        }
+        let took = started.elapsed() + std::mem::take(&mut spent);
         worker.observe_write(took);
         let is_late = setbacks.note_time(took, worker.gateway.deadline());
         if is_late {
@@ -96,6 +106,22 @@ pub async fn send(
         }
     }
     outcomes
+}
+
+/// Makes the strings and lists that some writes have yielded fit to wait, and gives their memory.
+fn keep_yields(written: &mut [Written]) -> usize {
+    let mut bytes = 0;
+    for written in written {
+        let Written::Ran(values) = written else { continue };
+        for value in values
+            .iter_mut()
+            .filter(|it| matches!(it, Value::Bytes(_) | Value::List(_) | Value::Item(_)))
+        {
+            value.unshare();
+            bytes += value.memory_bytes();
+        }
+    }
+    bytes
 }
 
 /// The first run to send on each key. A transaction that might have to be undone, and can't be, is never

@@ -9,6 +9,7 @@ mod backlog;
 mod horizon;
 mod input;
 mod parsing;
+mod running;
 
 use std::future::poll_fn;
 use std::io;
@@ -23,7 +24,7 @@ use huddle_net::Stranger;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::chunk::{Chunk, ChunkHistory};
+use crate::chunk::ChunkHistory;
 use crate::gateway::Worker;
 use crate::memory_budget::Reservation;
 use crate::observe::{Activity, Record};
@@ -32,10 +33,10 @@ use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::session::Session;
 use crate::setbacks::Setbacks;
-use crate::slow_log::Finished;
 use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
+use running::Greedy;
 
 /// How long a client has to log in. Guessed.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,6 +53,8 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A client with a larger transaction open counts as half-way through a command. Guessed.
 const IDLE_TRANSACTION_BYTES_MAX: usize = 64 << 10;
+/// What TLS keeps of replies that the socket doesn't take. Derived: the library's limit.
+const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 
 const OVERLOADED: &str = "ERR the gateway is short of memory, and closes its greediest connections";
 
@@ -145,7 +148,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 }
                 return self.close().await;
             }
-            self.input.shrink();
+            self.shrink();
             if !self.reservation.set(self.held_bytes()) {
                 return self.close_for_memory().await;
             }
@@ -172,8 +175,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             if self.reservation.keeps_others_waiting()
                 || is_deadlocked && began.elapsed() >= DEADLOCK_TIMEOUT
             {
-                self.worker.gateway.metrics.connections_refused.inc();
-                return Err(io::ErrorKind::OutOfMemory.into());
+                return Err(self.cut_off());
             }
         }
         Err(io::ErrorKind::TimedOut.into())
@@ -195,7 +197,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 self.queue = Queue::default();
                 return Ok(true);
             };
-            self.run_chunk().await;
+            match self.run_chunk().await {
+                Ok(()) => {}
+                Err(Greedy::BeforeRunning) => {
+                    Box::pin(self.close_for_memory()).await?;
+                    return Err(io::ErrorKind::OutOfMemory.into());
+                }
+                Err(Greedy::WhileRunning) => return Err(self.cut_off()),
+            }
             // Input that arrives before these replies are written was sent without waiting for
             // them. Reading it now lets `pacing` and `backlog` see that.
             if self.input.bytes.len() < READ_BYTES_MAX
@@ -205,16 +214,19 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 self.history.note_backlog();
             }
             if self.setbacks.has_open() {
+                // Its replies wait meanwhile, and errors that name many keys are large.
+                if !self.reservation.set(self.held_bytes()) {
+                    return Err(self.cut_off());
+                }
                 Box::pin(self.find_horizon()).await?;
             }
             let _whatever_the_socket_takes =
                 poll_fn(|context| Poll::Ready(self.poll_write(context))).await?;
             self.outbox.unshare();
             self.session.unshare();
-            self.input.shrink();
+            self.shrink();
             if !self.reservation.set(self.held_bytes()) {
-                self.worker.gateway.metrics.connections_refused.inc();
-                return Err(io::ErrorKind::OutOfMemory.into());
+                return Err(self.cut_off());
             }
             // Commands that need no server would otherwise never let other connections run.
             tokio::task::coop::consume_budget().await;
@@ -230,33 +242,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 && !self.has_room_for_input()
                 && !self.lacks_room
                 && memory.has_spare_room()
-    }
-
-    async fn run_chunk(&mut self) {
-        let chunk = Chunk {
-            worker: self.worker,
-            reservation: &self.reservation,
-            other_bytes: self.held_bytes(),
-            setbacks: &self.setbacks,
-        };
-        let started = Instant::now();
-        let answered = chunk.run(&self.queue, &mut self.history, &mut self.outbox).await;
-        let took = started.elapsed();
-        self.setbacks.note_time(took, self.worker.gateway.deadline());
-        self.worker.gateway.slow_log.observe(&Finished {
-            took,
-            queue: &self.queue,
-            step_count: answered,
-            cost: std::mem::take(&mut self.history.cost),
-            client_address: self.session.record().remote,
-            client_name: self.session.name(),
-        });
-        self.queue.remove(answered);
-        if self.queue.is_empty() {
-            self.session.note_answered();
-        }
-        self.lacks_room = answered == 0;
-        self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
     }
 
     async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
@@ -286,10 +271,25 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         self.is_flushed && !self.outbox.has_remaining()
     }
 
+    /// Lets go of the buffers that it doesn't need.
+    fn shrink(&mut self) {
+        // Steps are views of the input's buffer, and keep all of it.
+        if self.queue.is_empty() {
+            self.input.shrink();
+            if self.input.bytes.is_empty() && self.worker.gateway.memory.is_crowded() {
+                self.queue.shrink();
+                self.outbox.shrink();
+            }
+        }
+    }
+
     fn held_bytes(&self) -> usize {
+        let has_tls = self.worker.gateway.args.tls_certificate.is_some();
+        let tls_bytes = if has_tls && !self.is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 };
         let commands_bytes = self.session.held_bytes() + self.queue.held_bytes();
         self.input.held_bytes()
             + commands_bytes
+            + tls_bytes
             + self.outbox.held_bytes()
             + self.setbacks.held_bytes()
     }
@@ -350,10 +350,16 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         Poll::Ready(Ok(()))
     }
 
-    async fn close_for_memory(&mut self) -> io::Result<()> {
+    /// Counts it as closed for want of memory.
+    fn cut_off(&self) -> io::Error {
         self.worker.gateway.metrics.connections_refused.inc();
+        io::ErrorKind::OutOfMemory.into()
+    }
+
+    async fn close_for_memory(&mut self) -> io::Result<()> {
+        let error = self.cut_off();
         if !self.is_written() {
-            return Err(io::ErrorKind::OutOfMemory.into());
+            return Err(error);
         }
         self.outbox.error(OVERLOADED);
         self.close().await
@@ -362,6 +368,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
         (self.input, self.queue) = Default::default();
+        self.session.forget_transaction();
         self.reservation.set(0);
         let linger = async {
             poll_fn(|context| self.poll_write(context)).await?;

@@ -14,6 +14,7 @@ use crate::failure::name_refused;
 use crate::queue::Room;
 use crate::resp::{Command, Reply};
 use crate::step::{Access, Step};
+use crate::work::NAMED_BYTES_MAX;
 
 /// The connections that are busy on one thread share this much memory for parsed commands. Guessed.
 const QUEUE_BYTES_ALL: usize = 4 << 20;
@@ -64,7 +65,9 @@ impl<S> Connection<'_, S> {
                     self.activity.note_command(&self.session, &name, &arguments);
                     let Self { session, input, queue, worker, .. } = self;
                     session.interpret(&name, arguments, |mut step, held_bytes| {
-                        if let Step::Access(_, Access::Read { keys, .. }) = &step {
+                        if let Step::Access(_, Access::Read { keys, .. }) = &step
+                            && held_bytes <= NAMED_BYTES_MAX
+                        {
                             if input.backlog.refuse(&worker.gateway.overload, input.bytes.len()) {
                                 step = Step::Refused(name_refused(keys.iter().map(|it| &it[..])));
                             } else {
@@ -107,7 +110,11 @@ impl<S> Connection<'_, S> {
         };
         let is_multi_get = words.next().is_some_and(|it| is(it, "mget") || is(it, "huddle.fetch"));
         let unparsed_bytes = input.bytes.len() - length;
-        if !is_multi_get || words.len() == 0 || !input.backlog.refuse(overload, unparsed_bytes) {
+        if !is_multi_get
+            || words.len() == 0
+            || length > NAMED_BYTES_MAX
+            || !input.backlog.refuse(overload, unparsed_bytes)
+        {
             return false;
         }
         let error = name_refused(words);

@@ -7,11 +7,7 @@ use std::io::IoSlice;
 
 use bytes::{Buf, Bytes};
 use huddle_wire::codec::SendBuffer;
-use huddle_wire::limits::REPLY_BYTES_MAX;
-
-/// A value of this size may wait where it is. Derived: it is half of the largest buffer that it can
-/// share with other connections' values.
-const WAITING_VALUE_BYTES_MIN: usize = 256 << 10;
+use huddle_wire::limits::{REPLY_BYTES_MAX, WAITING_VALUE_BYTES_MIN};
 
 /// The version of the protocol that a connection has chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -130,9 +126,17 @@ impl Outbox {
     }
 
     /// About the memory that it keeps. A value that has been sent is freed only with the others that
-    /// came in the same reply from a server.
+    /// came in the same reply from a server, and what was copied only once all of that has been sent.
     pub fn held_bytes(&self) -> usize {
-        self.remaining() + self.buffer.sent_shared_bytes().min(REPLY_BYTES_MAX)
+        let sent_shared_bytes = self.buffer.sent_shared_bytes().min(REPLY_BYTES_MAX);
+        self.remaining() + sent_shared_bytes + self.buffer.sent_copied_bytes()
+    }
+
+    /// Lets go of the room that it keeps for the next replies, if none is unsent.
+    pub fn shrink(&mut self) {
+        if self.buffer.is_empty() {
+            self.buffer = SendBuffer::default();
+        }
     }
 
     fn line(&mut self, marker: u8, text: &str) {
@@ -168,6 +172,14 @@ impl Buf for Outbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reply_that_is_nearly_sent_still_counts() {
+        let mut outbox = Outbox::default();
+        outbox.bulk(vec![0; 1 << 20]);
+        outbox.advance(outbox.remaining() - 1);
+        assert!(outbox.held_bytes() > 1 << 20);
+    }
 
     #[test]
     fn the_same_bytes_come_out_however_little_the_socket_takes() {

@@ -7,7 +7,7 @@
 use std::cell::{Cell, RefCell};
 
 use bytes::{Buf, Bytes};
-use huddle_client::{Operation, Projection};
+use huddle_client::Operation;
 use huddle_item::Draft;
 use huddle_wire::UnixMillis;
 use mlua::{Error, Function, Lua, MultiValue, Table, Value};
@@ -19,6 +19,7 @@ use crate::command::{self, Action, Refusal, Spec};
 use crate::reply_format::TOO_MANY_REPEATS;
 use crate::resp::{Outbox, Reply, Words};
 use crate::step::Access;
+use crate::work::strings_of;
 
 /// What the operations of one script may take. The draft borrows them, so all are kept. Guessed.
 const OPERATIONS_BYTES_MAX: usize = 64 << 20;
@@ -227,14 +228,7 @@ impl<'a> Calls<'a> {
 
 /// Each of an operation's strings has a handle and an allocation, which its size counts as four bytes.
 fn held_bytes(operation: &Operation) -> usize {
-    let strings = match operation {
-        Operation::SetFields(pairs) => 2 * pairs.len(),
-        Operation::DeleteFields(names)
-        | Operation::AddMembers(names)
-        | Operation::RemoveMembers(names)
-        | Operation::Read(Projection::Fields(names) | Projection::AreMembers(names)) => names.len(),
-        _ => 1,
-    };
+    let strings = strings_of(operation).max(1);
     size_of::<Operation>() + operation.size_bytes() + strings * 2 * size_of::<Bytes>()
 }
 

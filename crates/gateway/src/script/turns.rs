@@ -292,7 +292,14 @@ mod tests {
     async fn assert_second_fails_in_time(is_followed: bool) {
         let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
         let (reservation, setbacks) = (&worker.gateway.memory.join(), &Arc::default());
-        let chunk = Chunk { worker: &worker, reservation, other_bytes: 0, setbacks };
+        let chunk = Chunk {
+            worker: &worker,
+            reservation,
+            other_bytes: 0,
+            setbacks,
+            steps_max: 1,
+            waited: Duration::ZERO,
+        };
         let join = || {
             let (digest, text, keys, arguments, counted) = Default::default();
             let (may_write, protocol) = (true, Protocol::Resp2);

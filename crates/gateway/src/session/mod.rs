@@ -129,6 +129,11 @@ impl<'a> Session<'a> {
         self.ended = true;
     }
 
+    /// Its connection is closing, which may take a while.
+    pub fn forget_transaction(&mut self) {
+        self.queued = None;
+    }
+
     /// The memory that its unfinished transaction takes.
     pub fn held_bytes(&self) -> usize {
         self.queued.as_ref().map_or(0, Queued::held_bytes)

@@ -6,7 +6,8 @@
 //! earlier one, and is dropped if that one ends as unknown, since it could be overtaken by it.
 //!
 //! The results of a change can't be refused, since it has been applied. So once they have filled
-//! the batch's room, the changes that are left are not sent, and end as not applied.
+//! the batch's room, the changes that are left are not sent, and end as not applied. And while all
+//! operations together hold too much, a batch with large results ends at once, so that its caller takes them.
 
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ const ENTRY_DIVISOR: u32 = 8;
 /// A batch's results may take this much, however little the router allows queries. Derived: twice
 /// the strings that one batch of a gateway's pipelined writes can yield.
 const RESULT_ROOM_BYTES_MIN: usize = 64 << 20;
+/// A batch whose results take less than this is never ended for the sake of others. Guessed.
+const LARGE_RESULT_BYTES: usize = 16 << 10;
 
 pub(crate) struct Batch {
     pub(super) search: Search,
@@ -43,6 +46,9 @@ pub(crate) struct Batch {
     unfinished: usize,
     /// What more results may take.
     room_bytes: usize,
+    /// The memory of those so far.
+    result_bytes: usize,
+    has_given_way: bool,
     /// The longest wait for a reply that left changes for the cell's next entry, up to a limit.
     longest_entry: Duration,
 }
@@ -59,7 +65,7 @@ impl Batch {
             }
         }
         let written = vec![Written::NotApplied; count];
-        let room_bytes = shared.options.value_bytes_max.max(RESULT_ROOM_BYTES_MIN);
+        let room_bytes = result_room_bytes(shared);
         Self {
             search,
             changes,
@@ -67,6 +73,8 @@ impl Batch {
             successors,
             unfinished: count,
             room_bytes,
+            result_bytes: 0,
+            has_given_way: false,
             longest_entry: Duration::ZERO,
         }
     }
@@ -78,11 +86,16 @@ impl Batch {
     pub fn has_ended(&self, now: Time) -> bool {
         let is_sent = |key_search: &KeySearch| matches!(key_search.stage, Stage::Sent(_));
         let is_cut_short = self.room_bytes == 0 && !self.search.per_key.iter().any(is_sent);
-        self.unfinished == 0 || is_cut_short || self.search.deadline <= now
+        self.unfinished == 0 || is_cut_short || self.has_given_way || self.search.deadline <= now
     }
 
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        for position in self.search.take_sharing(now) {
+            if let Written::Ran(values) = &mut self.written[position as usize] {
+                values.iter_mut().for_each(Value::unshare);
+            }
+        }
         if self.room_bytes == 0 {
             return probe::hit("router: a batch's results filled its room");
         }
@@ -152,7 +165,10 @@ impl Batch {
             let written = match outcome {
                 Outcome::Applied { existed } => Written::Applied { existed },
                 Outcome::Ran(values) => {
-                    let bytes = values.iter().map(Value::size_bytes).sum();
+                    let bytes = values.iter().map(Value::memory_bytes).sum();
+                    self.search.sharing.push(position as u32);
+                    self.result_bytes += bytes;
+                    shared.result_bytes += bytes;
                     self.room_bytes = self.room_bytes.saturating_sub(bytes);
                     Written::Ran(values)
                 }
@@ -177,6 +193,17 @@ impl Batch {
                 self.search.per_key[next as usize].direct_to(sent.cell, Reason::Hint);
             }
         }
+        self.has_given_way |= self.must_give_way(shared);
+    }
+
+    /// While the others hold little, its own room is its bound.
+    fn must_give_way(&self, shared: &Shared) -> bool {
+        let (all_bytes, room_bytes) =
+            (shared.value_bytes + shared.result_bytes, result_room_bytes(shared));
+        let numbers_bytes = self.len() * Value::Integer(0).memory_bytes();
+        all_bytes > room_bytes
+            && all_bytes - self.result_bytes > room_bytes / 2
+            && self.result_bytes > numbers_bytes + LARGE_RESULT_BYTES
     }
 
     pub fn handle_failure(
@@ -222,6 +249,7 @@ impl Batch {
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Writes, shared);
+        shared.result_bytes -= self.result_bytes;
         for (key_search, written) in self.search.per_key.iter().zip(&mut self.written) {
             if matches!(key_search.stage, Stage::Sent(_)) {
                 *written = Written::Unknown;
@@ -231,4 +259,8 @@ impl Batch {
         }
         Output::Written(self.search.ticket, self.written)
     }
+}
+
+fn result_room_bytes(shared: &Shared) -> usize {
+    shared.options.value_bytes_max.max(RESULT_ROOM_BYTES_MIN)
 }

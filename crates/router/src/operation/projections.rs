@@ -63,6 +63,10 @@ impl Projections {
         self.values[position] = values;
     }
 
+    pub fn unshare(&mut self, position: usize) {
+        self.values[position].iter_mut().for_each(Value::unshare);
+    }
+
     /// The memory that [`Self::distribute`] will take, to copy lists for keys that come again.
     pub fn copied_bytes(&self) -> usize {
         let repeats = (0..).zip(&self.places).filter(|&(position, &(first, _))| position != first);
@@ -70,7 +74,7 @@ impl Projections {
             .get(place as usize)
         {
             Some(Value::List(entries)) => size_of_val(&entries[..]),
-            Some(item @ Value::Item(_)) => item.size_bytes(),
+            Some(item @ Value::Item(_)) => item.memory_bytes(),
             _ => 0,
         };
         repeats.map(bytes).sum()

@@ -2,6 +2,7 @@
 //! of servers contacted. Every request is sent from here, so that list is the fan-out.
 
 use std::hash::Hash;
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::data::{Request, RequestBody};
@@ -20,6 +21,9 @@ const DEADLINE_MARGIN_DIVISOR: u32 = 50;
 /// Derived: the hinted cell, the home, and the hinted cell again each get one part of the deadline.
 const FALLBACK_DIVISOR: u32 = 3;
 
+/// An operation that has run this long copies its values, which would each keep a whole buffer. Guessed: few do.
+const UNSHARE_AFTER: Duration = Duration::from_millis(30);
+
 /// Some keys that are ready for one cell, and the server that will be asked.
 pub(super) struct SubRequest {
     pub cell: CellId,
@@ -34,6 +38,8 @@ pub(super) struct Search {
     pub deadline: Time,
     /// As `outages` explains.
     pub is_hasty: bool,
+    /// The keys whose values are still views of the replies that they came in.
+    pub sharing: Vec<u32>,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -71,13 +77,31 @@ impl Search {
         let fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
         let deadline = Self::deadline_after(now, shared);
         let (began_at, is_hasty, contacted) = (now, false, Vec::new());
-        Self { ticket, per_key, began_at, deadline, is_hasty, fall_back_at, contacted }
+        Self {
+            ticket,
+            per_key,
+            began_at,
+            deadline,
+            is_hasty,
+            sharing: Vec::new(),
+            fall_back_at,
+            contacted,
+        }
     }
 
     /// When an operation that was asked for at `arrived_at` must end.
     pub fn deadline_after(arrived_at: Time, shared: &Shared) -> Time {
         let span = shared.options.deadline;
         arrived_at + (span - span / DEADLINE_MARGIN_DIVISOR)
+    }
+
+    /// The positions of the values that should be copied now.
+    pub fn take_sharing(&mut self, now: Time) -> Vec<u32> {
+        if now - self.began_at < UNSHARE_AFTER {
+            Vec::new()
+        } else {
+            std::mem::take(&mut self.sharing)
+        }
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {

@@ -168,7 +168,11 @@ impl Router {
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.shared.cluster.outputs.pop_front()
+        let output = self.shared.cluster.outputs.pop_front();
+        if output.is_none() {
+            self.shared.copied_bytes = 0;
+        }
+        output
     }
 
     /// When to call [`Self::advance`] if nothing else happens.
@@ -185,9 +189,9 @@ impl Router {
         self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
-    /// The bytes of values that unfinished queries hold.
+    /// The memory of the values that unfinished queries and writes hold.
     pub fn value_bytes(&self) -> usize {
-        self.shared.value_bytes
+        self.shared.value_bytes + self.shared.result_bytes
     }
 
     /// The newest map seen.

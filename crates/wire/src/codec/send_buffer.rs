@@ -123,6 +123,12 @@ impl SendBuffer {
         self.sent_shared_bytes
     }
 
+    /// About the bytes that were copied and have been sent, but still take their room.
+    #[inline]
+    pub fn sent_copied_bytes(&self) -> usize {
+        self.peak_copied_bytes.saturating_sub(self.copied.len())
+    }
+
     /// Like [`Self::put_value`], but a short value isn't cloned, which is an atomic operation.
     #[inline]
     fn attach(&mut self, value: &Bytes) {

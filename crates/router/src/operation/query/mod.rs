@@ -58,7 +58,9 @@ pub(crate) struct Query {
     mark: Option<Mark>,
     has_awaited_refill: bool,
     hashed_fanout: u32,
+    /// The memory of its values, and the part of that which never crossed the network.
     value_bytes: usize,
+    decoding_bytes: usize,
     /// Its own limit, beside the one on all queries together.
     pub value_bytes_max: usize,
     too_large: bool,
@@ -105,6 +107,7 @@ impl Query {
             has_awaited_refill: false,
             hashed_fanout,
             value_bytes: 0,
+            decoding_bytes: 0,
             value_bytes_max: usize::MAX,
             too_large: false,
             sampling: None,
@@ -138,7 +141,11 @@ impl Query {
     pub fn sample(&self) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
         let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| shows_load)?;
-        Some(Sample { round_trips, mean_value_bytes: self.value_bytes / self.keys.len() })
+        Some(Sample { round_trips, mean_value_bytes: self.sent_bytes() / self.keys.len() })
+    }
+
+    fn sent_bytes(&self) -> usize {
+        self.value_bytes.saturating_sub(self.decoding_bytes)
     }
 
     pub fn awaits_a_reply(&self) -> bool {
@@ -189,17 +196,20 @@ impl Query {
                 self.found[position] = self.found[earlier as usize].clone();
             }
         }
-        if let Some(projections) = self.projections {
-            let bytes_max = self.value_bytes_max.min(shared.options.value_bytes_max);
-            self.too_large |= projections.copied_bytes() > bytes_max;
+        if let Some(projections) = self.projections.take() {
+            // Many queries may end at once, before any caller can count what it gets.
+            let room_bytes = shared.options.value_bytes_max - shared.copied_bytes;
+            let copied_bytes = projections.copied_bytes();
+            self.too_large |= copied_bytes > self.value_bytes_max.min(room_bytes);
             if !self.too_large {
+                shared.copied_bytes += copied_bytes;
                 projections.distribute(&mut self.found);
             }
         }
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
-        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.value_bytes };
+        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.sent_bytes() };
         self.mirroring.record(work, shared);
         let counters = &mut shared.counters;
         counters.queries += 1;

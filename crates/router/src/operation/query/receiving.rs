@@ -3,7 +3,7 @@
 //! Replies may come in any order, and a key may be in several. The first answer for it counts.
 
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
-use huddle_wire::item::Value;
+use huddle_wire::item::{Value, unshare};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
 use super::{Query, mirroring, projections_of};
@@ -112,7 +112,9 @@ impl Query {
             let asked = projections_of(&self.projections, position).len();
             self.found[position] = match (answer, self.want) {
                 (Answer::Projected(values), _) if asked > 0 && values.len() == asked => {
-                    let value_bytes: usize = values.iter().map(Value::size_bytes).sum();
+                    let value_bytes: usize = values.iter().map(Value::memory_bytes).sum();
+                    self.decoding_bytes +=
+                        value_bytes - values.iter().map(Value::size_bytes).sum::<usize>();
                     self.value_bytes += value_bytes;
                     shared.value_bytes += value_bytes;
                     self.projections.as_mut().expect("some were asked").keep(position, values);
@@ -149,8 +151,19 @@ impl Query {
             key_search.note_answer(cell, shared);
             key_search.stage = Stage::Done;
             self.unanswered -= 1;
+            self.search.sharing.push(position as u32);
         }
         self.check_size(shared);
+    }
+
+    pub fn unshare(&mut self, now: Time) {
+        for position in self.search.take_sharing(now) {
+            match (&mut self.found[position as usize], &mut self.projections) {
+                (Found::Value(value), _) => unshare(value),
+                (_, Some(projections)) => projections.unshare(position as usize),
+                _ => {}
+            }
+        }
     }
 
     pub fn check_size(&mut self, shared: &Shared) {

@@ -30,6 +30,7 @@ const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.unshare(now);
         self.read_awaited_copies(now, shared);
         self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);

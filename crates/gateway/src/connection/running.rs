@@ -1,0 +1,81 @@
+//! Runs one chunk of a connection's queue, once there is memory for it.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::Instant;
+
+use super::Connection;
+use crate::chunk::Chunk;
+use crate::slow_log::Finished;
+use crate::work::{self, Admission, Verdict};
+
+/// The connection holds too much, and must be closed.
+pub(super) enum Greedy {
+    BeforeRunning,
+    /// Some of its commands may have taken effect.
+    WhileRunning,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+    pub(super) async fn run_chunk(&mut self) -> Result<(), Greedy> {
+        let (gateway, started) = (&self.worker.gateway, Instant::now());
+        let held_bytes = self.held_bytes();
+        let answered = match gateway.work.admit(&self.queue, &self.reservation, held_bytes).await {
+            Verdict::Run(admission) => self.run_admitted(admission, started).await?,
+            Verdict::Refuse => {
+                let first = self.queue.iter().next().expect("a chunk has a step");
+                work::refuse(first, &mut self.outbox, self.worker.counters());
+                self.history.note_refused();
+                1
+            }
+            Verdict::Close => return Err(Greedy::BeforeRunning),
+        };
+        let took = started.elapsed();
+        self.setbacks.note_time(took, self.worker.gateway.deadline());
+        self.worker.gateway.slow_log.observe(&Finished {
+            took,
+            queue: &self.queue,
+            step_count: answered,
+            cost: std::mem::take(&mut self.history.cost),
+            client_address: self.session.record().remote,
+            client_name: self.session.name(),
+        });
+        self.queue.remove(answered);
+        if self.queue.is_empty() {
+            self.session.note_answered();
+        }
+        self.lacks_room = answered == 0;
+        self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
+        Ok(())
+    }
+
+    async fn run_admitted(
+        &mut self,
+        admission: Admission,
+        started: Instant,
+    ) -> Result<usize, Greedy> {
+        let chunk = Chunk {
+            worker: self.worker,
+            reservation: &self.reservation,
+            other_bytes: admission.held_bytes,
+            setbacks: &self.setbacks,
+            steps_max: admission.steps_max,
+            waited: if admission.has_waited { started.elapsed() } else { Duration::ZERO },
+        };
+        let mut running = pin!(chunk.run(&self.queue, &mut self.history, &mut self.outbox));
+        // Results that don't fit may be sent at once, but may not wait for the rest of their chunk.
+        let answered = poll_fn(|context| {
+            match (running.as_mut().poll(context), chunk.reservation.take_overdrawn()) {
+                (Poll::Pending, true) => Poll::Ready(Err(Greedy::WhileRunning)),
+                (poll, _) => poll.map(Ok),
+            }
+        })
+        .await?;
+        admission.end();
+        Ok(answered)
+    }
+}

@@ -1,0 +1,133 @@
+//! Commands that take a gateway far more memory than their own bytes.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use huddle_launch::{Process, Signal};
+
+use crate::gateway_floods::{assert_serves, peak_bytes};
+use crate::support::{PATIENCE, TestCluster, keys, wait_until};
+use crate::talk::Talk;
+
+/// The guide's sum for a buffer of 32 MiB and one thread, without scripts, and 100 MiB for the program.
+const MEBIBYTES_MAX: usize = 3 * 32 + 16 + 100;
+
+fn start(servers: u32) -> TestCluster {
+    TestCluster::start_with(servers, |options, _| {
+        options.gateway_args.push("--buffer-bytes=33554432".into());
+    })
+}
+
+/// Each client sends `request`, and reads until it is closed.
+fn crowd(cluster: &TestCluster, clients: usize, request: &[u8]) {
+    std::thread::scope(|scope| {
+        for _ in 0..clients {
+            let mut socket = TcpStream::connect(cluster.address()).unwrap();
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            scope.spawn(move || {
+                let _it_may_hang_up = socket.write_all(&[request, b"QUIT\r\n"].concat());
+                while socket.read(&mut [0; 1 << 16]).is_ok_and(|count| count > 0) {}
+            });
+        }
+    });
+}
+
+#[track_caller]
+fn assert_within(cluster: &TestCluster, mebibytes_max: usize) {
+    let mebibytes = peak_bytes(cluster) >> 20;
+    assert!(mebibytes <= mebibytes_max, "the gateway took {mebibytes} MiB");
+}
+
+fn add_members(cluster: &TestCluster, set: &str) {
+    let (mut redis, members) = (cluster.redis(), Vec::from_iter(0..20_000));
+    wait_until("it is saved", || {
+        redis::cmd("SADD").arg(set).arg(&members).exec(&mut redis).is_ok()
+    });
+}
+
+fn silence_second_cell(cluster: &TestCluster) -> Vec<Process> {
+    let servers = cluster.servers().into_iter().filter(|it| it["cell"] == 1);
+    let silent =
+        Vec::from_iter(servers.map(|it| Process::Server(it["id"].as_u64().unwrap() as u32)));
+    silent.iter().for_each(|&server| cluster.signal(server, Signal::STOP));
+    silent
+}
+
+#[test]
+fn commands_of_very_many_keys_take_turns() {
+    let cluster = start(3);
+    crowd(&cluster, 20, &redis::cmd("DEL").arg(keys("k", 60_000)).get_packed_command());
+    assert_within(&cluster, MEBIBYTES_MAX);
+    wait_until("it recovers", || Talk::open(cluster.address()).ask("SET k 1") == "+OK");
+}
+
+#[test]
+fn copies_of_a_set_that_is_read_again_and_again_are_counted() {
+    let cluster = start(3);
+    add_members(&cluster, "set");
+    let request = format!("MULTI\r\n{}EXEC\r\n", "SRANDMEMBER set\r\n".repeat(40));
+    crowd(&cluster, 200, request.as_bytes());
+    assert_within(&cluster, MEBIBYTES_MAX);
+    assert_serves(&cluster);
+}
+
+#[test]
+fn a_wide_set_counts_as_the_memory_that_it_takes() {
+    let (cluster, sets) = (start(3), keys("set", 100));
+    sets.iter().for_each(|set| add_members(&cluster, set));
+    let reads = String::from_iter(sets.iter().map(|set| format!("SRANDMEMBER {set}\r\n")));
+    crowd(&cluster, 8, format!("MULTI\r\n{reads}EXEC\r\n").as_bytes());
+    assert_within(&cluster, MEBIBYTES_MAX);
+    let mut talk = Talk::open(cluster.address());
+    wait_until("a pipeline of them is answered in parts", || {
+        talk.send(&reads);
+        sets.iter().filter(|_| talk.reply().starts_with('$')).count() == sets.len()
+    });
+}
+
+#[test]
+fn the_results_of_writes_dont_pile_up_behind_a_silent_cell() {
+    let cluster = start(6);
+    let mut talk = Talk::open(cluster.address());
+    let (well, lost): (Vec<_>, Vec<_>) = keys("k", 40).into_iter().partition(|key| {
+        wait_until("it is saved", || talk.ask(&format!("SETRANGE {key} 999999 x")) == ":1000000");
+        talk.ask(&format!("HUDDLE.LOCATE {key}")) == "*1 :0"
+    });
+    let silent = silence_second_cell(&cluster);
+    let writes = String::from_iter(well.iter().map(|key| format!("GETEX {key} PERSIST\r\n")));
+    // The first waits in the same batch, and the second beside it.
+    for waiting in ["DEL", "GET"] {
+        crowd(&cluster, 40, format!("{waiting} {}\r\n{writes}", lost[0]).as_bytes());
+    }
+    silent.iter().for_each(|&server| cluster.signal(server, Signal::CONT));
+    // Writes' results have at least 64 MiB.
+    assert_within(&cluster, MEBIBYTES_MAX + 64);
+}
+
+#[test]
+fn small_values_that_wait_for_a_silent_cell_dont_keep_the_buffers_of_large_replies() {
+    let cluster = TestCluster::start_with(6, |options, _| {
+        options.gateway_args.extend(["--deadline-ms=100000".into(), "--copies=0".into()]);
+    });
+    let mut busy = Talk::open(cluster.address());
+    let (well, lost): (Vec<_>, Vec<_>) = keys("k", 40)
+        .into_iter()
+        .partition(|key| busy.ask(&format!("HUDDLE.LOCATE {key}")) == "*1 :0");
+    let (small, large, lost) = (&well[0], &well[1], &lost[0]);
+    busy.script(&format!(
+        "SETRANGE {small} 1999 x -> :2000 \n SETRANGE {large} 299999 x -> :300000"
+    ));
+    let silent = silence_second_cell(&cluster);
+    // The first waits in the router, and the second in its chunk.
+    let requests = [format!("MGET {small} {lost}\r\n"), format!("GET {small}\r\nDEL {lost}\r\n")];
+    let strand = |request: &String| {
+        assert!(busy.ask(&format!("GET {large}")).starts_with("$300000"));
+        let mut stranded = Talk::open(cluster.address());
+        stranded.send(request);
+        std::thread::sleep(std::time::Duration::from_millis(5));
+        stranded
+    };
+    let _stranded: Vec<_> = requests.iter().cycle().take(600).map(strand).collect();
+    silent.iter().for_each(|&server| cluster.signal(server, Signal::CONT));
+    assert_within(&cluster, 80);
+}
