@@ -17,6 +17,7 @@ These other ways were found, and closed:
 - An error that names keys can be four times their size.
 - A connection that was closed in the middle of a chunk gave its room back, while the router went on. Now its part of the pool is kept for a deadline.
 - Each idle connection kept up to 50 KB of buffers. Now it does so only while connections are few.
+- Sixteen runners of Lua could each reach a script's limits, over 1 GB together. Now only one can, and the system holds the others to 12 MiB. They are processes of their own, and not in the guide's sum.
 - glibc kept large freed buffers for each thread.
 
 **Test.** `huddle/tests/cluster/gateway_memory.rs`, `crates/gateway/src/work/tests.rs`, and `a_reply_that_is_nearly_sent_still_counts`. The four cases pass. In the check's `limits` a gateway with 32 MiB of buffers took
@@ -24,4 +25,5 @@ These other ways were found, and closed:
 
 **Cost.** By default two commands of 65,536 keys run at once, and 25 of `KEYS`, `DBSIZE` and the flushes. Others wait, which counts toward their deadline, and are refused after half of it. That is so too while the first wait for a dead cell.
 While the pool is full, a pipeline is sent in smaller parts, so its fan-out is higher. One command can read fewer wide sets. Scripts' items and replies have half the room that they had, so the guide's sum is the same.
+A script that needs over 12 MiB is begun up to three times, and such scripts run one at a time.
 While memory is short, a batch with large results ends early, and its other writes may be `UNKNOWN`. Values that wait are copied, and each buffer of a mebibyte is mapped anew. The cost in speed wasn't measured.

@@ -51,7 +51,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [43](43-tls-hellos.md) | A stranger with no certificate stops a cell by replaying one TLS hello | fixed |
 | [44](44-readable-logs.md) | Any local user can read values in the log | fixed |
 | [45](45-small-items-fill-every-disk.md) | Small items fill the advised disks, and the cell's servers crash at every start | fixed |
-| [46](46-gateway-memory.md) | A gateway's memory has no bound | **fixed in part** |
+| [46](46-gateway-memory.md) | A gateway's memory has no bound | fixed |
 | [47](47-chosen-keys-stall.md) | Chosen keys stall all three replicas, or a gateway's thread | fixed |
 | [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | **open** |
 | [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | **open** |

@@ -38,8 +38,8 @@ fn assert_within(cluster: &TestCluster, mebibytes_max: usize) {
     assert!(mebibytes <= mebibytes_max, "the gateway took {mebibytes} MiB");
 }
 
-fn add_members(cluster: &TestCluster, set: &str) {
-    let (mut redis, members) = (cluster.redis(), Vec::from_iter(0..20_000));
+fn add_members(cluster: &TestCluster, set: &str, count: u32) {
+    let (mut redis, members) = (cluster.redis(), Vec::from_iter(0..count));
     wait_until("it is saved", || {
         redis::cmd("SADD").arg(set).arg(&members).exec(&mut redis).is_ok()
     });
@@ -64,8 +64,8 @@ fn commands_of_very_many_keys_take_turns() {
 #[test]
 fn copies_of_a_set_that_is_read_again_and_again_are_counted() {
     let cluster = start(3);
-    add_members(&cluster, "set");
-    let request = format!("MULTI\r\n{}EXEC\r\n", "SRANDMEMBER set\r\n".repeat(40));
+    add_members(&cluster, "set", 500);
+    let request = format!("MULTI\r\n{}EXEC\r\n", "SRANDMEMBER set\r\n".repeat(1600));
     crowd(&cluster, 200, request.as_bytes());
     assert_within(&cluster, MEBIBYTES_MAX);
     assert_serves(&cluster);
@@ -74,7 +74,7 @@ fn copies_of_a_set_that_is_read_again_and_again_are_counted() {
 #[test]
 fn a_wide_set_counts_as_the_memory_that_it_takes() {
     let (cluster, sets) = (start(3), keys("set", 100));
-    sets.iter().for_each(|set| add_members(&cluster, set));
+    sets.iter().for_each(|set| add_members(&cluster, set, 20_000));
     let reads = String::from_iter(sets.iter().map(|set| format!("SRANDMEMBER {set}\r\n")));
     crowd(&cluster, 8, format!("MULTI\r\n{reads}EXEC\r\n").as_bytes());
     assert_within(&cluster, MEBIBYTES_MAX);
@@ -130,4 +130,25 @@ fn small_values_that_wait_for_a_silent_cell_dont_keep_the_buffers_of_large_repli
     let _stranded: Vec<_> = requests.iter().cycle().take(600).map(strand).collect();
     silent.iter().for_each(|&server| cluster.signal(server, Signal::CONT));
     assert_within(&cluster, 80);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn scripts_that_need_much_memory_take_turns() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let script = "local t = {} for i = 1, 400 do t[i] = i .. string.rep('v', 1e5) end return #t";
+    let mut talk = Talk::open(cluster.address());
+    talk.send(String::from_iter((0..16).map(|key| format!("EVAL \"{script}\" 1 {key}\r\n"))));
+    (0..16).for_each(|_| assert_eq!(talk.reply(), ":400"));
+
+    let parent = format!("\nPPid:\t{}\n", cluster.manifest.gateways[0].pid);
+    let kibibytes = |process: std::io::Result<std::fs::DirEntry>| {
+        let status = std::fs::read_to_string(process.ok()?.path().join("status")).ok()?;
+        let peak = status.split_once(&parent)?.1.split_once("VmHWM:")?.1;
+        peak.split_whitespace().next()?.parse::<usize>().ok()
+    };
+    let mebibytes = std::fs::read_dir("/proc").unwrap().filter_map(kibibytes).sum::<usize>() >> 10;
+    assert!(mebibytes < 300, "the runners took {mebibytes} MiB");
 }

@@ -24,7 +24,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     pub(super) async fn run_chunk(&mut self) -> Result<(), Greedy> {
         let (gateway, started) = (&self.worker.gateway, Instant::now());
         let held_bytes = self.held_bytes();
-        let answered = match gateway.work.admit(&self.queue, &self.reservation, held_bytes).await {
+        let verdict = gateway.work.admit(&self.queue, &self.reservation, held_bytes).await;
+        let is_refused = matches!(verdict, Verdict::Refuse);
+        let answered = match verdict {
             Verdict::Run(admission) => self.run_admitted(admission, started).await?,
             Verdict::Refuse => {
                 let first = self.queue.iter().next().expect("a chunk has a step");
@@ -50,6 +52,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         }
         self.lacks_room = answered == 0;
         self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
+        // Parsing a wide command takes long, and refusing it lets nobody else run.
+        if is_refused && self.queue.is_empty() {
+            if !self.reservation.set(self.held_bytes()) {
+                return Err(Greedy::WhileRunning);
+            }
+            tokio::task::yield_now().await;
+        }
         Ok(())
     }
 

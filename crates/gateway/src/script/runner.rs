@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::lua;
-use super::runners::{Ending, Ran, Work, frame};
+use super::runners::{BYTES_MAX_VARIABLE, Ending, Ran, Work, frame};
 
 /// Guessed: thousands of times what a lock or a rate limiter takes, and well within a deadline.
 const CPU_TIME_MAX: Duration = Duration::from_secs(1);
@@ -26,6 +26,13 @@ pub fn serve_scripts() -> io::Result<()> {
     // This is for a script that breaks out of Lua. The pipes are open already.
     for resource in [Resource::Nofile, Resource::Nproc, Resource::Core] {
         setrlimit(resource, Rlimit { current: Some(0), maximum: Some(0) })?;
+    }
+    // Elsewhere this limit is not on what is allocated.
+    if let Some(bytes) =
+        std::env::var(BYTES_MAX_VARIABLE).ok().filter(|_| cfg!(target_os = "linux"))
+    {
+        let bytes = Some(bytes.parse().map_err(io::Error::other)?);
+        setrlimit(Resource::Data, Rlimit { current: bytes, maximum: bytes })?;
     }
     let mut input = io::stdin().lock();
     let mut length = [0; 4];

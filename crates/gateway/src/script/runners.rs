@@ -3,8 +3,11 @@
 //! Lua 5.1 can't be interrupted inside a pattern match, and a pattern can overflow its stack. In a
 //! process of its own, the worst that a script can do is to end that process.
 //!
+//! Most runners are *small*: the system ends one that takes more than a little memory, which no script can
+//! catch. Its script is then run by the only large one.
+//!
 //! Invariants: running a script has no effect but its answer, so it may be repeated or given up at any
-//! point. There are at most [`RUNNERS_MAX`] runners, started when needed, and each exits with the gateway.
+//! point. Runners are started when needed, and each exits with the gateway.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -23,9 +26,14 @@ use super::lock;
 use crate::resp::Protocol;
 
 /// Guessed: a few scripts that never end leave most of them free.
-const RUNNERS_MAX: usize = 16;
+const SMALL_RUNNERS_MAX: usize = 16;
+/// Derived: a few copies of the largest item, beside the program's own data and a thread's stack.
+const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
 /// Derived: twice the largest reply and item.
 const ANSWER_BYTES_MAX: usize = 2 * (super::lua::REPLY_BYTES_MAX + (1 << 20));
+
+/// Tells a small runner its limit.
+pub const BYTES_MAX_VARIABLE: &str = "HUDDLE_RUNNER_BYTES_MAX";
 
 const CRASHED: &str = "ERR the script crashed its interpreter, and changed nothing";
 const LATE: &str = "UNAVAILABLE (the script couldn't be run before its deadline)";
@@ -90,8 +98,15 @@ pub enum Ending {
 }
 
 pub struct Runners {
+    small: Pool,
+    large: Pool,
+}
+
+struct Pool {
     idle: Mutex<Vec<Runner>>,
     places: Semaphore,
+    /// What the system lets each runner allocate.
+    bytes_max: Option<u64>,
 }
 
 struct Runner {
@@ -117,7 +132,10 @@ impl From<Ending> for Ran {
 
 impl Default for Runners {
     fn default() -> Self {
-        Self { idle: Mutex::default(), places: Semaphore::new(RUNNERS_MAX) }
+        Self {
+            small: Pool::new(SMALL_RUNNERS_MAX, Some(SMALL_RUNNER_BYTES_MAX)),
+            large: Pool::new(1, None),
+        }
     }
 }
 
@@ -128,18 +146,33 @@ impl Runners {
     }
 
     async fn run_on_any(&self, work: &Work) -> Ran {
+        if let Some(ran) = self.small.run(work).await {
+            return ran;
+        }
+        self.large.run(work).await.unwrap_or_else(|| Ending::Stopped(CRASHED.into()).into())
+    }
+}
+
+impl Pool {
+    fn new(places: usize, bytes_max: Option<u64>) -> Self {
+        Self { idle: Mutex::default(), places: Semaphore::new(places), bytes_max }
+    }
+
+    /// None if the script ended its runner.
+    async fn run(&self, work: &Work) -> Option<Ran> {
         let _place = self.places.acquire().await;
         let (request, idle) = (frame(work), lock(&self.idle).pop());
         // An idle runner may have been killed, so only a new one's end is blamed on the script.
         if let Some(runner) = idle
             && let Ok(ran) = self.ask(runner, &request).await
         {
-            return ran;
+            return Some(ran);
         }
-        let stopped = |error| Ending::Stopped(error).into();
-        match Runner::start() {
-            Ok(new) => self.ask(new, &request).await.unwrap_or_else(|_| stopped(CRASHED.into())),
-            Err(error) => stopped(format!("UNAVAILABLE (can't start Lua: {error})")),
+        match Runner::start(self.bytes_max) {
+            Ok(new) => self.ask(new, &request).await.ok(),
+            Err(error) => {
+                Some(Ending::Stopped(format!("UNAVAILABLE (can't start Lua: {error})")).into())
+            }
         }
     }
 
@@ -158,12 +191,13 @@ impl Runners {
 }
 
 impl Runner {
-    fn start() -> io::Result<Self> {
+    fn start(bytes_max: Option<u64>) -> io::Result<Self> {
         // On Linux this is the running program, even once an upgrade has replaced its file.
         let is_linux = cfg!(target_os = "linux");
         let program = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
         let mut command = Command::new(program);
         command.arg0("huddle").arg("script-runner").env_clear().kill_on_drop(true);
+        command.envs(bytes_max.map(|bytes| (BYTES_MAX_VARIABLE, bytes.to_string())));
         let mut child =
             command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
