@@ -216,6 +216,12 @@ impl World {
         }
     }
 
+    /// The key may become absent once, at any time from now on.
+    pub fn allow_loss(&mut self, key: usize) {
+        let (start, end) = (self.clients.tick(), self.clients.tick());
+        self.record(key, Call { start, end, action: Action::Unknown(None) });
+    }
+
     fn record(&mut self, key: usize, call: Call) {
         self.digest((key, call.start, call.end));
         self.tally.operations += 1;

@@ -38,6 +38,9 @@ struct Args {
     /// Also lose two disks of a group or the whole coordinator, and repair that as an operator would.
     #[arg(long, requires = "wide")]
     repairs: bool,
+    /// Lose a whole cell instead, and write it off.
+    #[arg(long, requires = "wide", conflicts_with_all = ["repairs", "workload"])]
+    write_offs: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         death: args.death,
         wide: args.wide,
         repairs: args.repairs,
+        write_offs: args.write_offs,
         surges: args.surges,
         bug: args.plant,
         trace: args.trace,

@@ -154,7 +154,7 @@ impl World {
             crate::freezes::plan(&mut scenario, &mut random);
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
-        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options.repairs));
+        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let mut clients = Clients::new(seed, scenario.keys);

@@ -326,6 +326,7 @@ fn every_planted_bug_is_caught() {
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
             repairs: false,
+            write_offs: false,
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

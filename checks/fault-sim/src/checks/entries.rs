@@ -4,12 +4,12 @@
 //! So a loss shows at once, even if no client happens to ask for the key. A leader's empty first
 //! entry may be replaced: see `journal/seats.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
-use huddle_wire::{Group, Time};
+use huddle_wire::{CellId, Group, Time};
 
 use super::{Checked, Promise, ensure};
 
@@ -40,8 +40,15 @@ impl Entries {
     }
 
     /// Checks a server that has just worked, and its leases if its clock is given.
-    pub(super) fn check(&mut self, server: usize, node: &Node, now: Option<Time>) -> Checked {
-        for (group, replica) in replicas(node) {
+    pub(super) fn check(
+        &mut self,
+        server: usize,
+        node: &Node,
+        now: Option<Time>,
+        written_off: &BTreeSet<CellId>,
+    ) -> Checked {
+        let counts = |group| !matches!(group, Group::Cell(cell) if written_off.contains(&cell));
+        for (group, replica) in replicas(node).filter(|it| counts(it.0)) {
             let before = self.pending.remove(&(server, group));
             if replica.leader() == Some(node.as_sender().server) {
                 let entries =

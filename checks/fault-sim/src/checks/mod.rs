@@ -16,7 +16,7 @@ pub(crate) mod survival;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use huddle_wire::Group;
+use huddle_wire::{CellId, Group};
 
 use crate::scenario::Scenario;
 use crate::seat_moves::SeatMoves;
@@ -95,7 +95,9 @@ pub(crate) struct Checks {
     /// The replicas that have caught up since their disk was last replaced.
     pub current_disks: BTreeSet<(usize, Group)>,
     pub seat_moves: SeatMoves,
-    ownership: ownership::Ownership,
+    /// What these cells hold no longer counts. Their answers to clients still do.
+    pub written_off: BTreeSet<CellId>,
+    pub ownership: ownership::Ownership,
     limits: limits::Limits,
 }
 
@@ -107,6 +109,7 @@ impl Checks {
             identity: identity::Identity::default(),
             current_disks: BTreeSet::new(),
             seat_moves: SeatMoves::default(),
+            written_off: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
@@ -120,6 +123,7 @@ impl World {
         if self.has_revival() {
             return Ok(None);
         }
+        self.note_write_offs(server);
         let is_foreign = self.is_foreign(server);
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };
@@ -131,7 +135,7 @@ impl World {
         if let Some(wide) = &mut self.wide {
             // A lease outlasts a freeze, and no read relies on it alone.
             let now = (!self.has_freezes).then(|| host.clock.read(self.now));
-            wide.entries.check(server, node, now)?;
+            wide.entries.check(server, node, now, &checks.written_off)?;
         }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
@@ -145,7 +149,9 @@ impl World {
         } else if checks.current_disks.remove(&(server, Group::Coordinator)) {
             checks.seat_moves.sound_former_hosts.insert(server);
         }
-        let Some(cell) = node.cell() else { return Ok(None) };
+        let Some(cell) = node.cell().filter(|it| !checks.written_off.contains(&it.id())) else {
+            return Ok(None);
+        };
         let status = cell.status(host.clock.read(self.now));
         let group = Group::Cell(status.id);
         checks.limits.note_mirror(&status, node.mirror_counters().bytes)?;

@@ -43,7 +43,9 @@ impl MoveEvent {
 }
 
 #[derive(Default)]
-pub(super) struct Ownership {
+pub(crate) struct Ownership {
+    /// Whether a cell was written off. A pointer may then lead nowhere.
+    has_lost_cell: bool,
     last_seen: BTreeMap<usize, (CellId, u64)>,
     digests: BTreeMap<(CellId, u64), u64>,
     latest: BTreeMap<CellId, View>,
@@ -63,6 +65,18 @@ impl Ownership {
     pub fn has_new_entries(&mut self, server: usize, status: &CellStatus) -> bool {
         let position = (status.id, status.applied);
         self.last_seen.insert(server, position) != Some(position)
+    }
+
+    /// Forgets a cell, and returns the keys that it had, was moving, or could create.
+    pub fn write_off(&mut self, cell: CellId) -> Vec<usize> {
+        let keys = self.latest.remove(&cell).unwrap_or_default().keys;
+        self.has_lost_cell = true;
+        let may_be_lost = |at: &Inspection| {
+            at.owned.is_some()
+                || !(at.staged_by.is_empty() && at.released_by.is_empty())
+                || (at.is_home && at.pointer.is_none())
+        };
+        (0..keys.len()).filter(|&key| may_be_lost(&keys[key])).collect()
     }
 
     pub fn note(
@@ -101,7 +115,8 @@ impl Ownership {
             })
             .sum();
         let homes = views().filter(|(_, at)| at.is_home).count();
-        let is_expected = views().any(|(_, at)| at.is_home && at.pointer.is_some());
+        let is_expected =
+            !self.has_lost_cell && views().any(|(_, at)| at.is_home && at.pointer.is_some());
         ensure(
             homes <= 1 && owners <= 1 && (owners == 1 || !is_expected),
             Promise::OneOwner,

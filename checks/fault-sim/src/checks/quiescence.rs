@@ -50,6 +50,9 @@ impl World {
         if map.as_ref().is_some_and(|it| it.settings.capacity_bytes != it.promised.capacity_bytes) {
             return Some("a lower capacity is neither promised nor given up".into());
         }
+        if map.as_ref().is_some_and(|it| it.losses.step.is_some()) {
+            return Some("a recovery is under way".into());
+        }
         let version = map.map(|map| map.version);
         let mut overview = None;
         for (server, node) in self.nodes() {
@@ -64,8 +67,12 @@ impl World {
         let may_count_fewer = self.newest_map().is_some_and(|map| {
             map.is_rebuilt() && map.cells.iter().any(|it| it.stage == CellStage::Removed)
         });
-        let is_counted =
-            |moves| moves == self.tally.moves || (may_count_fewer && moves < self.tally.moves);
+        // All permits of a lost cell count as spent.
+        let is_counted = |moves| {
+            moves == self.tally.moves
+                || (may_count_fewer && moves < self.tally.moves)
+                || !self.checks.written_off.is_empty()
+        };
         match overview {
             Some(it) if it.permits_outstanding == 0 && is_counted(it.moved_total) => None,
             other => {

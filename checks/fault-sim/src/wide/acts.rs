@@ -51,6 +51,7 @@ impl World {
                 self.inject_at(kept, |world, it| world.override_beside_lost_disks(it, &emptied));
             }
             Act::LoseCoordinator => self.lose_coordinator(),
+            Act::WriteOff => return self.write_off(),
             Act::Rebuild => return self.rebuild_coordinator(),
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);

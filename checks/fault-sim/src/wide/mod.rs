@@ -14,6 +14,7 @@ mod repairs;
 mod revivals;
 mod stand_in;
 mod two_bad_disks;
+mod write_offs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +30,7 @@ use self::filters::Filters;
 use self::plots::{A, Act, B, C, N, REST, Roles, STAND_IN};
 use self::revivals::Revivals;
 use self::stand_in::StandIn;
+use crate::Options;
 use crate::checks::Checked;
 use crate::checks::entries::Entries;
 use crate::checks::survival::groups;
@@ -47,6 +49,8 @@ pub(crate) struct Wide {
     pub played: Vec<&'static str>,
     /// Whether its plots end in the override, or a rebuild of the coordinator.
     has_repairs: bool,
+    /// Whether they end in a write-off instead.
+    has_write_offs: bool,
     /// Whether the coordinator was lost or a rebuild begun, and no rebuilt one has led since.
     owes_rebuild: bool,
     /// The server that was last given the override in each group.
@@ -73,8 +77,8 @@ struct Cast {
 
 impl Wide {
     /// Changes a scenario into a wide one: smaller, so that faults meet, and with spares.
-    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, has_repairs: bool) -> Self {
-        let cells = pick(random, &[1, 2, 2, 2, 3]);
+    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, options: Options) -> Self {
+        let cells = pick(random, if options.write_offs { &[2, 3, 3, 4] } else { &[1, 2, 2, 2, 3] });
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
             scenario.hosts = [0, 1, 2];
@@ -104,7 +108,11 @@ impl Wide {
             scenario.older_build = Some(FormatVersion(pick(random, &[5, 6])));
             scenario.upgrades = false;
         }
-        Self { has_repairs, ..Self::default() }
+        Self {
+            has_repairs: options.repairs || options.write_offs,
+            has_write_offs: options.write_offs,
+            ..Self::default()
+        }
     }
 }
 
@@ -125,11 +133,12 @@ impl World {
     pub fn play_plots(&mut self) -> Checked {
         self.run_for(2 * SECOND)?;
         for _ in 0..pick(&mut self.random, &[1, 1, 2]) {
-            let has_repairs = self.wide().has_repairs;
+            let &Wide { has_repairs, has_write_offs, .. } = self.wide();
             // The usual plots also follow a repair, and come before one.
             let repair = (has_repairs && self.random.random_bool(0.75))
-                .then(|| plots::choose_repair(&mut self.random));
-            let rebuilds = repair.iter().flat_map(|it| &it.1).any(|it| matches!(it, Act::Rebuild));
+                .then(|| plots::choose_repair(&mut self.random, has_write_offs));
+            let rebuilds = !has_write_offs
+                && repair.iter().flat_map(|it| &it.1).any(|it| matches!(it, Act::Rebuild));
             let Some(cast) = self.choose_cast(rebuilds)? else { continue };
             self.wide_mut().cast = Some(cast);
             let (name, acts) = repair.unwrap_or_else(|| plots::choose(&mut self.random));

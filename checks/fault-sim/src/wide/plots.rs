@@ -47,6 +47,8 @@ pub(super) enum Act {
     LoseCoordinator,
     /// Until a rebuilt coordinator has a leader.
     Rebuild,
+    /// Orders that for the group, if it is a cell, until it is accepted.
+    WriteOff,
     /// Nothing passes between the first servers and the second.
     Cut(Roles, Roles),
     /// Some messages from the first to the second are lost.
@@ -216,6 +218,28 @@ const REPAIRS: [(&str, &[Act]); 9] = [
     ]),
 ];
 
+/// Those of `--write-offs`.
+#[rustfmt::skip]
+const WRITE_OFFS: [(&str, &[Act]); 5] = [
+    ("plot: a written-off cell returns at once", &[
+        Write, Kill(A | B | C), WriteOff, Start(ALL), Wait(6000),
+    ]),
+    ("plot: a written-off cell boots first, and others have backups", &[
+        BackUp(ALL), Write, Kill(A | B | C), WriteOff, Wait(9000), Kill(ALL), Restore(REST),
+        RestartRouters, Lose(REST, A | B | C, Maps), Start(A | B | C), Wait(1000), Start(ALL), Wait(6000),
+    ]),
+    ("plot: a cell that is only cut off is written off", &[
+        Write, Cut(A | B | C, REST), WriteOff, Wait(9000), Heal, Wait(3000),
+    ]),
+    ("plot: a cell is lost during a drain", &[
+        Drain, Wait(500), Kill(A | B | C), WriteOff, Wait(2000), Kill(REST), Start(REST), Wait(6000),
+    ]),
+    ("plot: a cell is lost with the coordinator", &[
+        Write, Kill(A | B | C), Rebuild, WriteOff, Wait(9000), Cut(A | B | C, REST), Start(ALL),
+        Wait(6000), Heal, Wait(2000),
+    ]),
+];
+
 /// A plot's name, and its acts.
 pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
     if random.random_bool(0.15) {
@@ -226,8 +250,8 @@ pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
     (name, retold(story, random))
 }
 
-pub(super) fn choose_repair(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
-    let (name, story) = pick(random, &REPAIRS);
+pub(super) fn choose_repair(random: &mut SmallRng, writes_off: bool) -> (&'static str, Vec<Act>) {
+    let (name, story) = pick(random, if writes_off { &WRITE_OFFS } else { &REPAIRS });
     (name, retold(story, random))
 }
 
