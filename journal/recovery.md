@@ -115,8 +115,8 @@ able to write off the rest, or that loss could never be mended. So the others wa
 
 The random test loses a cell among moves, growth, drains and lost messages, and restarts a leader
 during the recovery. No surviving item may ever read as absent, and afterwards, with every key deleted,
-no cell may hold a byte. The fault simulation doesn't lose cells, since its checks allow no loss.
-So `disasters` loses cells and coordinators again and again, among all other orders, power cuts and paused leaders.
+no cell may hold a byte. The fault simulation has [one or two repairs in a run](simulation.md#repairs).
+`disasters` loses cells and coordinators again and again, among all other orders, power cuts and paused leaders.
 
 ## Known limits
 

@@ -113,7 +113,7 @@ Each excuse is judged from what happened, and not from what a replica says that 
 
 | history | what is still required |
 |---|---|
-| Two disks of a group are empty. A successor's counts only if its former holder's is bad too. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. |
+| Two disks of a group are empty. A successor's counts only if its former holder's is bad too, or if it has lost a disk that had claimed the seat. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. After a lost claim, the override must end the wait and lose nothing, if a holder has every write. |
 | The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better (bug 3). | Once all are heard, the older group has stopped, and every sound copy is as it was. Below format 7, nothing. |
 | Two old disks say that the third is excluded, and it stays away (bug 9). | The same, unless the third was replaced before it was heard. |
 
@@ -123,6 +123,18 @@ A backup from the upgrade may take itself for forked; the operator then empties 
 
 With `--death`, three more waits are allowed (`checks/survival/waits.rs`): a contested seat whose former holder is the dead server, a successor that needs that server's disk, and an
 empty disk in a cell without a leader while the coordinator is in a named wait.
+
+### Repairs
+
+These options add to `--wide`, and leave its own seeds as they are.
+
+| option | it adds | what is required |
+|---|---|---|
+| `--repairs` | Two disks are lost or away, and the third gets the override. Or the coordinator is lost or stopped, and rebuilt. Old folders come back afterwards. | Everything. The override goes only to a disk that has every applied command. |
+| `--write-offs` | A cell is stopped or cut off, written off, and returns. | A key that it may have owned can become absent once. All others keep every promise. |
+| `--freezes` | Clocks stand still, also in a plot's pauses. | Everything, but a lease may outlast a freeze, since no read relies on it alone. |
+
+`--repairs` found [bug 103](bugs/103-override-outlasts-its-use.md) within 5,000 seeds.
 
 ### What it found
 
@@ -138,7 +150,8 @@ It also found these in drafts of the fixes:
 ### What it leaves out
 
 - An earlier release is the present code, which says that it supports no later format. The cases in `checks/faults` run real old programs.
-- The override, write-offs and rebuilds. Nor is `--wide` combined with `--death`, so it demands progress only once every server is back.
+- The override on a disk that lacks writes. The tests in `crates/node/tests/cluster/overrides.rs` have that.
+- `--wide` isn't combined with `--death`, so it demands progress only once every server is back.
 - A second bad disk while a superseded machine still runs.
 
 ## A search that ran out of time

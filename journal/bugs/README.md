@@ -105,7 +105,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
-| [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | **open** |
+| [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
 | [103](103-override-outlasts-its-use.md) | The override stays in force on a server that is cut off before its cell serves | fixed |

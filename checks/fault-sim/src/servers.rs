@@ -191,8 +191,8 @@ impl World {
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         self.follow_seat_moves(server);
-        self.note_joins(server);
         self.note_override_used(server);
+        self.note_joins(server);
         self.trace_replicas(server);
         self.note_step_for_survival(server);
         if affiliation != affiliation_before && self.crash_at_founding_step(server) {
@@ -362,11 +362,13 @@ impl World {
         }
     }
 
-    /// The newest map that any server has saved.
+    /// The newest map that any server has saved. A wide run is judged by one that it has lost, too.
     pub fn newest_map(&self) -> Option<Arc<Map>> {
         let own = (0..self.servers.len()).filter(|&server| !self.is_foreign(server));
         let maps = own.filter_map(|server| self.servers[server].folder.borrow().map.clone());
-        maps.max_by_key(|map| map.version)
+        let is_judging = self.wide.is_some() && !self.is_fault_phase && !self.has_revival();
+        let lost = self.checks.identity.maps().values().next_back().filter(|_| is_judging);
+        maps.chain(lost.cloned()).max_by_key(|map| map.version)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (usize, &Node)> {

@@ -219,11 +219,14 @@ impl World {
         self.finish_rebuild()?;
         self.check_survival()?;
         self.bring_dead_server_back();
-        match self.await_quiescence() {
+        let mut rest = self.await_quiescence();
+        if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
+            && (self.override_again() || self.override_beside_lost_claim())
+        {
+            rest = self.await_quiescence();
+        }
+        match rest {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
-            Err(it) if it.promise == Promise::Rest && self.override_again() => {
-                self.await_quiescence()?;
-            }
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
                 return self.check_answers_so_far();
             }

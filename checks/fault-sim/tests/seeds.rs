@@ -204,6 +204,14 @@ fn the_override_on_a_sound_disk_and_a_rebuilt_coordinator_lose_nothing() {
 }
 
 #[test]
+fn a_write_off_loses_only_what_its_cell_may_have_owned() {
+    let tally = run(REPAIR_SEEDS, Options { wide: true, write_offs: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    let ran = tally.probes.contains_key("sim: a key may have been lost with its cell");
+    assert!(ran || !cfg!(debug_assertions), "no key was ever at risk");
+}
+
+#[test]
 fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
     for (seeds, workload, mirrors) in [
         (300, Workload::Strings, false),

@@ -32,8 +32,26 @@ pub(super) struct BadDisks {
     said_trusted: BTreeMap<(usize, Group), bool>,
     /// Servers whose last bad folder was a backup from before the upgrade had ended.
     pub restored_early: BTreeSet<usize>,
+    /// The generation of seats in which each machine's present disk has claimed a life.
+    claims: BTreeMap<(usize, Group), u64>,
+    /// The same for each server's disks that have since been lost.
+    pub lost_claims: BTreeSet<(usize, Group, u64)>,
     /// The folders of two servers that were emptied at once.
     pub set_aside: Vec<(usize, Folder)>,
+}
+
+impl BadDisks {
+    /// The folder of a machine that ran as `server` is gone.
+    pub fn lose_claims(&mut self, machine: usize, server: usize) {
+        let lost = self.claims.extract_if(.., |key, _| key.0 == machine);
+        self.lost_claims.extend(lost.map(|((_, group), generation)| (server, group, generation)));
+    }
+
+    /// One machine's folder goes to another.
+    pub fn move_claims(&mut self, from: usize, to: usize) {
+        let moved = Vec::from_iter(self.claims.extract_if(.., |key, _| key.0 == from));
+        self.claims.extend(moved.into_iter().map(|((_, group), it)| ((to, group), it)));
+    }
 }
 
 impl World {
@@ -48,6 +66,8 @@ impl World {
             return;
         };
         let disks = &mut wide.bad_disks;
+        let claims = replicas(node).filter(|it| it.1.life().is_some());
+        disks.claims.extend(claims.map(|(group, it)| ((machine, group), it.seats().generation)));
         for (group, replica) in replicas(node).filter(|it| it.1.joined()) {
             let generation = disks.joined.entry((server, group)).or_default();
             *generation = replica.seats().generation.max(*generation);
@@ -99,6 +119,7 @@ impl World {
             true => restored_early.insert(server),
             false => restored_early.remove(&server),
         };
+        self.wide_mut().bad_disks.lose_claims(server, server);
         self.crash_server(server, down_for);
         Some(self.servers[server].folder.replace(backup.restore()))
     }

@@ -8,7 +8,7 @@ use huddle_replica::Wait;
 use huddle_wire::{Group, probe};
 
 use crate::checks::entries::replicas;
-use crate::checks::survival::groups;
+use crate::checks::survival::{groups, holders};
 use crate::folder::Backup;
 use crate::world::{MILLISECOND, World};
 
@@ -27,6 +27,39 @@ impl World {
         let Some(waits) = waits.collect::<Option<Vec<_>>>() else { return false };
         waits.iter().for_each(|name| probe::hit(name));
         !waits.is_empty()
+    }
+
+    /// Where a group waits because a successor's disk was lost after its claim, the operator gives the
+    /// override to a disk that has everything. That wait is then no longer excused.
+    pub fn override_beside_lost_claim(&mut self) -> bool {
+        let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return false };
+        let waiting = Vec::from_iter(groups(&map).filter(|&(group, _)| !self.has_led(group)));
+        let due = waiting
+            .iter()
+            .filter(|it| self.has_lost_claim(it.0) && self.lasting_wait(it.0).is_some());
+        let is_sound = |&server: &usize| {
+            let mut own = waiting.iter().filter(|it| holders(it.1).contains(&server));
+            own.all(|&(group, _)| {
+                !self.went_bad(server, group) && self.has_last_command(server, group)
+            })
+        };
+        let kept = due.filter_map(|&(group, seats)| {
+            Some((group, holders(seats).into_iter().find(is_sound)?))
+        });
+        let Some((group, server)) = Vec::from_iter(kept).pop() else { return false };
+        probe::hit("sim: the override ends the wait for a successor's lost disk");
+        self.wide_mut().bad_disks.lost_claims.retain(|it| it.1 != group);
+        self.crash_server(server, MILLISECOND);
+        self.servers[server].trusts_own_disk = true;
+        true
+    }
+
+    /// Whether a successor that has yet to catch up has lost a disk with which it claimed its seat.
+    fn has_lost_claim(&self, group: Group) -> bool {
+        let seats = self.newest_map().and_then(|map| map.seats(group));
+        self.seat_in_transit(group).zip(seats).is_some_and(|((_, successor), seats)| {
+            self.wide().bad_disks.lost_claims.contains(&(successor, group, seats.generation))
+        })
     }
 
     /// A backup from the upgrade may say that its server went on beside an excluded third, and can't
@@ -57,6 +90,9 @@ impl World {
         });
         if empty + usize::from(lacks_former) >= 2 {
             return Some("sim: two empty disks wait for good");
+        }
+        if empty == 1 && self.has_lost_claim(group) {
+            return Some("sim: an empty disk and a successor's lost one wait for good");
         }
         // Before lives are claimed, nothing records whether an earlier disk took the seat up.
         let has_lives = self.newest_map()?.format_version.is_at_least_0_5();

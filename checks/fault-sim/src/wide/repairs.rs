@@ -78,7 +78,8 @@ impl World {
         let Some(node) = self.servers[server].node.as_ref().filter(|_| self.wide.is_some()) else {
             return;
         };
-        let joined = replicas(node).filter(|(_, it)| it.joined());
+        let joined =
+            replicas(node).filter(|&(group, it)| it.joined() && self.went_bad(server, group));
         let peers = joined.flat_map(|(_, it)| holders(it.seats())).filter(|&it| it != server);
         for peer in Vec::from_iter(peers) {
             if std::mem::take(&mut self.servers[peer].trusts_own_disk) {
@@ -109,9 +110,7 @@ impl World {
     /// As `huddle admin rebuild-coordinator`, which is tried until it isn't refused.
     pub(super) fn rebuild_coordinator(&mut self) -> Checked {
         for _ in 0..REBUILD_TRIES {
-            if self.has_led(Group::Coordinator)
-                && self.newest_map().is_some_and(|it| it.is_rebuilt())
-            {
+            if self.has_rebuilt_leader() {
                 self.wide_mut().owes_rebuild = false;
                 break;
             }
@@ -134,6 +133,12 @@ impl World {
             self.run_for(SECOND)?;
         }
         Ok(())
+    }
+
+    fn has_rebuilt_leader(&self) -> bool {
+        let Some(map) = self.newest_map().filter(|it| it.is_rebuilt()) else { return false };
+        let mut hosts = self.nodes().filter_map(|(it, _)| self.replica(it, Group::Coordinator));
+        hosts.any(|it| it.leads() && it.seats() == map.coordinator)
     }
 
     /// The first map of a new coordinator, unless the client would refuse or the guide forbids it.

@@ -150,7 +150,10 @@ impl World {
         if self.random.random() {
             self.crash_server(first, 20 * MILLISECOND);
             self.servers[first].folder.replace(folder);
+            self.wide_mut().bad_disks.lose_claims(first, first);
+            self.wide_mut().bad_disks.move_claims(second, first);
         }
+        self.wide_mut().bad_disks.lose_claims(second, first);
         self.wide_mut().stand_in = None;
         self.note_superseded(first);
         // The disk that goes on is as good as a backup from when the other took over.

@@ -64,12 +64,16 @@ impl World {
 
     /// Whether the server's disk has every command that the group has applied.
     pub(super) fn has_everything(&self, server: usize, group: Group) -> bool {
-        let (last, applied) =
-            (self.wide().entries.last(group), self.checks.durability.applied(group));
-        // Only cells count what followers apply. Without `--repairs`, that leaves the coordinator out.
-        last.is_some_and(|it| self.entry_on_disk(server, group, it.index).as_ref() == Some(it))
+        let applied = self.checks.durability.applied(group);
+        // Only cells count what followers apply. Without repairs, that leaves the coordinator out.
+        self.has_last_command(server, group)
             && (self.entry_on_disk(server, group, applied).is_some()
                 || (applied == 0 && self.wide().has_repairs))
+    }
+
+    pub(super) fn has_last_command(&self, server: usize, group: Group) -> bool {
+        let last = self.wide().entries.last(group);
+        last.is_some_and(|it| self.entry_on_disk(server, group, it.index).as_ref() == Some(it))
     }
 
     pub(super) fn may_spoil_two(&self, servers: &[usize]) -> bool {

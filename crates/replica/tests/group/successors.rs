@@ -114,3 +114,28 @@ fn a_server_that_gets_its_seat_back_counts_as_a_successor() {
     [0, 2].into_iter().for_each(|server| group.start(server));
     group.settle();
 }
+
+#[test]
+fn a_successor_that_loses_its_disk_after_its_claim_waits_beside_an_empty_disk() {
+    let mut group = Group::started();
+    group.write(5);
+    group.run(1000);
+    group.wipe(1);
+    let successor = group.hand_over(2);
+    group.start(1);
+    group.wait_until("the successor claims", |it| it.replica(successor).life().is_some());
+    group.cut(2, successor);
+    group.run(1000);
+    assert!(!group.joined(1) && !group.joined(successor));
+
+    group.wipe(successor);
+    group.heal();
+    group.start(successor);
+    group.run(20_000);
+    assert_eq!(group.replica(successor).wait(), Some(Wait::SoundDisk));
+
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.settle();
+    group.write(1);
+}

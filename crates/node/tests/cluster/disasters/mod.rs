@@ -1,6 +1,6 @@
 //! Random orders, often given twice, while whole cells and coordinators are lost and repaired.
 //!
-//! The fault simulation allows no loss, so it never writes a cell off or rebuilds the coordinator.
+//! The fault simulation has only one or two such repairs in a run.
 //! This leaves out deaths of single servers, slow disks and late messages, which that has.
 
 mod client;
