@@ -156,7 +156,10 @@ impl World {
             !self.went_bad(server, Group::Coordinator)
                 && self.replica(server, Group::Coordinator).is_some_and(|it| it.joined())
         };
-        if self.stand_in().is_some()
+        let stopped =
+            holders(map.coordinator).into_iter().filter(|&it| self.servers[it].is_kept_down);
+        if (stopped.count() < 2 && !self.wide().owes_rebuild)
+            || self.stand_in().is_some()
             || self.has_revival()
             || (0..self.scenario.servers()).filter(|&it| is_out_of_reach(it)).count() >= 2
             || !groups(&map).filter(|it| it.0 != Group::Coordinator).any(is_led)
