@@ -38,8 +38,8 @@ A cell can now scan its records only in that way. The other scans on the server'
 | a page of hints | 4,096 hashes from an index without values | the same |
 | `Cell::count_bytes` | every value | every header; only tests and the simulation call it |
 
-One slot is never split, so its size is the last bound: 7 MiB of keys, which takes billions of items
-or a client that chooses colliding keys.
+One slot is never split. Above 7 MiB of keys, which takes billions of items or a client that chooses colliding keys,
+its directory [travels in parts](bugs/49-crowded-slot-stops-a-drain.md).
 
 ## Why drains didn't end
 

@@ -73,7 +73,5 @@ machine's memory. That is the likely cause, but its logs weren't kept.
 - A cell hands slots to one other cell at a time. Among 333 cells, even a nearly empty one takes
   more than 15 s to drain.
 - Drains have [their own entry](drains.md), about full cells, cancelling, and the coordinator's seats.
-- A drain stalls at a slot whose keys count for more than 7 MiB, until some are deleted. Mending
-  that takes a directory that travels in several frames and log entries, while its slots have no home.
 - A server that is gone for good stays in the map, and is listed as down.
 - A cell that has never started is not healed by the timer: an operator must replace its server.

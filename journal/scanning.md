@@ -25,7 +25,7 @@ Leaving pointers out is the planted bug `ScanSkipsPointers`, which 47 of the fir
   also serves `TYPE`. It reads only the records' heads: reading the values would fill the cache with
   them, and a few scans would teach the table to [pack](packs.md) them in the order of hashes.
 - **The cursor is the hash's top 48 bits.** Some clients keep it in a double or a signed integer. A
-  page never ends among keys that share those bits, so no key is returned twice.
+  page ends among keys that share those bits only if they are [a crowd](#crowded-cursors).
 - **A page is at most 1,024 records,** read without their values, and only from a leader: a follower
   may not yet have applied a key's creation.
 - **`MATCH` runs in the client.** More keys cross the network, but no pattern can stall a cell.
@@ -33,6 +33,22 @@ Leaving pointers out is the planted bug `ScanSkipsPointers`, which 47 of the fir
 `KEYS` is a whole scan. `FLUSHDB` deletes each page's keys by ordinary writes, so each key goes at
 some instant during the call, and other clients are served meanwhile. It takes time in proportion
 to the cluster's keys, and each displaced key costs a move for its tombstone.
+
+## Crowded cursors
+
+A client can make any number of keys share a cursor. A page then ends after 2,048 records, and names the last, so that the next can go on from it.
+But the caller of `SCAN` keeps only a number. So SipHash, keyed by the cluster's id, puts each such key in one of 32,768 parts, and the number's
+upper bits name the next part (`crates/client/src/crowded.rs`). A step lists the whole crowd, and keeps as many parts as make up to 8,192 keys.
+
+| option | why not |
+|---|---|
+| Count the keys that were returned. | A delete shifts the count, and a key is missed. |
+| Keep the last key in the gateway or in the cell. | Another gateway, or a restart, loses it. And a scan may never be finished. |
+| Refuse new keys in a crowd. | It does nothing for a cluster that already has them. |
+
+- A crowd of up to 12 MiB is returned in one step, as before 0.5, since older gateways can scan it and know no parts.
+- The number passes 2^53 only in a crowd of over 250,000 keys. A client that keeps it in a double can't scan that.
+- Whoever knows the cluster's id can fill one part, which is then returned whole, if the gateway has the memory.
 
 ## Counting
 
@@ -52,6 +68,5 @@ the records of a large one.
 
 ## Limits
 
-- Keys that were made to share a hash must fit in one page. Beyond 12 MiB of them, a scan fails there.
 - A page is read on the server's thread of logic. From a cold disk, other work waits for its 1,024 heads.
 - A page relies on the leader's lease. Through a gateway started with `--reads quorum`, a witness vouches for it too.

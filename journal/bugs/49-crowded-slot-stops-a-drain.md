@@ -1,13 +1,17 @@
 # 49. A slot with over 7 MiB of keys keeps a drain from ending
 
-**Open.**
+**Fixed.**
 
 **How it showed.** The cell stayed `draining`, with no warning.
 
-**Cause.** A slot's directory is handed over in one frame (`cell/src/state/home.rs`).
+**Cause.** A slot's directory was handed over in one frame (`cell/src/state/home.rs`).
 
-**Fix.** None yet. An idea: hand a slot over in parts.
+**Fix.** Such a slot goes alone, and its directory travels in parts of 2,048 keys (`cell/src/state/parts.rs`). The source's Release stores them.
+The target fetches each, keeps it through its log, and installs all at its Settle. So the slot changes homes at the same two instants as any other,
+and a new leader on either side goes on from the parts that are held.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `a_crowded_slot_stops_a_drain`, `colliding_keys_stop_a_drain`.
+**Test.** In `crates/node/tests/cluster/crowding.rs`: a drain of 17 MB of such keys, the same with crashes of both cells between parts, and the loss of the source between parts.
 
-**Cost.** None so far.
+**Cost.** Version 7 has a new decision, two messages, a step and two sections of the table. Until it is active, the drain waits.
+The slot has no home while its parts travel, so commands on its keys may wait or fail. The Release and the Settle each touch every key of the slot in one entry,
+as a recovery's `Rebuild` does: the cell's other work waits meanwhile, and its servers hold the keys in memory.

@@ -153,14 +153,18 @@ pub(crate) fn page(
 }
 
 fn page_of_all(context: &Context, from: KeyHash) -> (Vec<KeyHash>, Option<KeyHash>) {
-    let mut owned = Vec::new();
-    scan_keys(context.replica.table(), Section::Displaced, from, |key, _| {
-        // Or a page of keys with one hash would end where it began.
-        if owned.last() != Some(&key.hash) {
+    let (mut owned, mut start) = (Vec::new(), Some(from));
+    while let Some(from) = start.take() {
+        scan_keys(context.replica.table(), Section::Displaced, from, |key, _| {
+            // Any number of keys may share a hash, so it jumps over the rest of them.
+            if owned.last() == Some(&key.hash) {
+                start = key.hash.0.checked_add(1).map(KeyHash);
+                return false;
+            }
             owned.push(key.hash);
-        }
-        owned.len() <= ALL_PAGE_ITEMS_MAX
-    });
+            owned.len() <= ALL_PAGE_ITEMS_MAX
+        });
+    }
     let next = if owned.len() > ALL_PAGE_ITEMS_MAX { owned.pop() } else { None };
     (owned, next)
 }

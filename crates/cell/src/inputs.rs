@@ -68,11 +68,14 @@ impl Cell {
             RequestBody::Read(read) => self.reading().read(now, requester, read),
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
             // A follower may not have applied the entry that created a key.
-            RequestBody::List(_) if !self.context.replica.leads() => {
+            RequestBody::List(_) | RequestBody::WholeList(_) if !self.context.replica.leads() => {
                 self.context.refuse(requester, Refusal::NotLeader)
             }
             RequestBody::List(list) => {
                 self.reading().answer_after_check(now, Question::List(requester, list))
+            }
+            RequestBody::WholeList(list) => {
+                self.reading().answer_after_check(now, Question::WholeList(requester, list))
             }
             RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }

@@ -1,7 +1,7 @@
 //! Whole items of every database, out of a cluster a page at a time, and into one in batches.
 //!
 //! Pages are listed as for a scan, so a key that exists throughout is in exactly one, however items
-//! move. A page may end among keys that share a cursor, and then names the last of them. Ranges of
+//! move. A page may end among keys that share a cursor, and then marks the last of them. Ranges of
 //! cursors that don't overlap can be read side by side. None of this is evidence for placement.
 
 use std::ops::Range;
@@ -12,16 +12,19 @@ use huddle_router::Want;
 use huddle_wire::KeyHash;
 use huddle_wire::dump::{Entry, IfExists, Loaded};
 use huddle_wire::guard::Version;
-use huddle_wire::keyspace::{Cursor, Database, unqualified};
+use huddle_wire::keyspace::{Cursor, Database, List, is_within_limit, unqualified};
 
 use crate::driver::Call;
-use crate::keyspace::CALL_KEYS_MAX;
+use crate::keyspace::{CALL_KEYS_MAX, list_from};
 use crate::{
     Change, Client, Edit, Error, Item, Operation, Projection, Value, Written, complete, projected,
 };
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
+/// Before 0.5 a mark was a key. A gateway of that time takes one that starts so for a very low key,
+/// and leaves nothing out.
+const MARK_START: [u8; 8] = [0; 8];
 
 /// One page of a dump.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +33,7 @@ pub struct DumpPage {
     pub entries: Vec<Entry>,
     /// Where the next page starts: at most at the range's end.
     pub next: Cursor,
-    /// If this page has some of the keys at `next`, the last of those, to be given back unchanged.
+    /// If this page has some of the keys at `next`, a mark of the last, to be given back unchanged.
     /// If not, `next` is beyond where this page started.
     pub after: Option<Bytes>,
 }
@@ -46,17 +49,19 @@ impl Client {
         count: usize,
         value_bytes_max: usize,
     ) -> Result<DumpPage, Error> {
-        let page = self.list(range.start, None, count.max(1)).await?;
-        let is_wanted = |(cursor, key): &(Cursor, Bytes)| {
-            range.contains(cursor) && (*cursor > range.start || Some(key) > after)
-        };
+        let after = after.map(|mark| marked_key(range.start, mark)).transpose()?;
+        let page = self.list(&List { after, ..list_from(range.start, None, count) }).await?;
         let placed = page.keys.into_iter().map(|key| (Cursor::of(KeyHash::of(&key)), key));
-        let mut listed: Vec<_> = placed.filter(is_wanted).collect();
-        listed.sort_unstable();
+        let listed: Vec<_> = placed.filter(|(cursor, _)| range.contains(cursor)).collect();
         let (taken, entries) = self.first_entries(&listed, value_bytes_max).await?;
-        let next = listed.get(taken).map_or(page.next.min(range.end), |&(cursor, _)| cursor);
-        let last = listed[..taken].last().filter(|(cursor, _)| *cursor == next);
-        Ok(DumpPage { entries, next, after: last.map(|(_, key)| key.clone()) })
+        let (next, last) = match listed.get(taken) {
+            Some(&(next, _)) => {
+                let last = listed[..taken].last().filter(|(cursor, _)| *cursor == next);
+                (next, last.map(|(_, key)| key))
+            }
+            None => (page.next.min(range.end), page.after.as_ref()),
+        };
+        Ok(DumpPage { entries, next, after: last.map(|key| mark(key)) })
     }
 
     /// How many of the first keys fit in a page, and the entries of those that exist.
@@ -145,6 +150,19 @@ impl Client {
         let mut sent = written.into_iter().map(Ok);
         Ok(unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect())
     }
+}
+
+/// Marks sort as their keys are listed, so that a caller can see that it advances.
+fn mark(key: &[u8]) -> Bytes {
+    [&MARK_START, &KeyHash::of(key).0.to_be_bytes(), key].concat().into()
+}
+
+fn marked_key(cursor: Cursor, marked: &Bytes) -> Result<Bytes, Error> {
+    let key = marked.slice(marked.len().min(MARK_START.len() + size_of::<KeyHash>())..);
+    if mark(&key) == marked && is_within_limit(&key) && Cursor::of(KeyHash::of(&key)) == cursor {
+        return Ok(key);
+    }
+    Err(Error::Refused("no page of this release ended there: begin the dump again".into()))
 }
 
 /// An edit of the entry's key, or else why none is sent.

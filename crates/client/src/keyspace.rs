@@ -12,13 +12,14 @@ use huddle_wire::{CellEntry, CellId, CellStage};
 use tokio::task::JoinSet;
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
+use crate::crowded::Position;
 use crate::driver::Call;
 use crate::{Change, Client, Error, Glob, Written};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
-const PAGE_KEYS: usize = 1024;
-/// The most keys of one page that are read or deleted at once. Only keys that were made to share a
-/// hash make a page larger. Guessed.
+pub(crate) const PAGE_KEYS: usize = 1024;
+/// The most keys that are read or deleted at once. Only keys that were made to share a hash make a
+/// page larger, and only during an upgrade. Guessed.
 pub(crate) const CALL_KEYS_MAX: usize = 2 * PAGE_KEYS;
 /// One step of a scan ends after this many pages, even if they were empty. Guessed.
 const STEP_PAGES_MAX: usize = 64;
@@ -49,48 +50,101 @@ pub struct ScanPage {
     pub keys: Vec<Bytes>,
 }
 
+/// A scan whose place the caller keeps. That is quicker than a cursor among keys that collide.
+pub struct WholeScan<'a> {
+    client: &'a Client,
+    options: &'a ScanOptions,
+    next: List,
+}
+
+impl WholeScan<'_> {
+    /// The next keys, of which there may be none. After an error it may be called again.
+    pub async fn next_page(&mut self) -> Result<Option<Vec<Bytes>>, Error> {
+        if self.next.from >= Cursor::END {
+            return Ok(None);
+        }
+        let page = self.client.list(&self.next).await?;
+        let keys = self.client.existing(self.options.matching(&page), self.options).await?;
+        self.next = self.next.following(&page);
+        Ok(Some(keys))
+    }
+}
+
+impl ScanOptions {
+    /// Those of a page's keys that match the pattern, as their user wrote them.
+    pub(crate) fn matching(&self, page: &Page) -> Vec<Bytes> {
+        let glob = self.pattern.as_deref().map(Glob::new);
+        let matches = |key: &Bytes| glob.as_ref().is_none_or(|glob| glob.matches(key));
+        page.keys.iter().map(unqualified).filter(matches).collect()
+    }
+}
+
+/// Asks for about `count` keys.
+pub(crate) fn list_from(from: Cursor, database: Option<Database>, count: usize) -> List {
+    List { from, after: None, database, count: count.clamp(1, PAGE_KEYS) as u32 }
+}
+
 impl Client {
     /// One step of a scan of this database. Start with a cursor of zero.
     pub async fn scan(&self, cursor: u64, options: &ScanOptions) -> Result<ScanPage, Error> {
-        let (mut from, mut wanted, mut keys) = (Cursor(cursor), options.count.max(1), Vec::new());
+        self.scan_within(cursor, options, |_| true).await
+    }
+
+    /// The same. Among keys that share a hash, a step may need to return up to 12 MiB of them: then
+    /// it asks `has_room` for the bytes that it takes in all, and fails if they are refused.
+    pub async fn scan_within(
+        &self,
+        cursor: u64,
+        options: &ScanOptions,
+        has_room: impl Fn(usize) -> bool,
+    ) -> Result<ScanPage, Error> {
+        let Some(start) = Position::decode(cursor) else { return Ok(ScanPage::default()) };
+        if start.is_within_cursor() {
+            return self.scan_crowded(start, options, has_room).await;
+        }
+        let (mut from, mut wanted, mut keys) = (start.cursor, options.count.max(1), Vec::new());
         for _ in 0..STEP_PAGES_MAX {
             if from >= Cursor::END || wanted == 0 {
                 break;
             }
-            let page = self.list(from, Some(self.database), wanted).await?;
-            (from, wanted) = (page.next, wanted.saturating_sub(page.keys.len()));
-            for listed in page.keys.chunks(CALL_KEYS_MAX) {
-                keys.extend(self.existing(listed, options).await?);
+            let page = self.list(&list_from(from, Some(self.database), wanted)).await?;
+            match page.after {
+                Some(_) if from == start.cursor => {
+                    return self.scan_crowded(start, options, has_room).await;
+                }
+                Some(_) => break,
+                None => (from, wanted) = (page.next, wanted.saturating_sub(page.keys.len())),
             }
+            keys.extend(self.existing(options.matching(&page), options).await?);
         }
-        Ok(ScanPage { cursor: if from < Cursor::END { from.0 } else { 0 }, keys })
+        Ok(ScanPage { cursor: Position::at(from).encode(), keys })
+    }
+
+    /// Begins a scan of this database.
+    pub fn whole_scan<'a>(&'a self, options: &'a ScanOptions) -> WholeScan<'a> {
+        let next = list_from(Cursor(0), Some(self.database), options.count);
+        WholeScan { client: self, options, next }
     }
 
     /// Every key of this database that matches `pattern`, by a whole scan.
     pub async fn keys(&self, pattern: Bytes) -> Result<Vec<Bytes>, Error> {
         let options = ScanOptions { pattern: Some(pattern), ..ScanOptions::default() };
-        let mut all = ScanPage::default();
-        loop {
-            let page = self.scan(all.cursor, &options).await?;
-            all.keys.extend(page.keys);
-            all.cursor = page.cursor;
-            if all.cursor == 0 {
-                return Ok(all.keys);
-            }
+        let (mut scan, mut all) = (self.whole_scan(&options), Vec::new());
+        while let Some(keys) = scan.next_page().await? {
+            all.extend(keys);
         }
+        Ok(all)
     }
 
     /// How many keys a whole scan of this database gives. It keeps one page at a time, and takes as
     /// long as that scan. [`Self::key_counts`] is quick, and not exact.
     pub async fn key_count(&self) -> Result<u64, Error> {
-        let (mut count, mut cursor) = (0, 0);
-        loop {
-            let page = self.scan(cursor, &ScanOptions::default()).await?;
-            (count, cursor) = (count + page.keys.len() as u64, page.cursor);
-            if cursor == 0 {
-                return Ok(count);
-            }
+        let options = ScanOptions::default();
+        let (mut scan, mut count) = (self.whole_scan(&options), 0);
+        while let Some(keys) = scan.next_page().await? {
+            count += keys.len() as u64;
         }
+        Ok(count)
     }
 
     /// The sum of the cells' running counts, for each database. It is off by the items that are
@@ -129,47 +183,43 @@ impl Client {
         }
     }
 
-    pub(crate) async fn list(
-        &self,
-        from: Cursor,
-        database: Option<Database>,
-        count: usize,
-    ) -> Result<Page, Error> {
-        let list = List { from, database, count: count.min(PAGE_KEYS) as u32 };
-        self.call(|caller| Call::List(list, caller)).await?.ok_or_else(|| {
-            let home = self.map().home(from.first_hash().unwrap_or_default());
+    pub(crate) async fn list(&self, list: &List) -> Result<Page, Error> {
+        self.call(|caller| Call::List(list.clone(), caller)).await?.ok_or_else(|| {
+            let home = self.map().home(list.from.first_hash().unwrap_or_default());
             Error::Unavailable(format!("cell {home} didn't list its keys"))
         })
     }
 
-    /// Those of a page's keys that pass the filters, and that their owners say exist.
-    async fn existing(&self, listed: &[Bytes], options: &ScanOptions) -> Result<Vec<Bytes>, Error> {
-        let glob = options.pattern.as_deref().map(Glob::new);
-        let matches = |key: &Bytes| glob.as_ref().is_none_or(|glob| glob.matches(key));
-        let keys: Vec<_> = listed.iter().map(unqualified).filter(matches).collect();
-        if keys.is_empty() {
-            return Ok(keys);
-        }
-        let kinds = self.peek(keys.iter().map(|key| (key.clone(), Projection::Kind)).collect());
+    /// Those of `listed` that their owners say exist, and are of the wanted type.
+    pub(crate) async fn existing(
+        &self,
+        listed: Vec<Bytes>,
+        options: &ScanOptions,
+    ) -> Result<Vec<Bytes>, Error> {
         let passes = |value: &Value| match value {
             Value::Kind(kind) => options.kind.is_none_or(|wanted| wanted == *kind),
             _ => false,
         };
-        let kinds = kinds.await?.values;
-        Ok(keys.into_iter().zip(kinds).filter(|(_, it)| passes(it)).map(|(key, _)| key).collect())
+        let mut existing = Vec::new();
+        for keys in listed.chunks(CALL_KEYS_MAX) {
+            let kinds = self.peek(keys.iter().map(|key| (key.clone(), Projection::Kind)).collect());
+            let found = keys.iter().zip(kinds.await?.values);
+            existing.extend(found.filter(|(_, it)| passes(it)).map(|(key, _)| key.clone()));
+        }
+        Ok(existing)
     }
 
     pub(crate) async fn flush(&self, database: Option<Database>) -> Result<(), Error> {
-        let (mut from, mut has_begun) = (Cursor(0), false);
+        let (mut list, mut has_begun) = (list_from(Cursor(0), database, PAGE_KEYS), false);
         let unfinished = |error| Error::Unknown(format!("some keys may be left: {error}"));
-        while from < Cursor::END {
-            let page = self.list(from, database, PAGE_KEYS).await;
+        while list.from < Cursor::END {
+            let page = self.list(&list).await;
             let page = page.map_err(|error| if has_begun { unfinished(error) } else { error })?;
             has_begun |= !page.keys.is_empty();
             for listed in page.keys.chunks(CALL_KEYS_MAX) {
                 self.delete_all(listed.to_vec()).await.map_err(unfinished)?;
             }
-            from = page.next;
+            list = list.following(&page);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ mod admin;
 mod admin_connections;
 mod commands;
 mod connections;
+mod crowded;
 mod dialer;
 mod driver;
 mod dump;
@@ -43,7 +44,7 @@ pub use huddle_wire::item::{
 };
 pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
-pub use keyspace::{ScanOptions, ScanPage};
+pub use keyspace::{ScanOptions, ScanPage, WholeScan};
 pub use per_key::{Asked, Each};
 pub use types::*;
 pub use unsaved::Unsaved;

@@ -66,7 +66,8 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         Task::Scan { cursor, options } => {
             let options =
                 ScanOptions { count: options.count.min(SCAN_KEYS_MAX), ..options.clone() };
-            let page = client.scan(*cursor, &options).await?;
+            let has_room = |bytes| chunk.reservation.try_raise_to(chunk.other_bytes + bytes);
+            let page = client.scan_within(*cursor, &options, has_room).await?;
             let keys = Reply::Array(page.keys.into_iter().map(Reply::Bulk).collect());
             Reply::Array(vec![Reply::bulk(page.cursor.to_string()), keys])
         }
@@ -133,21 +134,17 @@ async fn list_keys(
     mut held_bytes: usize,
 ) -> Result<Reply, Error> {
     let options = ScanOptions { pattern: Some(pattern.clone()), ..ScanOptions::default() };
-    let (mut keys, mut cursor) = (Vec::new(), 0);
-    loop {
-        let page = client.scan(cursor, &options).await?;
+    let (mut scan, mut keys) = (client.whole_scan(&options), Vec::new());
+    while let Some(page) = scan.next_page().await? {
         held_bytes +=
-            page.keys.iter().map(|key| 2 * key.len() + LISTED_KEY_OVERHEAD_BYTES).sum::<usize>();
+            page.iter().map(|key| 2 * key.len() + LISTED_KEY_OVERHEAD_BYTES).sum::<usize>();
         if !reservation.try_raise_to(held_bytes) {
             return Err(Error::Refused("too many keys for the gateway's memory: use SCAN".into()));
         }
         // A key is a slice of its page, and would keep all of that page in memory.
-        keys.extend(page.keys.iter().map(|key| Reply::Bulk(Bytes::copy_from_slice(key))));
-        cursor = page.cursor;
-        if cursor == 0 {
-            return Ok(Reply::Array(keys));
-        }
+        keys.extend(page.iter().map(|key| Reply::Bulk(Bytes::copy_from_slice(key))));
     }
+    Ok(Reply::Array(keys))
 }
 
 /// What a program needs to reach the cluster as this gateway does, with the client library.

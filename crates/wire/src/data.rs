@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::guard::{Swap, Version};
 use crate::item::{Operation, Projection, Value};
-use crate::keyspace::{List, Page};
+use crate::keyspace::{List, Page, WholeList, WholePage};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
@@ -31,10 +31,12 @@ pub enum RequestBody {
     Read(Read),
     /// Writes, applied in order. Only the leader takes them.
     Write(Vec<Write>),
-    /// A page of a scan. Only the leader makes one.
-    List(List),
+    /// A page of a scan, before 0.5.
+    WholeList(WholeList),
     /// Keys of a query that the server may hold copies of, as a mirror. From 0.4.
     Mirror(MirrorRead),
+    /// A page of a scan. Only the leader makes one. From 0.5.
+    List(List),
 }
 
 /// One cell's share of a query.
@@ -225,14 +227,16 @@ pub enum ReplyBody {
     },
     /// One outcome for each write, in order.
     Write(Vec<Outcome>),
-    /// The page, or where to ask for it.
-    List(Result<Page, Redirect>),
+    /// The page that was asked for as before 0.5, or where to ask for it.
+    WholeList(Result<WholePage, Redirect>),
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
     /// The writes entered the log, and this server can no longer tell what became of them.
     Unknown,
     /// What a mirror holds of the keys that it was asked for.
     Mirror(MirrorReply),
+    /// The page, or where to ask for it. From 0.5.
+    List(Result<Page, Redirect>),
 }
 
 /// Why a request was refused.

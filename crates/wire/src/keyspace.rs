@@ -10,13 +10,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::KeyHash;
-use crate::limits::KEY_BYTES_MAX;
+use crate::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX};
 
 /// How many databases there are, as in Redis.
 pub const DATABASES: usize = 16;
 /// The length of a qualified key's prefix, if it has one.
 pub const PREFIX_BYTES: usize = 2;
 const PREFIX_START: u8 = 0xFF;
+/// The most bytes of keys in a [`WholePage`], which must fit in a frame. Derived: it leaves a
+/// quarter of the frame for lengths and headers.
+pub const WHOLE_PAGE_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 /// One of the separate spaces of keys that `SELECT` chooses between.
 #[derive(
@@ -99,25 +102,83 @@ impl Cursor {
     }
 }
 
+/// What keys are listed in the order of.
+fn listing_order(qualified: &[u8]) -> (KeyHash, &[u8]) {
+    (KeyHash::of(qualified), qualified)
+}
+
 /// Asks the home of a cursor's slot for the keys from there on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct List {
     /// Where to start.
     pub from: Cursor,
+    /// Leaves out the keys up to this one, whose cursor is `from`.
+    pub after: Option<Bytes>,
     /// Whose keys to list; none for every database's.
     pub database: Option<Database>,
     /// About how many are wanted. A page may have fewer, or none.
     pub count: u32,
 }
 
-/// Every key from a [`List`]'s cursor up to `next` that existed when the page was made, wherever
-/// its item was. A home doesn't know of deletes elsewhere, so some of the keys may not exist.
+/// Every key from where a [`List`] starts up to `next` and `after` that existed when the page was
+/// made, wherever its item was. A home doesn't know of deletes elsewhere, so some may not exist.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
     /// The qualified keys.
     pub keys: Vec<Bytes>,
-    /// Where the next page starts. It is always beyond where this one did.
+    /// Where the next page starts.
     pub next: Cursor,
+    /// The last key that was looked at, if the cursor is *crowded*: its keys don't fit in one page.
+    /// Then `next` is where this page started, and otherwise beyond that.
+    pub after: Option<Bytes>,
+}
+
+/// A [`List`] before 0.5, when a page had all the keys of each of its cursors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of a list")]
+pub struct WholeList {
+    pub from: Cursor,
+    pub database: Option<Database>,
+    pub count: u32,
+}
+
+/// The answer to a [`WholeList`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of a page")]
+pub struct WholePage {
+    pub keys: Vec<Bytes>,
+    pub next: Cursor,
+}
+
+impl List {
+    /// The same question, from where `page` ends.
+    #[must_use]
+    pub fn following(&self, page: &Page) -> Self {
+        Self { from: page.next, after: page.after.clone(), ..*self }
+    }
+
+    /// Whether `page` ends beyond where this starts.
+    pub fn is_advanced_by(&self, page: &Page) -> bool {
+        match page.after.as_deref() {
+            Some(last) => page.next == self.from && self.takes(last),
+            None => page.next > self.from,
+        }
+    }
+
+    /// The question for a cluster that is still being upgraded to 0.5.
+    pub fn whole(&self) -> WholeList {
+        WholeList { from: self.from, database: self.database, count: self.count }
+    }
+
+    /// The page that it asks for, from the answer to [`Self::whole`].
+    pub fn page_of(&self, WholePage { mut keys, next }: WholePage) -> Page {
+        keys.retain(|key| self.takes(key));
+        Page { keys, next, after: None }
+    }
+
+    fn takes(&self, key: &[u8]) -> bool {
+        self.after.as_deref().is_none_or(|after| listing_order(key) > listing_order(after))
+    }
 }
 
 #[cfg(test)]

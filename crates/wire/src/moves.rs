@@ -37,6 +37,10 @@ pub enum MoveMessage {
     HomesMoved { homes: Vec<(KeyHash, CellId)> },
     /// Not a step of a move: it is part of the recovery from a cell's loss.
     Recovery(RecoveryMessage),
+    /// Target to source: it holds the parts of the move's directory before this one. From 0.5.
+    WantPart { number: u64, part: u32 },
+    /// Source to target: that part. From 0.5.
+    Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
 }
 
 impl MoveMessage {
@@ -49,7 +53,7 @@ impl MoveMessage {
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
-            Self::Repoint { pointers } => keys_bytes(pointers),
+            Self::Repoint { pointers } | Self::Part { pointers, .. } => keys_bytes(pointers),
             Self::Recovery(
                 RecoveryMessage::Announce { keys, .. }
                 | RecoveryMessage::Verify { keys, .. }
@@ -163,6 +167,13 @@ pub enum Decision {
     Items(Vec<u32>),
     /// The target is now home to these slots.
     Slots(Directory),
+    /// The same, for a directory that is too large for one frame. From 0.5.
+    SlotsInParts {
+        /// It has no pointers.
+        directory: Directory,
+        /// How many parts they are in. The target must fetch all before it settles.
+        parts: u32,
+    },
 }
 
 impl Decision {

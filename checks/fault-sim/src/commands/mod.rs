@@ -79,7 +79,7 @@ impl Commands {
             open: BTreeMap::new(),
             has_scripts,
             waiting: Vec::new(),
-            scan: List { from: Cursor(0), database: None, count: 2 },
+            scan: List { count: 2, ..List::default() },
             keys_unreachable: 0,
             instant: 0,
         }
@@ -185,8 +185,8 @@ impl World {
         if open.filter(|open| matches!(open.asked, Asked::List(_))).count() >= LISTERS {
             return Ok(());
         }
-        let list = self.commands().scan;
-        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.list(now, list)) {
+        let list = self.commands().scan.clone();
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.list(now, list.clone())) {
             self.open(router, ticket, Asked::List(list));
         }
         self.run_router(router)
@@ -258,7 +258,7 @@ impl World {
 
     pub fn listed(&mut self, router: usize, ticket: Ticket, page: Option<Page>) -> Checked {
         let open = self.close(router, ticket);
-        let (&Asked::List(list), Some(page)) = (&open.asked, page) else { return Ok(()) };
+        let (Asked::List(list), Some(page)) = (&open.asked, page) else { return Ok(()) };
         let mut covered = 0;
         for (key, name) in self.clients.keys.clone().iter().enumerate() {
             let is_covered = (list.from..page.next).contains(&Cursor::of(KeyHash::of(name)))
@@ -270,11 +270,11 @@ impl World {
             }
         }
         self.commands().scan = if page.next < Cursor::END {
-            List { from: page.next, ..list }
+            list.following(&page)
         } else {
             probe::hit("sim: a scan ended");
             let database = self.random.random::<bool>().then(|| any_database(&mut self.random));
-            List { from: Cursor(0), database, count: pick(&mut self.random, &[1, 3, 100]) }
+            List { database, count: pick(&mut self.random, &[1, 3, 100]), ..List::default() }
         };
         ensure(covered == page.keys.len(), Promise::Latest, || {
             format!("{page:?} repeats a key, or has one outside {list:?}")

@@ -22,13 +22,18 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::Leader;
 use super::outgoing::{Route, may_begin};
 use crate::context::Context;
-use crate::state::{Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys};
+use crate::state::{
+    CrowdedSlot, Header, NoHandover, Outgoing, Section, State, plan_handover, scan_keys_after,
+};
 
 /// At most this many items are on their way at once, so that homing never floods a target. Guessed.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
 /// A pass ends once its items add up to this, because offering them reads their values. Derived: at
 /// 20 passes a second it is over twice the default inbound rate.
 const PASS_BYTES_MAX: u64 = 2 << 20;
+/// It also ends after so many keys whose hash is in flight. Derived: only keys that share a hash
+/// come to more than the items in flight.
+const PASS_SKIPPED_MAX: usize = 8192;
 /// The wait after the first failure. Guessed.
 const BACKOFF_FIRST: Duration = Duration::from_millis(200);
 /// The wait after many failures. Guessed.
@@ -38,12 +43,15 @@ const TRIES_PER_DRAW: u32 = 3;
 
 #[derive(Debug)]
 pub(super) struct Homing {
-    /// Where the sweep has got to. It wraps around, so that one full home doesn't block the rest.
-    sweep: KeyHash,
+    /// The last key that the sweep has passed. It wraps around, so that one full home doesn't block
+    /// the rest.
+    sweep: Option<Bytes>,
     items: Backoff,
     slots: Backoff,
-    /// The last slot that had too many keys to be handed over. The next handover starts after it.
+    /// The last slot that was crowded. The next handover starts after it, since it may find no
+    /// room, and can't go at all before 0.5.
     oversized: Option<Slot>,
+    crowded: Option<CrowdedSlot>,
     /// The coordinator's latest instructions for this cell's drain, less the bytes sent since.
     pub drain: Drain,
     is_offering_slots: bool,
@@ -71,10 +79,11 @@ impl Backoff {
 impl Homing {
     pub fn new(seed: u64) -> Self {
         Self {
-            sweep: KeyHash(0),
+            sweep: None,
             items: Backoff::default(),
             slots: Backoff::default(),
             oversized: None,
+            crowded: None,
             drain: Drain::default(),
             is_offering_slots: false,
             random: SmallRng::seed_from_u64(seed),
@@ -179,23 +188,26 @@ impl Leader {
         let index = if context.is_draining() { Section::Displaced } else { Section::Homing };
         let table = context.replica.table();
         let mut moves: BTreeMap<CellId, Vec<_>> = BTreeMap::new();
-        let mut pass_bytes = 0;
-        scan_keys(table, index, std::mem::take(&mut self.homing.sweep), |key, _| {
+        let (mut pass_bytes, mut skipped) = (0, 0);
+        let after = self.homing.sweep.take();
+        let mut passed = after.clone();
+        scan_keys_after(table, index, KeyHash(0), after.as_deref(), |key, _| {
             if self.in_flight.contains(key.hash) {
-                return true;
+                skipped += 1;
+                passed = Some(Bytes::copy_from_slice(key.bytes));
+                self.homing.sweep = passed.take_if(|_| skipped == PASS_SKIPPED_MAX);
+                return skipped < PASS_SKIPPED_MAX;
             }
             let item = State::header(table, key).and_then(Header::owned).expect("it is listed");
             let bytes = Header::Owned(item).charge_bytes(key.bytes);
             if pass_bytes >= PASS_BYTES_MAX || !allowance.take(bytes) {
-                self.homing.sweep = key.hash;
+                self.homing.sweep = passed.take();
                 return false;
             }
             pass_bytes += bytes;
+            let name = passed.insert(Bytes::copy_from_slice(key.bytes));
             if let Some(target) = self.homing.target(context, key.hash, bytes) {
-                moves
-                    .entry(target)
-                    .or_default()
-                    .push((Bytes::copy_from_slice(key.bytes), item.tag));
+                moves.entry(target).or_default().push((name.clone(), item.tag));
             }
             true
         });
@@ -221,25 +233,39 @@ impl Leader {
         {
             return;
         }
-        let (wanted, failures) = (self.homing.skip_oversized(wanted), self.homing.slots.failures);
-        let (slots, reserve_bytes) =
-            match plan_handover(&context.state, context.replica.table(), wanted, failures) {
-                Ok(plan) => plan,
-                Err(NoHandover::NotHeld) => {
-                    (self.handover, self.homing.oversized) = (None, None);
-                    return;
-                }
-                Err(NoHandover::TooManyKeys(slot)) => {
-                    self.homing.oversized = Some(slot);
-                    return self.homing.slots.begin(now);
-                }
-            };
+        let Some(handover) = self.plan_next_handover(now, context, wanted) else { return };
+        let (failures, reserve_bytes) = (self.homing.slots.failures, handover.reserve_bytes);
         // A draining cell can't wait for one target, so after a failure it tries another. The
         // coordinator later has that cell pass the slots on.
         let other = (context.is_draining() && !failures.is_multiple_of(2))
             .then(|| self.homing.drain_target(context, None, reserve_bytes, failures));
         let target = other.flatten().unwrap_or(target);
         self.homing.is_offering_slots = true;
-        self.begin_handover(now, context, target, Handover { slots, reserve_bytes });
+        self.begin_handover(now, context, target, handover);
+    }
+
+    fn plan_next_handover(
+        &mut self,
+        now: Time,
+        context: &Context,
+        wanted: SlotRange,
+    ) -> Option<Handover> {
+        let (homing, state, table) = (&mut self.homing, &context.state, context.replica.table());
+        homing.crowded.take_if(|it| !wanted.contains(it.slot) || !state.slots.is_home(it.slot));
+        if let Some(crowded) = &mut homing.crowded {
+            return crowded.measure(table).inspect(|_| homing.crowded = None);
+        }
+        match plan_handover(state, table, homing.skip_oversized(wanted), homing.slots.failures) {
+            Ok(handover) => return Some(handover),
+            Err(NoHandover::NotHeld) => (self.handover, homing.oversized) = (None, None),
+            Err(NoHandover::Crowded(slot)) => {
+                homing.oversized = Some(slot);
+                match context.map.format_version.is_at_least_0_5() {
+                    true => homing.crowded = Some(CrowdedSlot::new(slot)),
+                    false => homing.slots.begin(now),
+                }
+            }
+        }
+        None
     }
 }

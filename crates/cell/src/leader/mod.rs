@@ -159,6 +159,12 @@ impl Leader {
             MoveMessage::Settle { number, decision } => {
                 self.arrivals.settle(now, context, from, number, decision)
             }
+            MoveMessage::WantPart { number, part } => {
+                outgoing::send_part(context, MoveId { target: from, number }, part)
+            }
+            MoveMessage::Part { number, part, pointers } => {
+                self.arrivals.keep_part(now, context, from, (number, part), pointers)
+            }
             MoveMessage::Settled { number } => {
                 self.closing.settled(now, context, MoveId { target: from, number })
             }
@@ -182,6 +188,7 @@ impl Leader {
             }
             Applied::Decided(id) => self.decided(now, context, id),
             Applied::Settled(number) => self.arrivals.settled(now, context, number),
+            Applied::PartKept(number) => self.arrivals.part_kept(now, context, number),
             Applied::Repointed { source, keys, homes } => {
                 let pace = context.cleanup_pace(source);
                 context.outbox.confirm(now, source, MoveMessage::Repointed { keys }, pace);

@@ -9,7 +9,7 @@ use huddle_wire::recovery::{Reconciliation, RecoveryMessage};
 use huddle_wire::{CellId, CellStage, SlotRange};
 
 use crate::context::Context;
-use crate::state::{Header, ItemKey, ReconcileCommand, State, plan_rebuild};
+use crate::state::{Header, ItemKey, PART_KEYS_MAX, ReconcileCommand, State, plan_rebuild};
 
 impl Context {
     /// Whether the cell has been overridden, and has yet to hear the coordinator's answer to that.
@@ -54,7 +54,7 @@ pub(super) fn disowning(context: &Context) -> Option<ReconcileCommand> {
     Some(ReconcileCommand::Disown { slots: plan_rebuild(context.replica.table(), slots), home })
 }
 
-/// Drops this cell's items in `slots` that another has announced at a higher epoch.
+/// Drops the first of this cell's items in `slots` that another has announced at a higher epoch.
 pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileCommand> {
     if !context.state.expects_second_owners() {
         return None;
@@ -66,7 +66,7 @@ pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileC
             later.serial == context.state.totals.recovery.serial && own.epoch < later.epoch;
         is_outdone.then_some((key, own.epoch))
     });
-    let keys = Vec::from_iter(outdone);
+    let keys = Vec::from_iter(outdone.take(PART_KEYS_MAX));
     (!keys.is_empty()).then_some(ReconcileCommand::Drop { keys })
 }
 

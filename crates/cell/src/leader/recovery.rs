@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::proposal::Purpose;
 use crate::state::{
     Command, Header, Phase, ReconcileCommand, RecoveryCommand, Section, State, plan_rebuild,
-    scan_keys,
+    scan_keys_after,
 };
 
 /// The most keys in one announcement. Guessed, so that noting them takes about a millisecond.
@@ -245,12 +245,8 @@ fn note(context: &mut Context, owner: CellId, serial: u32, keys: Vec<(Bytes, u64
 /// The displaced items that come after the key `after` and share a home, with their epochs.
 fn next_announcement(context: &Context, after: Option<&[u8]>) -> (CellId, Vec<(Bytes, u64)>) {
     let table = context.replica.table();
-    let after = after.map(|key| (KeyHash::of(key), key));
     let (mut home, mut keys) = (None, Vec::new());
-    scan_keys(table, Section::Displaced, after.map_or(KeyHash(0), |(hash, _)| hash), |key, _| {
-        if Some((key.hash, key.bytes)) <= after {
-            return true;
-        }
+    scan_keys_after(table, Section::Displaced, KeyHash(0), after, |key, _| {
         let its_home = context.map.home(key.hash);
         let belongs = *home.get_or_insert(its_home) == its_home;
         if belongs {

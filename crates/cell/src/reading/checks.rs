@@ -14,7 +14,7 @@ use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal, ReplyBody};
 use huddle_wire::item::Projection;
-use huddle_wire::keyspace::List;
+use huddle_wire::keyspace::{List, WholeList};
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{ConnectionId, RouterId, Time, probe};
@@ -40,6 +40,7 @@ const EXTRA_RENEWALS_MAX: usize = 1024;
 pub(crate) enum Question {
     Read(Requester, Read),
     List(Requester, List),
+    WholeList(Requester, WholeList),
     CountKeys(Requester),
     RenewCopies { connection: ConnectionId, router: RouterId, asked_at: Time },
 }
@@ -168,7 +169,10 @@ impl Reading<'_> {
                 }
             }
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
-            Question::List(requester, list) => listing::list(self.context, requester, list),
+            Question::List(requester, list) => listing::list(self.context, requester, &list),
+            Question::WholeList(requester, list) => {
+                listing::list_whole(self.context, requester, list)
+            }
             Question::CountKeys(Requester { connection, id }) => {
                 let counts = Box::new(self.context.state.totals.key_counts);
                 self.context.notify(connection, Notice::KeyCounts { id, counts });
@@ -182,7 +186,9 @@ impl Reading<'_> {
 
     fn give_up(&mut self, question: Question, refusal: Refusal) {
         match question {
-            Question::Read(requester, _) | Question::List(requester, _) => {
+            Question::Read(requester, _)
+            | Question::List(requester, _)
+            | Question::WholeList(requester, _) => {
                 self.context.refuse(requester, refusal);
             }
             Question::CountKeys(Requester { connection, id }) => {

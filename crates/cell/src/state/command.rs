@@ -6,6 +6,7 @@ use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request,
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
 use serde::{Deserialize, Serialize};
 
+use super::parts::PART_KEYS_MAX;
 use super::{ReconcileCommand, RecoveryCommand};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
@@ -43,6 +44,8 @@ pub(crate) enum Step {
     Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: forgets moves that the target and the homes have confirmed.
     Close(Vec<MoveId>),
+    /// At the target: keeps the next part of a directory, until its Settle. From 0.5.
+    KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
 }
 
 impl Step {
@@ -66,7 +69,10 @@ impl Step {
             Self::Release { items, .. } => items.len().max(1),
             Self::Settle { decision: Decision::Items(positions), .. } => positions.len().max(1),
             Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
-            Self::Repoint { pointers, .. } => pointers.len(),
+            Self::Settle { decision: Decision::SlotsInParts { parts, .. }, .. } => {
+                *parts as usize * PART_KEYS_MAX
+            }
+            Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => pointers.len(),
             Self::Close(ids) => ids.len(),
         }
     }
@@ -76,7 +82,9 @@ impl Step {
         match self {
             Self::Stage { payload, .. } => payload.rough_bytes(),
             Self::Release { items, .. } => keys_bytes(items),
-            Self::Repoint { pointers, .. } => keys_bytes(pointers),
+            Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => {
+                keys_bytes(pointers)
+            }
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
@@ -181,6 +189,8 @@ pub(crate) enum Applied {
     Decided(MoveId),
     /// The move to this cell with this number has ended.
     Settled(u64),
+    /// The move to this cell with this number may want its next part.
+    PartKept(u64),
     /// `keys` are those that this cell is home to, each with an epoch that its record has now
     /// reached or passed. `homes` has the new homes of those whose slots it has given away.
     Repointed {

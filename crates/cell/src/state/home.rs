@@ -4,7 +4,8 @@
 //! the old home owned follow by ordinary moves, within the budget. Between the old home's Release
 //! and the new home's Settle the slots have no home, so nobody says "absent" for them.
 //!
-//! Nothing here reads a value, and each handover covers a bounded number of keys.
+//! Nothing here reads a value, and each handover covers a bounded number of keys, or else one
+//! crowded slot, whose directory travels in `parts`.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +15,9 @@ use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::{Decision, Directory, Handover, Pointer, Request};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
 
-use super::layout::{self, Header, ItemKey, Record, Section, charge_bytes, scan_keys};
+use super::layout::{
+    self, Header, ItemKey, Record, Section, charge_bytes, scan_keys, scan_keys_after,
+};
 use super::slots::SlotRole;
 use super::{Applied, Applier, Outgoing, State};
 
@@ -24,16 +27,55 @@ const HANDOVER_KEYS_MAX: usize = 1024;
 /// Room for keys that are created while a handover is offered. If more are, it is cancelled.
 /// Guessed.
 const HANDOVER_SLACK_BYTES: u64 = 256;
-/// A directory travels in one frame, and its slots have no home until it has arrived. So a slot
-/// whose keys count for more than this is never handed over. Derived: the frame has room for the
-/// reserve's slack, and for pointers that encode to nearly twice their charge.
+/// A directory travels in one frame, and its slots have no home until it has arrived. A slot whose
+/// keys count for more than this is *crowded*. Derived: the frame has room for the reserve's slack,
+/// and for pointers that encode to nearly twice their charge.
 const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
+/// A handover that reserves more than this goes in parts. No release before 0.5 offers one.
+const WHOLE_RESERVE_BYTES_MAX: u64 = reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);
+/// A leader measures this many keys of a crowded slot in one turn. Guessed: a few milliseconds.
+const MEASURED_KEYS_MAX: usize = 8192;
 
 /// Why none of some slots can be handed over.
 pub(crate) enum NoHandover {
     NotHeld,
-    /// The first of them has too many keys. Those after it may still be handed over.
-    TooManyKeys(Slot),
+    /// The first of them is crowded, and can only go alone.
+    Crowded(Slot),
+}
+
+/// A crowded slot that is being measured for its handover.
+#[derive(Debug)]
+pub(crate) struct CrowdedSlot {
+    pub slot: Slot,
+    after: Option<Bytes>,
+    bytes: u64,
+}
+
+impl CrowdedSlot {
+    pub fn new(slot: Slot) -> Self {
+        Self { slot, after: None, bytes: 0 }
+    }
+
+    /// Measures some more keys. After the last, it gives the slot's handover.
+    pub fn measure(&mut self, table: &dyn Table) -> Option<Handover> {
+        let (after, mut keys) = (self.after.take(), 0);
+        let from = first_hash(self.slot);
+        scan_keys_after(table, Section::Records, from, after.as_deref(), |key, _| {
+            if key.hash.slot() != self.slot {
+                return false;
+            }
+            (keys, self.bytes) = (keys + 1, self.bytes + charge_bytes(key.bytes, None));
+            self.after = (keys == MEASURED_KEYS_MAX).then(|| Bytes::copy_from_slice(key.bytes));
+            self.after.is_none()
+        });
+        let slots = SlotRange { first: self.slot, last: self.slot };
+        let reserve_bytes = reserve_bytes(self.bytes, HANDOVER_SLACK_BYTES);
+        self.after.is_none().then_some(Handover { slots, reserve_bytes })
+    }
+}
+
+const fn reserve_bytes(directory_bytes: u64, slack_bytes: u64) -> u64 {
+    directory_bytes + directory_bytes / 8 + slack_bytes
 }
 
 /// The first of `wanted` that one handover can carry, and the room that their directory needs.
@@ -43,7 +85,7 @@ pub(crate) fn plan_handover(
     table: &dyn Table,
     wanted: SlotRange,
     failures: u32,
-) -> Result<(SlotRange, u64), NoHandover> {
+) -> Result<Handover, NoHandover> {
     let overlaps = |run: &SlotRange| run.first <= wanted.last && wanted.first <= run.last;
     let run = state.slots.held().map(|(run, _)| run).find(overlaps).ok_or(NoHandover::NotHeld)?;
     let slots = SlotRange { first: run.first.max(wanted.first), last: run.last.min(wanted.last) };
@@ -54,9 +96,9 @@ pub(crate) fn plan_handover(
         }
         measured => measured,
     }
-    .map_err(NoHandover::TooManyKeys)?;
+    .map_err(NoHandover::Crowded)?;
     let slack_bytes = HANDOVER_SLACK_BYTES.min(state.totals.capacity_bytes / 16 + 1);
-    Ok((slots, bytes + bytes / 8 + slack_bytes))
+    Ok(Handover { slots, reserve_bytes: reserve_bytes(bytes, slack_bytes) })
 }
 
 /// Cuts `slots` short after enough keys, and returns what their directory counts for, or else the
@@ -123,9 +165,16 @@ impl Applier<'_> {
                 applier.stop_being_home(ItemKey::new(key));
             }
             let epoch_floor = applier.state.totals.epoch_floor;
-            let directory =
+            let mut directory =
                 Directory { slots, handover_count: handover_count + 1, epoch_floor, pointers };
-            Outgoing { decision: Decision::Slots(directory), released: Vec::new() }
+            let decision = if reserve_bytes > WHOLE_RESERVE_BYTES_MAX {
+                let pointers = std::mem::take(&mut directory.pointers);
+                let parts = applier.release_parts(request.id, &pointers);
+                Decision::SlotsInParts { directory, parts }
+            } else {
+                Decision::Slots(directory)
+            };
+            Outgoing { decision, released: Vec::new() }
         })
     }
 

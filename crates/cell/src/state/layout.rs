@@ -35,6 +35,9 @@ pub(crate) enum Section {
     Announced = 16,
     /// From 0.5, in a cell that was ever overridden.
     Reconciling = 17,
+    /// From 0.5: the parts of directories that this cell has released, and that it is to be given.
+    OutgoingParts = 18,
+    IncomingParts = 19,
 }
 
 /// A key with its hash.
@@ -265,12 +268,27 @@ pub(crate) fn scan_keys(
     table: &dyn Table,
     section: Section,
     from: KeyHash,
+    visit: impl FnMut(ItemKey<'_>, Head<'_>) -> bool,
+) {
+    scan_keys_after(table, section, from, None, visit);
+}
+
+/// The same, but beyond the key `after` if there is one. Any number of keys may share a hash, so a
+/// pass that takes several turns must go on from a key.
+pub(crate) fn scan_keys_after(
+    table: &dyn Table,
+    section: Section,
+    from: KeyHash,
+    after: Option<&[u8]>,
     mut visit: impl FnMut(ItemKey<'_>, Head<'_>) -> bool,
 ) {
-    ItemKey { hash: from, bytes: &[] }.within(section, |start| {
+    after.map_or(ItemKey { hash: from, bytes: &[] }, ItemKey::new).within(section, |start| {
         table.scan_heads(start, &mut |name, head| {
             if name[0] != section as u8 {
                 return false;
+            }
+            if after.is_some() && name == start {
+                return true;
             }
             let (hash, bytes) = name[1..].split_first_chunk().expect("a name starts with a hash");
             visit(ItemKey { hash: KeyHash(u64::from_be_bytes(*hash)), bytes }, head)
@@ -294,6 +312,10 @@ pub(super) fn save(
 
 pub(super) fn remove(table: &mut dyn Table, section: Section, name: impl Serialize) {
     table.delete(&table_key(section, name));
+}
+
+pub(super) fn has(table: &dyn Table, section: Section, name: impl Serialize) -> bool {
+    table.head(&table_key(section, name)).is_some()
 }
 
 pub(super) fn load<V: DeserializeOwned>(

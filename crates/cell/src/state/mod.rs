@@ -17,6 +17,7 @@ mod key_counts;
 mod layout;
 #[cfg(test)]
 mod model;
+mod parts;
 mod reconciling;
 mod recovery;
 mod slots;
@@ -33,20 +34,21 @@ use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
-pub(crate) use home::{NoHandover, plan_handover};
+pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};
 pub(crate) use items::Location;
 use key_counts::ExpiryPlace;
 pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
-    scan_keys,
+    scan_keys, scan_keys_after,
 };
+pub(crate) use parts::PART_KEYS_MAX;
 pub(crate) use reconciling::{ReconcileCommand, Reconciling};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
 pub(crate) use slots::{SlotRole, Slots};
 use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
 use target::Incoming;
-pub(crate) use target::offered_bytes;
+pub(crate) use target::{Staged, offered_bytes};
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -205,6 +207,7 @@ impl Applier<'_> {
             }
             Step::Settle { number, decision } => self.settle(number, decision),
             Step::Repoint { source, pointers } => self.repoint(source, pointers),
+            Step::KeepPart { number, part, pointers } => self.keep_part(number, part, &pointers),
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));
                 Applied::Done

@@ -32,7 +32,7 @@ impl Outgoing {
     pub(super) const CANCELLED: Self = Self { decision: Decision::CANCELLED, released: Vec::new() };
 
     pub fn is_handover(&self) -> bool {
-        matches!(self.decision, Decision::Slots(_))
+        matches!(self.decision, Decision::Slots(_) | Decision::SlotsInParts { .. })
     }
 }
 
@@ -161,6 +161,9 @@ impl Applier<'_> {
     pub(super) fn close(&mut self, id: MoveId) {
         let Some(outgoing) = self.state.outgoing.remove(&id) else { return };
         layout::remove(self.table, Section::Outgoing, id);
+        if let Decision::SlotsInParts { parts, .. } = outgoing.decision {
+            self.drop_released_parts(id, parts);
+        }
         for (key, epoch) in &outgoing.released {
             let key = ItemKey::new(key);
             if !self.state.slots.is_home(key.hash.slot())

@@ -9,7 +9,7 @@
 //! because the Release changes what the other is conditional on.
 
 use huddle_wire::moves::{
-    Decision, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
+    Decision, Directory, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
 };
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, MoveId, probe};
@@ -137,8 +137,13 @@ impl Applier<'_> {
         let Some(incoming) = self.state.incoming.remove(&number) else { return Applied::Done };
         layout::remove(self.table, Section::Incoming, number);
         self.unreserve(incoming.bytes());
+        let is_handover = matches!(incoming.staged, Staged::Slots(_));
+        let pointers = if is_handover { self.take_kept_parts(number) } else { Vec::new() };
         match (incoming.staged, decision) {
             (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory),
+            (Staged::Slots(_), Decision::SlotsInParts { directory, .. }) => {
+                self.install(Directory { pointers, ..directory });
+            }
             (Staged::Items(mut offered_items), Decision::Items(positions)) => {
                 let released =
                     positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());

@@ -19,14 +19,14 @@ use crate::shop::{ITEMS, Shop, hashed, key};
 
 /// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
 /// public secret, the other half is merely added to a sum, so two such words can cancel out.
-fn twin(number: u32) -> Bytes {
+pub fn twin(number: u32) -> Bytes {
     let mut key = vec![b'k'; KEY_BYTES_MAX];
     key[..8].copy_from_slice(&[[0xb8, 0xfe, 0x6c, 0x39], number.to_le_bytes()].concat());
     key[64..72].copy_from_slice(&[[0x7c, 0x01, 0x81, 0x2c], (!number).to_le_bytes()].concat());
     key.into()
 }
 
-fn write_twins(shop: &mut Shop, count: u32) -> (CellId, CellId) {
+pub fn write_twins(shop: &mut Shop, count: u32) -> (CellId, CellId) {
     assert_eq!(KeyHash::of(&twin(0)), KeyHash::of(&twin(1)));
     for numbers in Vec::from_iter(0..count).chunks(500) {
         shop.change(numbers.iter().map(|&at| Change::set(twin(at), at.to_string())).collect());
@@ -35,13 +35,13 @@ fn write_twins(shop: &mut Shop, count: u32) -> (CellId, CellId) {
     (home, CellId(1 - home.0))
 }
 
-fn read_twins(shop: &mut Shop, numbers: impl Iterator<Item = u32> + Clone) {
+pub fn read_twins(shop: &mut Shop, numbers: impl Iterator<Item = u32> + Clone) {
     let found = shop.query_keys(numbers.clone().map(twin).collect(), Want::Values).found;
     assert!(numbers.zip(found).all(|(at, found)| found == Found::Value(at.to_string().into())));
 }
 
 /// The size of the move that a packet carries.
-fn move_bytes(packet: &Packet) -> usize {
+pub fn move_bytes(packet: &Packet) -> usize {
     match packet {
         Packet::Peer {
             message: message @ PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
@@ -83,26 +83,6 @@ fn pages_of_hints_end_though_thousands_of_keys_share_a_hash() {
     shop.tell(leader, Control::GetHints { list: HintList::All, from: KeyHash::of(&twin(0)) });
     shop.run(Duration::from_millis(5));
     assert!(matches!(shop.notices[..], [Notice::Hints { next: None, .. }]));
-}
-
-#[test]
-fn a_slot_whose_directory_fits_in_no_frame_keeps_its_home() {
-    let mut shop = Shop::open(6, 6);
-    shop.loses = Box::new(|packet| move_bytes(packet) > FRAME_BYTES_MAX);
-    let (home, other) = write_twins(&mut shop, 36_000);
-    shop.order(Order::DrainCell(home)).unwrap();
-    shop.wait_until("every other slot has gone", |cluster| {
-        let map = cluster.map();
-        map.homes.runs().all(|(slots, cell)| cell == other || slots.first == slots.last)
-    });
-    shop.read(ITEMS);
-    read_twins(&mut shop, [0, 35_999].into_iter());
-
-    for numbers in Vec::from_iter(100..36_000).chunks(500) {
-        shop.change(numbers.iter().map(|&at| Change::delete(twin(at))).collect());
-    }
-    shop.trade_until("the cell is gone", |shop| shop.is_removed(home));
-    read_twins(&mut shop, 0..100);
 }
 
 #[test]

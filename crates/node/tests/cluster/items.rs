@@ -45,7 +45,7 @@ fn project(shop: &mut Shop, asked: Vec<(Bytes, Projection)>, want: Want) -> Answ
 
 fn list(shop: &mut Shop, from: Cursor, count: u32) -> Page {
     let now = shop.now;
-    let ticket = shop.router().list(now, List { from, database: None, count }).unwrap();
+    let ticket = shop.router().list(now, List { from, count, ..List::default() }).unwrap();
     let Output::Listed(_, page) = shop.finish(ticket) else { unreachable!() };
     page.expect("a home answers")
 }

@@ -28,7 +28,7 @@ const STEPS: [Step; 6] = [
     |message| matches!(message, MoveMessage::Repointed { .. }),
 ];
 
-pub fn carries(packet: &Packet, step: Step) -> bool {
+pub fn carries(packet: &Packet, step: impl Fn(&MoveMessage) -> bool) -> bool {
     matches!(packet, Packet::Peer {
         message: PeerMessage::Cell { message: CellMessage::Move { messages, .. }, .. }, ..
     } if messages.iter().any(step))

@@ -34,7 +34,8 @@ struct UnconfirmedPage {
 impl Listing {
     pub fn new(now: Time, ticket: Ticket, list: List, shared: &Shared) -> Self {
         let hash = list.from.first_hash();
-        let page = hash.is_none().then(|| Page { keys: Vec::new(), next: Cursor::END });
+        let page =
+            hash.is_none().then(|| Page { keys: Vec::new(), next: Cursor::END, after: None });
         let hash = hash.unwrap_or(KeyHash(0));
         let per_key = vec![KeySearch::new(hash, shared.cluster.home(hash))];
         Self {
@@ -57,7 +58,10 @@ impl Listing {
             self.unconfirmed.take_if(|it| it.cell != cell);
             let leader = self.unconfirmed.as_ref().map(|it| it.leader);
             let (need, purpose, body) = match leader {
-                None => (Need::Leader, Purpose::List, RequestBody::List(self.list)),
+                None if shared.format_version().is_at_least_0_5() => {
+                    (Need::Leader, Purpose::List, RequestBody::List(self.list.clone()))
+                }
+                None => (Need::Leader, Purpose::List, RequestBody::WholeList(self.list.whole())),
                 Some(_) => {
                     (Need::Any, Purpose::PageWitness, RequestBody::Read(Read::witness(shared.id)))
                 }
@@ -72,15 +76,18 @@ impl Listing {
         &mut self,
         now: Time,
         sent: SentRequest,
-        reply: Reply,
+        mut reply: Reply,
         shared: &mut Shared,
     ) {
+        if let ReplyBody::WholeList(answer) = reply.body {
+            reply.body = ReplyBody::List(answer.map(|page| self.list.page_of(page)));
+        }
         let key_search = &mut self.search.per_key[0];
         match reply.body {
             ReplyBody::Read { .. } if matches!(sent.purpose, Purpose::PageWitness) => {
                 self.take_witness(now, &sent, &reply, shared);
             }
-            ReplyBody::List(Ok(page)) if page.next > self.list.from => {
+            ReplyBody::List(Ok(page)) if self.list.is_advanced_by(&page) => {
                 if shared.options.reads != Reads::Quorum {
                     self.page = Some(page);
                 } else if self.unconfirmed.is_none() && key_search.cell == sent.cell {

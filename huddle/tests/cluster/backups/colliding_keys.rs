@@ -1,7 +1,7 @@
 //! Keys that a client has made to share one hash.
 
 use huddle_wire::KeyHash;
-use redis::{Commands, cmd};
+use redis::{Commands, Connection, cmd};
 
 use super::{entries_of, report};
 use crate::support::*;
@@ -32,8 +32,62 @@ fn more_keys_under_one_hash_than_one_call_takes_are_listed_backed_up_and_flushed
         wait_until("the keys are written", || redis.mset::<_, _, ()>(pairs).is_ok());
     }
     assert_eq!(redis.keys::<_, Vec<Vec<u8>>>("*").unwrap().len(), pairs.len());
+    // A gateway before 0.5 could scan these too, so it must be able to take each cursor.
+    assert_eq!(scan(std::slice::from_mut(&mut redis)).1, pairs.len());
     report(&cluster, "backup --to", &path);
     assert_eq!(entries_of(&path).len(), pairs.len());
     cmd("FLUSHALL").exec(&mut redis).unwrap();
     assert_eq!(cmd("DBSIZE").query(&mut redis), Ok(0));
+}
+
+/// The same trick, in 240 bytes.
+fn long_key(number: usize) -> Vec<u8> {
+    [&b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe"[..], format!("{number:08}").as_bytes(), &[b'x'; 224]]
+        .concat()
+}
+
+/// Every key that a whole `SCAN` gives, sorted, and the most that one step gave.
+fn scan(redis: &mut [Connection]) -> (Vec<Vec<u8>>, usize) {
+    let (mut all, mut cursor, mut most) = (Vec::new(), 0, 0);
+    for turn in (0..redis.len()).cycle() {
+        let step = cmd("SCAN").arg(cursor).arg("COUNT").arg(1000).clone();
+        let (next, keys): (u64, Vec<Vec<u8>>) =
+            eventually("a step", || step.query(&mut redis[turn]).ok());
+        assert!(next < 1 << 53, "a double can't hold {next}");
+        (cursor, most) = (next, most.max(keys.len()));
+        all.extend(keys);
+        if cursor == 0 {
+            break;
+        }
+    }
+    all.sort_unstable();
+    (all, most)
+}
+
+#[test]
+fn more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed() {
+    let cluster = TestCluster::start_with(3, |options, _| options.gateways = 2);
+    let path = cluster.scratch.path().join("shop");
+    let mut gateways: Vec<_> =
+        cluster.manifest.gateways.iter().map(|it| redis(&it.address)).collect();
+    let mut all: Vec<_> = keys("item", 2000).into_iter().map(String::into_bytes).collect();
+    all.extend((0..54_000).map(long_key));
+    all.sort_unstable();
+    assert_eq!(KeyHash::of(&long_key(1)), KeyHash::of(&long_key(2)));
+    for keys in all.chunks(500) {
+        let pairs: Vec<_> = keys.iter().map(|key| (key, 1)).collect();
+        wait_until("the keys are written", || gateways[0].mset::<_, _, ()>(&pairs).is_ok());
+    }
+
+    let (scanned, most) = scan(&mut gateways);
+    assert!(scanned == all && most <= 8192, "{} keys, up to {most} a step", scanned.len());
+    let redis = &mut gateways[0];
+    let count =
+        |redis: &mut Connection| eventually("a count", || cmd("DBSIZE").query::<usize>(redis).ok());
+    let listed: Vec<Vec<u8>> = eventually("the keys", || redis.keys("item*").ok());
+    assert_eq!((listed.len(), count(redis)), (2000, all.len()));
+    report(&cluster, "backup --to", &path);
+    assert_eq!(entries_of(&path).len(), all.len());
+    wait_until("it is flushed", || cmd("FLUSHALL").exec(redis).is_ok());
+    assert_eq!(count(redis), 0);
 }

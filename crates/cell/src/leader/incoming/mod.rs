@@ -14,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
-use huddle_wire::moves::{Decision, MoveMessage, OfferId, Pointer};
-use huddle_wire::{CellId, CellStage, KeyHash, Time, probe};
+use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, Pointer};
+use huddle_wire::{CellId, CellStage, KeyHash, SlotRange, Time, probe};
 
 use super::retry::{Retry, RetryTimer};
 use crate::context::Context;
 use crate::round::Pace;
-use crate::state::{State, Step};
+use crate::state::{PART_KEYS_MAX, Staged, State, Step};
 pub(super) use admission::{Admission, share_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
@@ -43,7 +43,7 @@ struct Arrival {
     source: CellId,
     offer: OfferId,
     pace: Pace,
-    /// When to ask for the decision again. None once the Settle is on its way through the log.
+    /// When to ask for the decision again. None while a part or the Settle is on its way through the log.
     retry: Option<Retry>,
 }
 
@@ -104,9 +104,46 @@ impl Arrivals {
             }
             return;
         };
-        if arrival.source == source && is_well_formed(&decision) && arrival.retry.take().is_some() {
-            context.add_step(now, Step::Settle { number, decision }, arrival.pace);
+        if arrival.source != source || !is_well_formed(&decision) || arrival.retry.is_none() {
+            return;
         }
+        if let Decision::SlotsInParts { parts, .. } = decision
+            && State::parts_kept(context.replica.table(), number) < parts
+        {
+            return ask_for_part(context, source, number);
+        }
+        arrival.retry = None;
+        context.add_step(now, Step::Settle { number, decision }, arrival.pace);
+    }
+
+    /// Takes a part of a directory, if it is the next one.
+    pub fn keep_part(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        source: CellId,
+        (number, part): (u64, u32),
+        pointers: Vec<(Bytes, Pointer)>,
+    ) {
+        let staged = context.state.incoming.get(&number).map(|incoming| &incoming.staged);
+        if let Some(&Staged::Slots(Handover { slots, .. })) = staged
+            && let Some(arrival) = self.staged.get_mut(&number).filter(|it| it.source == source)
+            && pointers.len() <= PART_KEYS_MAX
+            && all_belong(slots, &pointers)
+            && part == State::parts_kept(context.replica.table(), number)
+            && arrival.retry.take().is_some()
+        {
+            context.add_step(now, Step::KeepPart { number, part, pointers }, Pace::Now);
+        }
+    }
+
+    /// A part has been applied. If no answer comes, asking for the decision starts the parts again.
+    pub fn part_kept(&mut self, now: Time, context: &mut Context, number: u64) {
+        let Some(arrival) = self.staged.get_mut(&number) else { return };
+        let retry = arrival.retry.insert(Retry::default());
+        retry.note_sent(now);
+        self.retry_timer.fire_by(retry.at);
+        ask_for_part(context, arrival.source, number);
     }
 
     /// The move's Settle has been applied.
@@ -156,14 +193,25 @@ fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Re
     retry.note_sent(now);
 }
 
+fn ask_for_part(context: &mut Context, source: CellId, number: u64) {
+    let part = State::parts_kept(context.replica.table(), number);
+    context.outbox.send(source, MoveMessage::WantPart { number, part });
+}
+
 fn is_well_formed(decision: &Decision) -> bool {
-    let Decision::Slots(directory) = decision else { return true };
-    let belongs = |key: &[u8]| {
-        key.len() <= QUALIFIED_KEY_BYTES_MAX && directory.slots.contains(KeyHash::of(key).slot())
+    let (Decision::Slots(directory) | Decision::SlotsInParts { directory, .. }) = decision else {
+        return true;
     };
     let is_run = directory.slots.first <= directory.slots.last;
     let can_rise = directory.epoch_floor <= EPOCH_MAX && directory.handover_count <= u32::MAX / 2;
-    is_run && can_rise && directory.pointers.iter().all(|(key, _)| belongs(key))
+    is_run && can_rise && all_belong(directory.slots, &directory.pointers)
+}
+
+fn all_belong(slots: SlotRange, pointers: &[(Bytes, Pointer)]) -> bool {
+    let belongs = |key: &[u8]| {
+        key.len() <= QUALIFIED_KEY_BYTES_MAX && slots.contains(KeyHash::of(key).slot())
+    };
+    pointers.iter().all(|(key, _)| belongs(key))
 }
 
 /// Takes a source's Repoint message, which says where items of this home have gone.

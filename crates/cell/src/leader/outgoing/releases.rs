@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::proposal::Purpose;
 use crate::round::Pace;
-use crate::state::{Command, NO_VERSION, Step};
+use crate::state::{Command, NO_VERSION, State, Step};
 
 /// The moves whose Release is on its way through the log, each with the offer that it answers.
 #[derive(Debug, Default)]
@@ -137,6 +137,15 @@ impl Leader {
         if let Some(offer) = offer {
             self.offer_ended(now, &offer, Ending::Decided(context.state.outgoing.get(&id)));
         }
+    }
+}
+
+/// Answers a target that wants a part of a directory. After the last one comes the decision.
+pub(in crate::leader) fn send_part(context: &mut Context, id: MoveId, part: u32) {
+    if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
+        context.outbox.send(id.target, MoveMessage::Part { number: id.number, part, pointers });
+    } else if let Some(decision) = context.state.decision(id) {
+        send_decision(context, id, decision);
     }
 }
 

@@ -44,7 +44,9 @@ impl FakeCluster {
                     ReplyBody::Read { answers, grant: self.stamp }
                 }
             },
-            RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
+            RequestBody::List(_) | RequestBody::WholeList(_) => {
+                ReplyBody::Refused(Refusal::Invalid)
+            }
             RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
             RequestBody::Write(writes) => {
                 let apply = |(position, write)| match position < self.entry_changes {
