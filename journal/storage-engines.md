@@ -147,7 +147,6 @@ whose leaves stay in the processor's cache, it added about 0.2 µs.
 
 - Opening reads the whole table, and holds 16 bytes for each large value meanwhile.
 - Damage while the table is open is found only when a read or a commit meets it. It may crash LMDB's writer, which is a stop too.
-- A value is sent from the memory map, so damage between its check and its sending would reach the client.
 - A log that loses its tail since the last checkpoint looks like an old disk, and is handled as one.
 - raft-engine reports a failed sync by panicking. Nothing is acknowledged, but the message is its own.
 - A table's file never shrinks, except when a snapshot replaces it.

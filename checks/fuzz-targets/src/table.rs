@@ -91,7 +91,7 @@ fn pairs() -> Vec<(Vec<u8>, Vec<u8>)> {
 
 fn assert_holds_every_pair(disk: &Disk) {
     for (key, value) in pairs() {
-        assert_eq!(disk.table.get(&key), Some(&value[..]));
+        assert_eq!(disk.table.get(&key).as_deref(), Some(&value[..]));
     }
 }
 

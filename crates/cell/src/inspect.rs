@@ -100,7 +100,8 @@ impl Cell {
     pub fn inspect(&self, key: &[u8]) -> Inspection {
         let (state, table, item_key) =
             (&self.context.state, self.context.replica.table(), ItemKey::new(key));
-        let (owned, pointer) = match State::record(table, item_key) {
+        let record = State::copy_of_record(table, item_key);
+        let (owned, pointer) = match record.as_deref().map(Record::decode) {
             Some(Record::Owned(item)) => (Some(item), None),
             Some(Record::Pointer(pointer)) => (None, Some((pointer.cell, pointer.epoch))),
             None => (None, None),

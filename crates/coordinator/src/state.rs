@@ -41,8 +41,8 @@ impl Decisions {
 impl State {
     pub fn load(table: &dyn Table) -> Self {
         Self {
-            layout: table.get(LAYOUT_KEY).map(decode_own),
-            permits: table.get(PERMITS_KEY).map(decode_own).unwrap_or_default(),
+            layout: table.get(LAYOUT_KEY).as_deref().map(decode_own),
+            permits: table.get(PERMITS_KEY).as_deref().map(decode_own).unwrap_or_default(),
         }
     }
 

@@ -133,17 +133,24 @@ pub const HEAD_BYTES: usize = 32;
 
 /// The start of a value, and its length. Reading it costs the same however long the value is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Head<'a> {
-    /// The first [`HEAD_BYTES`] of the value, or all of a shorter one.
-    pub bytes: &'a [u8],
+pub struct Head {
+    /// Zeros follow a shorter value.
+    start: [u8; HEAD_BYTES],
     /// The length of the whole value.
     pub value_bytes: usize,
 }
 
-impl<'a> Head<'a> {
+impl Head {
     /// The head of a value that is at hand.
-    pub fn of(value: &'a [u8]) -> Self {
-        Self { bytes: &value[..value.len().min(HEAD_BYTES)], value_bytes: value.len() }
+    pub fn of(value: &[u8]) -> Self {
+        let (mut start, length) = ([0; HEAD_BYTES], value.len().min(HEAD_BYTES));
+        start[..length].copy_from_slice(&value[..length]);
+        Self { start, value_bytes: value.len() }
+    }
+
+    /// The first [`HEAD_BYTES`] of the value, or all of a shorter one.
+    pub fn bytes(&self) -> &[u8] {
+        &self.start[..self.value_bytes.min(HEAD_BYTES)]
     }
 }
 
@@ -180,13 +187,13 @@ impl Fetch {
 pub const HEADS_ONLY: usize = 0;
 
 /// Reads single keys of a table. It never returns damaged data: it stops the process instead.
+/// Nothing that it returns lies in a file, where damage after its check would show.
 pub trait Lookup {
-    /// The value of `key`. It may lie in the file, where damage after its check would show: use
-    /// [`Lookup::copy_out`] for one that is to be kept or sent.
-    fn get(&self, key: &[u8]) -> Option<&[u8]>;
+    /// The value of `key`.
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
     /// The head of the value of `key`. A table on a disk doesn't read the rest.
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        self.get(key).map(Head::of)
+    fn head(&self, key: &[u8]) -> Option<Head> {
+        self.get(key).as_deref().map(Head::of)
     }
     /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. The values
     /// may share one buffer: copy any that must wait for long. The table learns
@@ -194,11 +201,10 @@ pub trait Lookup {
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.copy_out(keys, bytes_max)
     }
-    /// The same values, copied, and the table learns nothing. It is for a backup, whose pages would
+    /// The same values, one by one, and the table learns nothing. It is for a backup, whose pages would
     /// otherwise be packed together, at the expense of the sets that applications read.
     fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        let values = keys.iter().map(|key| self.get(key).map(Bytes::copy_from_slice));
-        take_bytes(values, bytes_max)
+        take_bytes(keys.iter().map(|key| self.get(key)), bytes_max)
     }
     /// What to fetch first, if reading `keys` up to `bytes_max` would wait for the disk. While all
     /// that it checks is in memory it checks only a sample, so it may overlook some. With
@@ -219,7 +225,7 @@ pub trait Table: Lookup {
     /// Visits the pairs from the key `from` upward.
     fn scan(&self, from: &[u8], visit: Visitor<'_>);
     /// Like [`Table::scan`], but visits only the head of each value.
-    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head) -> bool) {
         self.scan(from, &mut |key, value| visit(key, Head::of(value)));
     }
     /// Sets a key, of 1 to 511 bytes.
@@ -274,7 +280,7 @@ pub type SnapshotRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
 /// A frozen view of a table. The disk can't reuse space while it lives, so it should live briefly.
 pub trait Snapshot {
     /// The value of `key`.
-    fn get(&self, key: &[u8]) -> Option<&[u8]>;
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
     /// Runs `read` without keeping the caller waiting, and then reports progress as a sync does.
     fn read_in_background(&mut self, read: SnapshotRead);
     /// Visits the pairs from the key `from` upward.

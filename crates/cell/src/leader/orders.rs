@@ -18,7 +18,7 @@ use super::incoming::share_bytes;
 use super::outgoing::Route;
 use crate::context::Context;
 use crate::proposal::Requester;
-use crate::state::{ItemKey, Record, State, charge_bytes};
+use crate::state::{Header, ItemKey, State};
 
 /// How long an order waits for permits. Items whose move hasn't begun by then stay. Guessed: long
 /// enough for a few reports to the coordinator and its grants.
@@ -101,13 +101,13 @@ impl Leader {
             let mut items = Vec::new();
             for key in std::mem::take(&mut order.waiting) {
                 let item_key = ItemKey::new(&key);
-                match State::record(context.replica.table(), item_key).and_then(Record::owned) {
+                match State::header(context.replica.table(), item_key).and_then(Header::owned) {
                     None => order.not_owned.push(key),
                     Some(item)
                         if !self.in_flight.contains(item_key.hash)
-                            && allowance.take(charge_bytes(&key, item.value)) =>
+                            && allowance.take(Header::Owned(item).charge_bytes(&key)) =>
                     {
-                        order.offered_bytes += charge_bytes(&key, item.value);
+                        order.offered_bytes += Header::Owned(item).charge_bytes(&key);
                         items.push((key, item.tag));
                     }
                     Some(_) => order.waiting.push(key),
@@ -173,7 +173,7 @@ impl Orders {
 
 fn is_live(context: &Context, key: &[u8]) -> bool {
     key.len() <= QUALIFIED_KEY_BYTES_MAX
-        && State::record(context.replica.table(), ItemKey::new(key))
-            .and_then(Record::value)
-            .is_some()
+        && State::header(context.replica.table(), ItemKey::new(key))
+            .and_then(Header::owned)
+            .is_some_and(|item| item.value_bytes.is_some())
 }

@@ -161,7 +161,7 @@ fn is_served(answer: &Answer) -> bool {
 /// The bytes of an item that is only staged here, or else the answer that says why there are none.
 fn not_owned(location: Location) -> Result<Bytes, Answer> {
     match location {
-        Location::Owned(item) | Location::Released(_, item) => {
+        Location::Released(_, item) => {
             probe::hit("cell: served on a reader's proof");
             item.value.map(Bytes::copy_from_slice).ok_or(Answer::Absent)
         }

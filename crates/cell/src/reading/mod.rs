@@ -15,7 +15,6 @@ mod reader;
 mod refilling;
 mod waiting_reads;
 
-use huddle_item::Stored;
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
@@ -267,6 +266,6 @@ impl Reading<'_> {
 /// When an item that the cell owns expires. None for one that is still staged, which is never
 /// copied: the loss of its source would drop it without a revocation.
 fn expiry_of(context: &Context, key: &[u8]) -> Option<UnixMillis> {
-    let value = State::record(context.replica.table(), ItemKey::new(key))?.value()?;
-    Some(Stored::parse(value).expires_at.unwrap_or(UnixMillis::NEVER))
+    let item = State::header(context.replica.table(), ItemKey::new(key))?.owned()?;
+    item.value_bytes.and(Some(item.expires_at.unwrap_or(UnixMillis::NEVER)))
 }

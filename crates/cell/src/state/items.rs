@@ -3,9 +3,11 @@
 //! Invariant: every record is written through `replace_known`, which updates the totals, the key
 //! counts and the indexes with it. It doesn't check capacity: its callers do.
 
+use bytes::Bytes;
 use huddle_store::Table;
 use huddle_wire::data::Redirect;
-use huddle_wire::moves::Pointer;
+use huddle_wire::moves::{OfferedItem, Pointer};
+use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
 use super::layout::{Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
@@ -16,11 +18,9 @@ use super::{Applier, State};
 /// that chooses colliding keys makes more than two.
 const COLLIDING_KEYS_MAX: usize = 8;
 
-/// What a cell can say about a key.
+/// What a cell can say about a key that it has no item of its own for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Location<'a> {
-    /// It owns the item.
-    Owned(Item<'a>),
     /// It owns the item, as the proof shows, but still holds it as staged by this move.
     Released(MoveId, Item<'a>),
     /// It is the home, and the key doesn't exist.
@@ -29,15 +29,22 @@ pub(crate) enum Location<'a> {
 }
 
 impl State {
-    #[inline]
-    pub fn record<'t>(table: &'t dyn Table, key: ItemKey<'_>) -> Option<Record<'t>> {
-        key.within(Section::Records, |name| table.get(name)).map(Record::decode)
+    /// The encoded record of a key.
+    pub fn copy_of_record(table: &dyn Table, key: ItemKey<'_>) -> Option<Bytes> {
+        key.within(Section::Records, |name| table.get(name))
     }
 
-    /// The same, encoded, for a value that is to be stored again or sent on. A borrowed one could
-    /// go bad in the file after its check, and would then get a new checksum.
-    pub fn copy_of_record(table: &dyn Table, key: ItemKey<'_>) -> Option<bytes::Bytes> {
-        key.within(Section::Records, |name| table.copy_out(&[name], usize::MAX)).pop()?
+    /// An owned item as it is offered to another cell, where it is to have `tag`.
+    pub fn offered(
+        &self,
+        table: &dyn Table,
+        key: &Bytes,
+        tag: PlacementTag,
+    ) -> Option<OfferedItem> {
+        let record = Self::copy_of_record(table, ItemKey::new(key))?;
+        let Item { epoch, version, value, .. } = Record::decode(&record).owned()?;
+        let (epoch, value) = (self.lifted(epoch) + 1, value.map(|value| record.slice_ref(value)));
+        Some(OfferedItem { key: key.clone(), value, version, epoch, tag })
     }
 
     /// A record without its value, which isn't read.
@@ -63,19 +70,16 @@ impl State {
         result
     }
 
-    /// Looks a key up. `proof` is a move that is known to have released it to this cell.
+    /// Looks up a key whose item the cell doesn't hold as its own. `proof` is a move that is known
+    /// to have released it to this cell.
     #[inline]
-    pub fn find<'t>(
-        &'t self,
-        table: &'t dyn Table,
+    pub fn find_unowned(
+        &self,
+        table: &dyn Table,
         key: ItemKey<'_>,
         proof: Option<MoveId>,
-    ) -> Location<'t> {
-        let pointer = match Self::record(table, key) {
-            Some(Record::Owned(item)) => return Location::Owned(item),
-            Some(Record::Pointer(pointer)) => Some(pointer),
-            None => None,
-        };
+    ) -> Location<'_> {
+        let pointer = Self::header(table, key).and_then(Header::pointer);
         let staged = |id| self.staged(id, key.bytes);
         Location::of_unowned(self.id, &self.slots, key, pointer, proof, staged)
     }

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use huddle_item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
-use huddle_wire::moves::{OfferedItem, Pointer};
+use huddle_wire::moves::Pointer;
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
@@ -86,14 +86,6 @@ pub(crate) struct Item<'a> {
     pub tag: PlacementTag,
     /// Its type, expiry and contents, as `item::Stored` encodes them. None for a tombstone.
     pub value: Option<&'a [u8]>,
-}
-
-impl Item<'_> {
-    /// The item as it is offered to another cell, where it is to have `tag`.
-    pub fn into_offered(self, key: Bytes, tag: PlacementTag) -> OfferedItem {
-        let value = self.value.map(Bytes::copy_from_slice);
-        OfferedItem { key, value, version: self.version, epoch: self.epoch + 1, tag }
-    }
 }
 
 const TAG_VALUE: u8 = 0;
@@ -197,10 +189,10 @@ impl From<Record<'_>> for Header {
 }
 
 impl Header {
-    pub fn decode(head: Head<'_>) -> Self {
-        let mut header = Self::from(Record::decode(head.bytes));
+    pub fn decode(head: Head) -> Self {
+        let mut header = Self::from(Record::decode(head.bytes()));
         if let Self::Owned(ItemHeader { value_bytes: Some(value_bytes), .. }) = &mut header {
-            *value_bytes += head.value_bytes - head.bytes.len();
+            *value_bytes += head.value_bytes - head.bytes().len();
         }
         header
     }
@@ -209,6 +201,13 @@ impl Header {
         match self {
             Self::Owned(item) => Some(item),
             Self::Pointer(_) => None,
+        }
+    }
+
+    pub fn pointer(self) -> Option<Pointer> {
+        match self {
+            Self::Owned(_) => None,
+            Self::Pointer(pointer) => Some(pointer),
         }
     }
 
@@ -241,7 +240,7 @@ pub(crate) fn lend_all(
 ) -> Vec<Option<Bytes>> {
     if bytes_max == HEADS_ONLY {
         let head = |key: &ItemKey<'_>| key.within(section, |name| table.head(name));
-        return keys.iter().map(|key| Some(Bytes::copy_from_slice(head(key)?.bytes))).collect();
+        return keys.iter().map(|key| Some(Bytes::copy_from_slice(head(key)?.bytes()))).collect();
     }
     let name_bytes = |key: &ItemKey<'_>| 1 + size_of::<KeyHash>() + key.bytes.len();
     let mut all = Vec::with_capacity(keys.iter().map(name_bytes).sum());
@@ -268,7 +267,7 @@ pub(crate) fn scan_keys(
     table: &dyn Table,
     section: Section,
     from: KeyHash,
-    visit: impl FnMut(ItemKey<'_>, Head<'_>) -> bool,
+    visit: impl FnMut(ItemKey<'_>, Head) -> bool,
 ) {
     scan_keys_after(table, section, from, None, visit);
 }
@@ -280,7 +279,7 @@ pub(crate) fn scan_keys_after(
     section: Section,
     from: KeyHash,
     after: Option<&[u8]>,
-    mut visit: impl FnMut(ItemKey<'_>, Head<'_>) -> bool,
+    mut visit: impl FnMut(ItemKey<'_>, Head) -> bool,
 ) {
     after.map_or(ItemKey { hash: from, bytes: &[] }, ItemKey::new).within(section, |start| {
         table.scan_heads(start, &mut |name, head| {
@@ -324,7 +323,7 @@ pub(super) fn load<V: DeserializeOwned>(
     name: impl Serialize,
 ) -> Option<V> {
     let stored = table.get(&table_key(section, name))?;
-    Some(postcard::from_bytes(stored).expect("what `save` stored"))
+    Some(postcard::from_bytes(&stored).expect("what `save` stored"))
 }
 
 pub(super) fn load_all<N: DeserializeOwned + Ord, V: DeserializeOwned>(

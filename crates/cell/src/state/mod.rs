@@ -11,6 +11,8 @@
 //! time, leadership or other servers.
 
 mod command;
+#[cfg(test)]
+mod damage_tests;
 mod home;
 mod items;
 mod key_counts;

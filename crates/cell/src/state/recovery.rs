@@ -98,7 +98,7 @@ impl State {
         scan_keys(table, Section::Announced, first_hash(slots.first), |key, head| {
             let inside = slots.contains(key.hash.slot());
             if inside {
-                let announcement = postcard::from_bytes(head.bytes).expect("what `Note` stored");
+                let announcement = postcard::from_bytes(head.bytes()).expect("what `Note` stored");
                 announced.push((Bytes::copy_from_slice(key.bytes), announcement));
             }
             inside
@@ -109,7 +109,7 @@ impl State {
     /// What another cell has said of `key` in the present recovery.
     pub(super) fn announced(&self, table: &dyn Table, key: ItemKey<'_>) -> Option<Announcement> {
         let stored = key.within(Section::Announced, |name| table.get(name))?;
-        let announcement: Announcement = postcard::from_bytes(stored).expect("what `Note` stored");
+        let announcement: Announcement = postcard::from_bytes(&stored).expect("what `Note` stored");
         (announcement.serial == self.totals.recovery.serial).then_some(announcement)
     }
 

@@ -54,7 +54,7 @@ impl Applier<'_> {
     fn write(&mut self, write: &Write, room_bytes: u64, wall_time: UnixMillis) -> Outcome {
         let key = ItemKey::new(&write.key);
         let old = State::header(self.table, key).and_then(Header::owned);
-        match old.is_none().then(|| self.state.find(self.table, key, write.proof)) {
+        match old.is_none().then(|| self.state.find_unowned(self.table, key, write.proof)) {
             Some(Location::Elsewhere(redirect)) => return Outcome::Redirect(redirect),
             Some(Location::Released(id, _)) => {
                 probe::hit("cell: adopted on a writer's proof");
@@ -94,7 +94,9 @@ impl Applier<'_> {
         // A watch must notice a key that came and went within this one write.
         let ends_watch = || {
             !matches!(write.edit, Edit::Replace { .. })
-                && State::record(self.table, key)
+                && State::copy_of_record(self.table, key)
+                    .as_deref()
+                    .map(Record::decode)
                     .and_then(Record::value)
                     .is_some_and(is_watched_placeholder)
         };

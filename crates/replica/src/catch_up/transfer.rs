@@ -224,7 +224,7 @@ fn fill_page(
 ) -> (Page, Scan) {
     let mut bytes = 0;
     for key in stale_keys {
-        let value = snapshot.get(&key).map(Bytes::copy_from_slice);
+        let value = snapshot.get(&key);
         bytes += key.len() + value.as_ref().map_or(0, Bytes::len) + PAIR_OVERHEAD_BYTES;
         page.changes.push((key, value));
     }

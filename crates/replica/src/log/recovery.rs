@@ -120,7 +120,7 @@ pub(crate) fn encode_applied(applied: Position) -> Vec<u8> {
 }
 
 fn applied_position(table: &dyn Table) -> Position {
-    let applied = table.get(APPLIED_KEY).and_then(|bytes| postcard::from_bytes(bytes).ok());
+    let applied = table.get(APPLIED_KEY).and_then(|bytes| postcard::from_bytes(&bytes).ok());
     applied.filter(|applied| is_possible(*applied, NUMBER_MAX)).unwrap_or_default()
 }
 

@@ -74,7 +74,7 @@ impl Checker {
 
 /// The state machine: each entry sets or deletes one of 256 keys, and is chained into a digest.
 pub fn apply(table: &mut dyn Table, entry: &LogEntry) {
-    let chained = [table.get(DIGEST_KEY).unwrap_or_default(), &entry.command].concat();
+    let chained = [&table.get(DIGEST_KEY).unwrap_or_default()[..], &entry.command].concat();
     let digest = KeyHash::of(&chained).0;
     table.put(DIGEST_KEY, digest.to_le_bytes().to_vec());
     let key = [b'k', digest as u8];

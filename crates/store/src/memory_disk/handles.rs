@@ -115,7 +115,7 @@ impl MemoryTable {
 struct FrozenPairs(Pairs);
 
 impl Lookup for FrozenPairs {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
         Snapshot::get(&self.0, key)
     }
 }
@@ -125,12 +125,12 @@ impl Lookup for MemoryTable {
         (self.link.disk.0.borrow().is_cold && keys.len() > 0).then(|| crate::Fetch::new(|| {}))
     }
 
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
-        Snapshot::get(&self.pairs, key).map(Head::of)
+    fn head(&self, key: &[u8]) -> Option<Head> {
+        self.pairs.as_ref().get(key).map(|value| Head::of(value))
     }
 
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        Snapshot::get(&self.pairs, key).map(|value| self.count_read(value))
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        Snapshot::get(&self.pairs, key).inspect(|value| _ = self.count_read(value))
     }
 }
 
@@ -143,7 +143,7 @@ impl Table for MemoryTable {
         Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, self.count_read(value)));
     }
 
-    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head) -> bool) {
         Snapshot::scan(&self.pairs, from, &mut |key, value| visit(key, Head::of(value)));
     }
 
@@ -214,8 +214,8 @@ impl Table for MemoryTable {
 }
 
 impl Snapshot for Pairs {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        BTreeMap::get(self, key).map(|value| &value[..])
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        BTreeMap::get(self, key).cloned()
     }
 
     fn read_in_background(&mut self, read: SnapshotRead) {

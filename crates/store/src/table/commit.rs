@@ -5,6 +5,7 @@
 
 use std::io::Write;
 
+use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
 use huddle_wire::SeededSet;
@@ -99,8 +100,7 @@ impl<'f> Commit<'f> {
 
     fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
         let (name, key_hash) = (Space::Pairs.name(key), xxh3_64(key));
-        if let Some(stored) = self.tree.get(&self.transaction, &name)? {
-            let old = Entry::check(key_hash, stored)?;
+        if let Some(old) = self.entry(&name, key_hash)? {
             self.contents.digest = self.contents.digest.wrapping_sub(old.value_checksum());
             if let Entry::Locator(Locator { pack, head: Head { value_bytes, .. }, .. }) = old {
                 self.drop_frame(key, key_hash, pack, value_bytes)?;
@@ -220,7 +220,8 @@ impl<'f> Commit<'f> {
         while offset < frames.len() {
             let frame = Frame::parse(&frames[offset..])?;
             let (_, key) = Space::split(frame.name)?;
-            if let Some(Entry::Locator(locator)) = self.entry(key)?
+            if let Some(Entry::Locator(locator)) =
+                self.entry(&Space::Pairs.name(key), xxh3_64(key))?
                 && (locator.pack, usize::from(locator.offset)) == (pack, offset)
             {
                 let (value, checksum) =
@@ -234,9 +235,9 @@ impl<'f> Commit<'f> {
         Ok(frames.len())
     }
 
-    fn entry(&self, key: &[u8]) -> Result<Option<Entry<'_>>, DiskError> {
-        let stored = self.tree.get(&self.transaction, &Space::Pairs.name(key))?;
-        stored.map(|stored| Entry::check(xxh3_64(key), stored)).transpose()
+    fn entry(&self, name: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
+        let stored = self.tree.get(&self.transaction, name)?.map(Bytes::copy_from_slice);
+        stored.map(|stored| Entry::check_owned(key_hash, &stored)).transpose()
     }
 
     fn stored_pack(&self, pack: u64) -> Result<&[u8], DiskError> {

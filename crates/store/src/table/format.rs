@@ -12,6 +12,7 @@
 //! reads a value wherever it lies. This is key-value separation, as in WiscKey: the leaves stay
 //! small, and a search, a miss or a scan of heads never touches a large value.
 
+use bytes::Bytes;
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,24 +58,25 @@ pub(super) enum Kind {
 
 /// A body that has been compared with its checksum.
 #[derive(Clone, Copy)]
-pub(super) enum Entry<'a> {
-    Plain { value: &'a [u8], checksum: u64 },
-    Locator(Locator<'a>),
+pub(super) enum Entry<Value> {
+    Plain { value: Value, checksum: u64 },
+    Locator(Locator),
 }
 
 /// Where a packed value is, and what can be said of it without reading it.
 #[derive(Clone, Copy)]
-pub(super) struct Locator<'a> {
+pub(super) struct Locator {
     pub pack: u64,
     /// Where the frame starts in the pack.
     pub offset: u16,
     /// The checksum in that frame.
     pub checksum: u64,
-    pub head: Head<'a>,
+    pub head: Head,
 }
 
-impl<'a> Entry<'a> {
-    /// Checks what is stored under the key with this hash.
+impl<'a> Entry<&'a [u8]> {
+    /// Checks what is stored under the key with this hash. That must be a copy, since bytes in
+    /// the file could change afterwards.
     #[inline]
     pub fn check(key_hash: u64, stored: &'a [u8]) -> Result<Self, DiskError> {
         let (kind, body, claimed) = split_trailer(stored)?;
@@ -101,35 +103,49 @@ impl<'a> Entry<'a> {
             Self::Locator(_) => Err(damaged("a locator is in the place of a value")),
         }
     }
+}
 
+impl Entry<Bytes> {
+    /// [`Entry::check`], for an entry that keeps the copy.
+    pub fn check_owned(key_hash: u64, stored: &Bytes) -> Result<Self, DiskError> {
+        Ok(match Entry::check(key_hash, stored)? {
+            Entry::Plain { value, checksum } => {
+                Self::Plain { value: stored.slice_ref(value), checksum }
+            }
+            Entry::Locator(locator) => Self::Locator(locator),
+        })
+    }
+}
+
+impl<Value: AsRef<[u8]>> Entry<Value> {
     /// The checksum of the key and its value, which doesn't depend on where the value lies.
-    pub fn value_checksum(self) -> u64 {
-        match self {
+    pub fn value_checksum(&self) -> u64 {
+        match *self {
             Self::Plain { checksum, .. } | Self::Locator(Locator { checksum, .. }) => checksum,
         }
     }
 
-    pub fn head(self) -> Head<'a> {
+    pub fn head(&self) -> Head {
         match self {
-            Self::Plain { value, .. } => Head::of(value),
+            Self::Plain { value, .. } => Head::of(value.as_ref()),
             Self::Locator(locator) => locator.head,
         }
     }
 }
 
-impl<'a> Locator<'a> {
+impl Locator {
     pub fn encode(&self) -> Vec<u8> {
         let value_bytes = u32::try_from(self.head.value_bytes).expect("no value comes near 4 GiB");
         let (pack, offset) = (self.pack.to_le_bytes(), self.offset.to_le_bytes());
         let (checksum, value_bytes) = (self.checksum.to_le_bytes(), value_bytes.to_le_bytes());
-        [&pack[..], &offset, &checksum, &value_bytes, self.head.bytes].concat()
+        [&pack[..], &offset, &checksum, &value_bytes, self.head.bytes()].concat()
     }
 
-    fn decode(body: &'a [u8]) -> Result<Self, DiskError> {
+    fn decode(body: &[u8]) -> Result<Self, DiskError> {
         Self::parse(body).ok_or_else(|| damaged("a bad locator"))
     }
 
-    fn parse(body: &'a [u8]) -> Option<Self> {
+    fn parse(body: &[u8]) -> Option<Self> {
         let (pack, rest) = body.split_first_chunk()?;
         let (offset, rest) = rest.split_first_chunk()?;
         let (checksum, rest) = rest.split_first_chunk()?;
@@ -139,7 +155,7 @@ impl<'a> Locator<'a> {
             pack: u64::from_le_bytes(*pack),
             offset: u16::from_le_bytes(*offset),
             checksum: u64::from_le_bytes(*checksum),
-            head: Head { bytes, value_bytes },
+            head: Head { value_bytes, ..Head::of(bytes) },
         })
     }
 

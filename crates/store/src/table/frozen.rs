@@ -79,20 +79,16 @@ impl Frozen {
 }
 
 impl Lookup for Frozen {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.lender().get(key)
     }
 
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+    fn head(&self, key: &[u8]) -> Option<Head> {
         self.lender().head(key)
     }
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.lender().lend(keys, bytes_max)
-    }
-
-    fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.lender().copy_out(keys, bytes_max)
     }
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {

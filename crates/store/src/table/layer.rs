@@ -83,11 +83,7 @@ pub(super) fn scan<'a>(
 ) -> Result<(), DiskError> {
     merge(layers, view, from, |key, found| match found {
         Found::Changed(value) => Ok(visit(key, value)),
-        Found::Stored(entry) => {
-            // The value's checksum covers the key, so that is copied first.
-            let key = key.to_vec();
-            Ok(visit(&key, &view.copy_value(&key, entry)?))
-        }
+        Found::Stored(entry) => Ok(visit(key, &view.value(key, entry)?)),
     })
 }
 
@@ -96,7 +92,7 @@ pub(super) fn scan_heads<'a>(
     layers: impl Iterator<Item = &'a Layer>,
     view: &'a View,
     from: &[u8],
-    visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool,
+    visit: &mut dyn FnMut(&[u8], Head) -> bool,
 ) -> Result<(), DiskError> {
     merge(layers, view, from, |key, found| match found {
         Found::Changed(value) => Ok(visit(key, Head::of(value))),
@@ -107,14 +103,14 @@ pub(super) fn scan_heads<'a>(
 #[derive(Clone, Copy)]
 enum Found<'a> {
     Changed(&'a [u8]),
-    Stored(Entry<'a>),
+    Stored(&'a Entry<Bytes>),
 }
 
 fn merge<'a>(
     layers: impl Iterator<Item = &'a Layer>,
     view: &'a View,
     from: &[u8],
-    mut visit: impl FnMut(&'a [u8], Found<'a>) -> Result<bool, DiskError>,
+    mut visit: impl FnMut(&[u8], Found<'_>) -> Result<bool, DiskError>,
 ) -> Result<(), DiskError> {
     let mut layers: Vec<_> = layers.map(|layer| layer.changes_from(from).peekable()).collect();
     let mut stored = view.entries_from(from)?;
@@ -123,7 +119,7 @@ fn merge<'a>(
         let changed = layers.iter_mut().filter_map(|changes| changes.peek().copied());
         // Of equal keys this takes the first, which is the newest.
         let lowest = (changed.map(|(key, value)| (key, value.map(Found::Changed))))
-            .chain(next_stored.map(|(key, entry)| (key, Some(Found::Stored(entry)))))
+            .chain(next_stored.as_ref().map(|(key, entry)| (&key[..], Some(Found::Stored(entry)))))
             .min_by_key(|(key, _)| *key);
         let Some((key, found)) = lowest else { return Ok(()) };
         if !found.map_or(Ok(true), |found| visit(key, found))? {
@@ -132,7 +128,7 @@ fn merge<'a>(
         for changes in &mut layers {
             changes.next_if(|(other, _)| *other == key);
         }
-        if next_stored.is_some_and(|(other, _)| other == key) {
+        if next_stored.as_ref().is_some_and(|(other, _)| other == key) {
             next_stored = stored.next_entry()?;
         }
     }

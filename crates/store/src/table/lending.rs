@@ -19,7 +19,7 @@ use super::residency::{self, Residency};
 use super::view::{Place, View};
 use crate::context::Context;
 use crate::error::require;
-use crate::{DiskError, Fetch, Head, LazyKeys, take_bytes};
+use crate::{DiskError, Fetch, Head, LazyKeys};
 
 /// How many values ahead of the one being copied the next is prefetched. The distance is guessed;
 /// the gain from prefetching is measured (journal/speed.md).
@@ -75,15 +75,15 @@ struct Located {
 }
 
 impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
-    pub fn get(&self, key: &[u8]) -> Option<&'a [u8]> {
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
         let key_hash = xxh3_64(key);
         match (self.changes)(key, key_hash) {
-            Some(value) => value.map(|value| &value[..]),
+            Some(value) => value.cloned(),
             None => self.shared.context.or_stop(self.view.get(key, key_hash)),
         }
     }
 
-    pub fn head(&self, key: &[u8]) -> Option<Head<'a>> {
+    pub fn head(&self, key: &[u8]) -> Option<Head> {
         let key_hash = xxh3_64(key);
         match (self.changes)(key, key_hash) {
             Some(value) => value.map(|value| Head::of(value)),
@@ -101,17 +101,6 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             Ok(located.values)
         });
         self.shared.context.or_stop(values)
-    }
-
-    pub fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        let copy = |key: &&[u8]| {
-            let key_hash = xxh3_64(key);
-            match (self.changes)(key, key_hash) {
-                Some(value) => value.cloned(),
-                None => self.shared.context.or_stop(self.view.copy(key, key_hash)),
-            }
-        };
-        take_bytes(keys.iter().map(copy), bytes_max)
     }
 
     /// What must be read from the disk before [`Lender::lend`] can do without it.
@@ -254,7 +243,7 @@ fn copy_misplaced(
     let (mut position, mut bytes) = (0, 0);
     while position < values.len() && bytes < bytes_max {
         if let Some(wanted) = misplaced.next_if(|wanted| wanted.position == position) {
-            values[position] = view.copy(keys[position], wanted.key_hash)?;
+            values[position] = view.get(keys[position], wanted.key_hash)?;
         }
         bytes += values[position].as_ref().map_or(0, Bytes::len);
         position += 1;

@@ -219,20 +219,16 @@ impl FileTable {
 }
 
 impl Lookup for FileTable {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.lender().get(key)
     }
 
-    fn head(&self, key: &[u8]) -> Option<Head<'_>> {
+    fn head(&self, key: &[u8]) -> Option<Head> {
         self.lender().head(key)
     }
 
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
         self.lender().lend(keys, bytes_max)
-    }
-
-    fn copy_out(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.lender().copy_out(keys, bytes_max)
     }
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
@@ -254,7 +250,7 @@ impl Table for FileTable {
         self.frozen.insert(Arc::new(self.frozen_with(open))).clone()
     }
 
-    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head<'_>) -> bool) {
+    fn scan_heads(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], Head) -> bool) {
         self.shared.context.or_stop(layer::scan_heads(self.layers(), &self.view, from, visit));
     }
 

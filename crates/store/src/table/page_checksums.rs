@@ -1,9 +1,9 @@
 //! The number and the checksum of each page of one commit's tree, kept in memory.
 //!
 //! LMDB has no checksums of pages, and those of our values can't show that a pair is missing or old.
-//! So searches take page numbers from here, and compare each leaf with its checksum: what they find
-//! in it is then what this commit holds. Reads don't check branches, since a damaged one can only
-//! lead to the wrong leaf, which `view` notices.
+//! So searches take page numbers from here, and compare a copy of each page with its checksum: what
+//! they find in a leaf is then what this commit holds. A branch that was damaged before its checksum
+//! was taken can only lead to the wrong leaf, which `view` notices.
 //!
 //! The checksums are taken at open, and after each commit for the pages that it wrote. Damage must
 //! not get in that way. So the pages that a commit replaced must still match their checksums, and
@@ -45,10 +45,10 @@ impl ExpectedPage {
         self.children.is_none()
     }
 
-    /// The page, after comparing it with its checksum.
-    pub fn read_checked<'a>(&self, pages: &'a Pages) -> Result<Page<'a>, DiskError> {
-        let page = Page::read(pages, self.number, self.is_leaf())?;
-        require(checksum(page.bytes) == self.checksum, "a page doesn't match its checksum")?;
+    /// A copy of the page, which has been compared with its checksum.
+    pub fn read_checked(&self, pages: &Pages) -> Result<Page, DiskError> {
+        let page = Page::copy(pages, self.number, self.is_leaf())?;
+        require(checksum(&page.bytes) == self.checksum, "a page doesn't match its checksum")?;
         Ok(page)
     }
 }
@@ -98,8 +98,8 @@ impl Earlier<'_> {
         }
         let (mut written, mut child_numbers) = (Vec::new(), Vec::new());
         for (&number, _) in numbers.iter().zip(&kept).filter(|(_, kept)| kept.is_none()) {
-            let page = Page::read(pages, number, height == 0)?;
-            written.push((number, checksum(page.bytes), page.node_count()));
+            let page = Page::copy(pages, number, height == 0)?;
+            written.push((number, checksum(&page.bytes), page.node_count()));
             if height == 0 {
                 self.digest = self.digest.wrapping_add(page.digest()?);
             } else {

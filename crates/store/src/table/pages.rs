@@ -11,6 +11,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Mutex;
 
+use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, RoTxn, WithoutTls};
 use rustix::mm::{Advice, madvise};
@@ -69,7 +70,13 @@ impl Pages {
         Ok(Self { meta, map_start, end, _pin: Mutex::new(pin) })
     }
 
-    /// Reading the result may wait for the disk.
+    /// The bytes of a span, where later damage to the file can't reach them.
+    pub fn copy(&self, span: Span) -> Result<Bytes, DiskError> {
+        self.read(span).map(Bytes::copy_from_slice)
+    }
+
+    /// Reading the result may wait for the disk. Damage may change it at any time, so it is only to
+    /// be copied or prefetched.
     #[inline]
     pub fn read(&self, span: Span) -> Result<&[u8], DiskError> {
         require(span.start <= span.end && span.end <= self.end, "the table points past its end")?;

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::{self, Layer};
@@ -50,10 +51,10 @@ impl FileSnapshot {
 }
 
 impl Snapshot for FileSnapshot {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
         let key_hash = xxh3_64(key);
         match self.layers.iter().find_map(|layer| layer.get(key, key_hash)) {
-            Some(value) => value.map(|value| &value[..]),
+            Some(value) => value.cloned(),
             None => self.context.or_stop(self.view.get(key, key_hash)),
         }
     }

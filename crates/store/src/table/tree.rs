@@ -2,12 +2,14 @@
 //!
 //! LMDB's own cursors don't say which page they will touch next, so they can't be kept from waiting
 //! for the disk. They also trust their pages, and each belongs to one thread. This one checks every
-//! bound, so a bad page is reported as damage. It takes page numbers from `page_checksums`, and
-//! compares each leaf of pairs with its checksum there. `view` compares those of values.
+//! bound, so a bad page is reported as damage. It takes page numbers from `page_checksums`, copies each
+//! page, and compares the copy with its checksum there. `view` compares those of values.
 //!
 //! Like `lmdb_format`, it knows version 1 of LMDB's format, without duplicates or named trees.
 
 use std::cmp::Ordering;
+
+use bytes::Bytes;
 
 use super::format::{Entry, NODE_HEADER_BYTES, NodeHeader, Space};
 use super::lmdb_format::{BRANCH_PAGE, DEPTH_MAX, LEAF_PAGE, PAGE_HEADER_BYTES};
@@ -19,31 +21,32 @@ use crate::error::{damaged, require};
 /// A leaf's node has this flag if it stores only the number of the first page of its value.
 const ON_OWN_PAGES: u16 = 1;
 
-/// A branch or a leaf: a header, and then the offsets of its nodes, in the order of their names.
-#[derive(Clone, Copy)]
-pub(super) struct Page<'a> {
-    pub bytes: &'a [u8],
+/// A copy of a branch or a leaf: a header, and then the offsets of its nodes, in the order of their
+/// names.
+#[derive(Clone)]
+pub(super) struct Page {
+    pub bytes: Bytes,
     start: u64,
-    offsets: &'a [[u8; 2]],
+    node_count: usize,
 }
 
 /// One node of a leaf.
-#[derive(Clone, Copy)]
-pub(super) struct Node<'a> {
-    pub name: &'a [u8],
+pub(super) struct Node {
+    pub name: Bytes,
     /// Where the node begins.
     pub start: u64,
     /// Where its body and trailer are.
     pub stored: Span,
-    /// Whether they have pages of their own. Those stay put, while a leaf moves at each change.
-    pub is_on_own_pages: bool,
+    /// Their copy, unless they have pages of their own. Those stay put, while a leaf moves at each
+    /// change.
+    pub in_leaf: Option<Bytes>,
 }
 
 /// A place in a leaf, which may be just after its last node.
 #[derive(Clone)]
 pub(super) struct Cursor<'a> {
     pages: &'a Pages,
-    leaf: Page<'a>,
+    leaf: Page,
     root: &'a ExpectedPage,
     /// The place taken in each page from the root to the leaf.
     path: [u16; DEPTH_MAX],
@@ -74,26 +77,27 @@ impl<'a> Sought<'a> {
     }
 }
 
-impl<'a> Page<'a> {
+impl Page {
     fn span(pages: &Pages, number: u32) -> Span {
         Span::at(u64::from(number) * pages.meta.page_bytes as u64, pages.meta.page_bytes)
     }
 
-    pub fn read(pages: &'a Pages, number: u32, is_leaf: bool) -> Result<Self, DiskError> {
+    pub fn copy(pages: &Pages, number: u32, is_leaf: bool) -> Result<Self, DiskError> {
         let (span, kind) =
             (Self::span(pages, number), if is_leaf { LEAF_PAGE } else { BRANCH_PAGE });
-        let (bytes, start) = (pages.read(span)?, span.start);
+        let (bytes, start) = (pages.copy(span)?, span.start);
         let field = |at: usize| u16::from_ne_bytes([bytes[at], bytes[at + 1]]);
-        let offsets = bytes.get(PAGE_HEADER_BYTES..field(12).into()).unwrap_or(&[]).as_chunks().0;
+        let node_count = bytes.get(PAGE_HEADER_BYTES..field(12).into()).unwrap_or(&[]).len() / 2;
         let is_sound = bytes[..8] == u64::from(number).to_ne_bytes() && field(10) == kind;
-        require(is_sound && !offsets.is_empty(), "a page has a bad header")?;
-        Ok(Self { bytes, start, offsets })
+        require(is_sound && node_count > 0, "a page has a bad header")?;
+        Ok(Self { bytes, start, node_count })
     }
 
     /// A node's header, its name, and the rest of the page.
     #[inline]
-    fn parts(&self, place: usize) -> Result<(NodeHeader, &'a [u8], &'a [u8]), DiskError> {
-        let parts = self.offsets.get(place).and_then(|offset| {
+    fn parts(&self, place: usize) -> Result<(NodeHeader, &[u8], &[u8]), DiskError> {
+        let offsets = &self.bytes[PAGE_HEADER_BYTES..].as_chunks().0[..self.node_count];
+        let parts = offsets.get(place).and_then(|offset| {
             let node = self.bytes.get(usize::from(u16::from_ne_bytes(*offset))..)?;
             let (header, rest) = NodeHeader::parse(node)?;
             let (name, rest) = rest.split_at_checked(header.name_bytes)?;
@@ -110,7 +114,7 @@ impl<'a> Page<'a> {
         sought: &Sought,
         is_before: fn(Ordering) -> bool,
     ) -> Result<usize, DiskError> {
-        let mut high = self.offsets.len();
+        let mut high = self.node_count;
         while low < high {
             let middle = low.midpoint(high);
             if is_before(sought.order_of(self.parts(middle)?.1)) {
@@ -123,7 +127,7 @@ impl<'a> Page<'a> {
     }
 
     pub fn node_count(&self) -> usize {
-        self.offsets.len()
+        self.node_count
     }
 
     /// Adds the page numbers in a branch to `numbers`.
@@ -153,9 +157,7 @@ impl<'a> Page<'a> {
 /// Which child of a branch a search goes to. A branch's first name is empty, and stands for
 /// everything below its second.
 fn child_place(pages: &Pages, branch: &ExpectedPage, sought: &Sought) -> Result<usize, DiskError> {
-    let page = Page::read(pages, branch.number, false)?;
-    require(page.node_count() == branch.children().len(), "a page has a bad header")?;
-    Ok(page.search(1, sought, Ordering::is_le)? - 1)
+    Ok(branch.read_checked(pages)?.search(1, sought, Ordering::is_le)? - 1)
 }
 
 /// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
@@ -180,7 +182,7 @@ pub(super) fn is_search_cached(
         (siblings, place) = (page.children(), child_place(pages, page, &sought)?);
         page = &siblings[place];
     }
-    let leaf = Page::read(pages, page.number, true)?;
+    let leaf = page.read_checked(pages)?;
     let beside = match leaf.search(0, &sought, Ordering::is_lt)? {
         0 if sought.order_of(leaf.parts(0)?.1).is_ne() => place.checked_sub(1),
         end if end == leaf.node_count() => Some(place + 1),
@@ -203,34 +205,34 @@ impl<'a> Cursor<'a> {
             let place = child_place(pages, page, &sought)?;
             (path[level], page, level) = (place as u16, &page.children()[place], level + 1);
         }
-        let leaf = match space {
-            // Whatever this leads to is compared with the checksum in a locator.
-            Space::Packs => Page::read(pages, page.number, true)?,
-            Space::Pairs | Space::Summary => page.read_checked(pages)?,
-        };
+        let leaf = page.read_checked(pages)?;
         path[level] = leaf.search(0, &sought, Ordering::is_lt)? as u16;
         Ok(Self { pages, leaf, root, path })
     }
 
     /// The node at this place, after moving on to the next leaf if this one has ended.
-    pub fn node(&mut self) -> Result<Node<'a>, DiskError> {
-        if self.place() >= self.leaf.offsets.len() {
+    pub fn node(&mut self) -> Result<Node, DiskError> {
+        if self.place() >= self.leaf.node_count {
             require(self.change_leaf(Ordering::Greater)?, "the table ends early")?;
         }
         let (header, name, rest) = self.leaf.parts(self.place())?;
         let name_end = self.leaf.start + (self.leaf.bytes.len() - rest.len()) as u64;
-        let stored_start = match (header.flags, rest.first_chunk()) {
-            (0, _) if rest.len() >= header.size as usize => name_end,
-            (ON_OWN_PAGES, Some(page)) => u64::from_ne_bytes(*page)
-                .saturating_mul(self.pages.meta.page_bytes as u64)
-                .saturating_add(PAGE_HEADER_BYTES as u64),
+        let (stored_start, in_leaf) = match (header.flags, rest.first_chunk()) {
+            (0, _) if rest.len() >= header.size as usize => {
+                (name_end, Some(self.leaf.bytes.slice_ref(&rest[..header.size as usize])))
+            }
+            (ON_OWN_PAGES, Some(page)) => {
+                let page_bytes = self.pages.meta.page_bytes as u64;
+                let start = u64::from_ne_bytes(*page).saturating_mul(page_bytes);
+                (start.saturating_add(PAGE_HEADER_BYTES as u64), None)
+            }
             _ => return Err(damaged("a node is corrupt")),
         };
         Ok(Node {
-            name,
+            name: self.leaf.bytes.slice_ref(name),
             start: name_end - (NODE_HEADER_BYTES + name.len()) as u64,
             stored: Span::at(stored_start, header.size as usize),
-            is_on_own_pages: header.flags == ON_OWN_PAGES,
+            in_leaf,
         })
     }
 

@@ -1,7 +1,8 @@
 //! The pairs of one commit, each checked as it is read.
 //!
-//! Every leaf is compared with the checksum that this commit gave it, and every packed value with
-//! the one in its locator. So a pair that is found is neither damaged nor old.
+//! Every page is compared with the checksum that this commit gave it, and every packed value with
+//! the one in its locator. So a pair that is found is neither damaged nor old. Each is copied first,
+//! and only the copy is checked and used, since the file may go bad at any time.
 //!
 //! A key counts as absent only if its two neighbours in the tree are sound and lie on either side
 //! of it, since a damaged branch leaves a search between the wrong two. A neighbour is a small value
@@ -12,12 +13,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::format::{Entry, Frame, Kind, Locator, Space, checksum};
+use super::format::{Entry, Frame, Locator, Space};
 use super::location_cache::LocationCache;
 use super::page_checksums::ExpectedPage;
 use super::pages::{Pages, Span};
 use super::tree::{self, Cursor, Node};
-use crate::error::require;
+use crate::error::{damaged, require};
 use crate::{DiskError, Head};
 
 /// The file as of one commit. Any thread may read it.
@@ -38,37 +39,30 @@ pub(super) struct Place {
     pub stays: bool,
 }
 
+/// A pair's node, and what it stores.
+type Found = (Node, Entry<Bytes>);
+/// A key, and what is stored under it.
+type Pair = (Bytes, Entry<Bytes>);
+
 /// A scan of a view.
 pub(super) struct Entries<'a> {
     view: &'a View,
     cursor: Cursor<'a>,
-    previous_key: &'a [u8],
+    previous_key: Bytes,
 }
 
 impl View {
-    pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<&[u8]>, DiskError> {
-        self.find(key, key_hash)?.map(|(_, entry)| self.value(key, entry)).transpose()
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<Bytes>, DiskError> {
+        self.find(key, key_hash)?.map(|(_, entry)| self.value(key, &entry)).transpose()
     }
 
-    /// The same value, where later damage to the file can't reach it.
-    pub fn copy(&self, key: &[u8], key_hash: u64) -> Result<Option<Bytes>, DiskError> {
-        self.find(key, key_hash)?.map(|(_, entry)| self.copy_value(key, entry)).transpose()
-    }
-
-    /// Copies the value that an entry holds or locates, and checks the copy.
-    pub fn copy_value(&self, key: &[u8], entry: Entry<'_>) -> Result<Bytes, DiskError> {
-        let copy = Bytes::copy_from_slice(self.value(key, entry)?);
-        let is_sound = checksum(Kind::Plain, xxh3_64(key), &copy) == entry.value_checksum();
-        require(is_sound, "a value changed while it was being read").map(|()| copy)
-    }
-
-    pub fn head(&self, key: &[u8], key_hash: u64) -> Result<Option<Head<'_>>, DiskError> {
+    pub fn head(&self, key: &[u8], key_hash: u64) -> Result<Option<Head>, DiskError> {
         Ok(self.find(key, key_hash)?.map(|(_, entry)| entry.head()))
     }
 
     /// Searches the tree, and doesn't touch a packed value.
     pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Place>, DiskError> {
-        let place = |(node, entry): (Node, Entry)| match entry {
+        let place = |(node, entry): Found| match entry {
             Entry::Locator(locator) => self.place_in_pack(key, &locator),
             Entry::Plain { checksum, .. } => {
                 let frame = Span { start: node.start, end: node.stored.end };
@@ -112,11 +106,13 @@ impl View {
     }
 
     /// The value that an entry holds or locates.
-    pub fn value<'a>(&'a self, key: &[u8], entry: Entry<'a>) -> Result<&'a [u8], DiskError> {
+    pub fn value(&self, key: &[u8], entry: &Entry<Bytes>) -> Result<Bytes, DiskError> {
         match entry {
-            Entry::Plain { value, .. } => Ok(value),
+            // A slice would keep the copy of its whole leaf in memory.
+            Entry::Plain { value, .. } => Ok(Bytes::copy_from_slice(value)),
             Entry::Locator(locator) => {
-                locator.check_frame(key, self.pages.read(self.place_in_pack(key, &locator)?.frame)?)
+                let frame = self.pages.copy(self.place_in_pack(key, locator)?.frame)?;
+                Ok(frame.slice_ref(locator.check_frame(key, &frame)?))
             }
         }
     }
@@ -124,46 +120,12 @@ impl View {
     pub fn entries_from(&self, from: &[u8]) -> Result<Entries<'_>, DiskError> {
         let mut cursor = Cursor::seek(&self.pages, &self.root, Space::Pairs, from)?;
         // The search for the start can be misled like any other.
-        self.entry_at(&mut cursor, from, xxh3_64(from))?;
-        Ok(Entries { view: self, cursor, previous_key: &[] })
+        entry_at(&mut cursor, from, xxh3_64(from))?;
+        Ok(Entries { view: self, cursor, previous_key: Bytes::new() })
     }
 
-    fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<(Node<'_>, Entry<'_>)>, DiskError> {
-        self.entry_at(&mut Cursor::seek(&self.pages, &self.root, Space::Pairs, key)?, key, key_hash)
-    }
-
-    /// What a search for `key` has found, if it ended at `cursor`.
-    fn entry_at<'a>(
-        &'a self,
-        cursor: &mut Cursor<'a>,
-        key: &[u8],
-        key_hash: u64,
-    ) -> Result<Option<(Node<'a>, Entry<'a>)>, DiskError> {
-        let above = cursor.node()?;
-        if above.name.split_first() == Some((&(Space::Pairs as u8), key)) {
-            return Ok(Some((above, self.check(above, key_hash)?)));
-        }
-        let is_above = self.checked_pair(above)?.is_none_or(|(other, _)| other > key);
-        let mut cursor = cursor.clone();
-        let is_below = !cursor.step_back()?
-            || self.checked_pair(cursor.node()?)?.is_some_and(|(other, _)| other < key);
-        require(is_above && is_below, "the table's keys are corrupt").map(|()| None)
-    }
-
-    fn check(&self, node: Node, key_hash: u64) -> Result<Entry<'_>, DiskError> {
-        require(!node.is_on_own_pages, "a pair is outside its leaf")?;
-        Entry::check(key_hash, self.pages.read(node.stored)?)
-    }
-
-    /// A node's key and entry; none for the summary, which follows the last pair.
-    fn checked_pair<'a>(
-        &'a self,
-        node: Node<'a>,
-    ) -> Result<Option<(&'a [u8], Entry<'a>)>, DiskError> {
-        let (space, key) = Space::split(node.name)?;
-        require(space != Space::Packs, "the table's keys are corrupt")?;
-        let entry = self.check(node, xxh3_64(key))?;
-        Ok((space == Space::Pairs).then_some((key, entry)))
+    fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<Found>, DiskError> {
+        entry_at(&mut Cursor::seek(&self.pages, &self.root, Space::Pairs, key)?, key, key_hash)
     }
 
     fn place_in_pack(&self, key: &[u8], locator: &Locator) -> Result<Place, DiskError> {
@@ -171,19 +133,45 @@ impl View {
         let pack = Cursor::seek(&self.pages, &self.root, Space::Packs, &number)?.node()?;
         let start = pack.stored.start.saturating_add(locator.offset.into());
         let frame = Span::at(start, Frame::bytes(key.len(), locator.head.value_bytes));
-        let is_found = Space::split(pack.name)? == (Space::Packs, &number[..]);
+        let is_found = Space::split(&pack.name)? == (Space::Packs, &number[..]);
         require(is_found && frame.end <= pack.stored.end, "a pack is missing")?;
-        Ok(Place { frame, checksum: locator.checksum, stays: pack.is_on_own_pages })
+        Ok(Place { frame, checksum: locator.checksum, stays: pack.in_leaf.is_none() })
     }
 }
 
-impl<'a> Entries<'a> {
+/// What a search for `key` has found, if it ended at `cursor`.
+fn entry_at(cursor: &mut Cursor, key: &[u8], key_hash: u64) -> Result<Option<Found>, DiskError> {
+    let above = cursor.node()?;
+    if above.name.split_first() == Some((&(Space::Pairs as u8), key)) {
+        return check(&above, key_hash).map(|entry| Some((above, entry)));
+    }
+    let is_above = checked_pair(&above)?.is_none_or(|(other, _)| other > key);
+    let mut cursor = cursor.clone();
+    let is_below = !cursor.step_back()?
+        || checked_pair(&cursor.node()?)?.is_some_and(|(other, _)| other < key);
+    require(is_above && is_below, "the table's keys are corrupt").map(|()| None)
+}
+
+fn check(node: &Node, key_hash: u64) -> Result<Entry<Bytes>, DiskError> {
+    let stored = node.in_leaf.as_ref().ok_or_else(|| damaged("a pair is outside its leaf"))?;
+    Entry::check_owned(key_hash, stored)
+}
+
+/// None for the summary, which follows the last pair.
+fn checked_pair(node: &Node) -> Result<Option<Pair>, DiskError> {
+    let (space, key) = Space::split(&node.name)?;
+    require(space != Space::Packs, "the table's keys are corrupt")?;
+    let entry = check(node, xxh3_64(key))?;
+    Ok((space == Space::Pairs).then(|| (node.name.slice_ref(key), entry)))
+}
+
+impl Entries<'_> {
     /// Asks the kernel for the next `bytes` of values, without touching them. They may lie all
     /// over the file, so a scan would otherwise wait for the disk once for each.
     pub fn prefetch(mut self, mut bytes: usize) -> Result<(), DiskError> {
         while let Some((key, entry)) = self.next_entry()? {
             if let Entry::Locator(locator) = entry {
-                self.view.pages.read_ahead(self.view.place_in_pack(key, &locator)?.frame);
+                self.view.pages.read_ahead(self.view.place_in_pack(&key, &locator)?.frame);
             }
             let Some(left) = bytes.checked_sub(key.len() + entry.head().value_bytes) else { break };
             bytes = left;
@@ -192,12 +180,12 @@ impl<'a> Entries<'a> {
     }
 
     /// Not to be called again after it has returned none.
-    pub fn next_entry(&mut self) -> Result<Option<(&'a [u8], Entry<'a>)>, DiskError> {
-        let Some((key, entry)) = self.view.checked_pair(self.cursor.node()?)? else {
+    pub fn next_entry(&mut self) -> Result<Option<Pair>, DiskError> {
+        let Some((key, entry)) = checked_pair(&self.cursor.node()?)? else {
             return Ok(None);
         };
         self.cursor.step_forward();
-        let previous_key = std::mem::replace(&mut self.previous_key, key);
+        let previous_key = std::mem::replace(&mut self.previous_key, key.clone());
         require(previous_key < key, "the table's keys are out of order")?;
         Ok(Some((key, entry)))
     }

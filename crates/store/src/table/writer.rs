@@ -121,11 +121,11 @@ impl Writer {
             for key in groups.iter().flatten().map(|key| &**key) {
                 let key_hash = xxh3_64(key);
                 let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
-                    Some(value) => value.map(|value| &value[..]),
+                    Some(value) => value.cloned(),
                     None => before.get(key, key_hash)?,
                 };
                 if let Some(value) = value {
-                    commit.put_packed(key, value)?;
+                    commit.put_packed(key, &value)?;
                     packed.insert(key);
                 }
             }

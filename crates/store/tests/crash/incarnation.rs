@@ -128,7 +128,9 @@ impl Incarnation {
         let allowed = self.shared.allowed.lock().unwrap().clone();
         assert!(allowed.logs.iter().any(|log| **log == self.log), "the log has lost a write");
         assert!(allowed.tables.iter().any(|it| **it == self.table), "the table has lost a write");
-        assert!(self.table.iter().all(|(key, value)| disk.table.get(key) == Some(value)));
+        assert!(
+            self.table.iter().all(|(key, value)| disk.table.get(key).as_deref() == Some(value))
+        );
         self.disk = Some(disk);
         // A replica tells its peers that it has whatever it recovered.
         self.acknowledge()

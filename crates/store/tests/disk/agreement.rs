@@ -29,7 +29,7 @@ impl Twins {
         match self.random.random_range(0..2000) {
             0..900 => self.both(|disk| disk.table.put(&key, value.clone())),
             900..1300 => self.both(|disk| disk.table.delete(&key)),
-            1300..1700 => drop(self.both(|disk| disk.table.get(&key).map(<[u8]>::to_vec))),
+            1300..1700 => drop(self.both(|disk| disk.table.get(&key))),
             1700..1800 => drop(self.both(|disk| collect(9, |visit| disk.table.scan(&key, visit)))),
             1800..1830 => drop(self.both(|disk| disk.table.checkpoint())),
             1830..1835 => self.both(checkpoint),
@@ -182,5 +182,5 @@ fn a_simulated_crash_keeps_only_the_oldest_writes() {
     hardware.sync_all();
     let mut disk = hardware.open();
     assert_eq!(disk.log.recover().state, Some("two".into()));
-    assert_eq!(disk.table.get(b"key"), Some(&b"one"[..]));
+    assert_eq!(disk.table.get(b"key").as_deref(), Some(&b"one"[..]));
 }

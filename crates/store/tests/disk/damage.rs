@@ -116,7 +116,7 @@ fn damage_at_random(log_entries: u64, runs: u64, is_target: impl Fn(&Path) -> bo
                     "seed {seed}: damage was served"
                 );
                 assert!(
-                    pairs.iter().all(|(key, value)| disk.table.get(key) == Some(value)),
+                    pairs.iter().all(|(key, value)| disk.table.get(key).as_deref() == Some(value)),
                     "seed {seed}"
                 );
                 // Damage to the list of free pages would show only after more writes.

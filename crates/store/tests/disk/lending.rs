@@ -39,7 +39,7 @@ fn a_batch_agrees_with_single_reads_and_stops_at_its_limit() {
     disk.table.put(&[7], b"not checkpointed".to_vec());
     disk.table.delete(&[8]);
     let keys: [&[u8]; 6] = [&[99], &[7], &[8], b"absent", &[0], &[1]];
-    let singly = keys.map(|key| disk.table.get(key).map(Bytes::copy_from_slice));
+    let singly = keys.map(|key| disk.table.get(key));
 
     assert_eq!(disk.table.lend(&keys, usize::MAX), singly);
     assert_eq!(disk.table.lend(&keys, 99 * 50 + 1), singly[..2]);
@@ -56,7 +56,7 @@ fn a_batch_of_large_values_and_odd_keys_agrees_with_single_reads() {
     let mut keys: Vec<_> = keys.iter().map(Vec::as_slice).collect();
     keys.extend([&[][..], &[0xff; 600]]);
 
-    let singly = keys.iter().map(|key| disk.table.get(key).map(Bytes::copy_from_slice));
+    let singly = keys.iter().map(|key| disk.table.get(key));
     assert!(disk.table.lend(&keys, usize::MAX).into_iter().eq(singly));
 }
 
@@ -191,9 +191,7 @@ fn damage_after_its_check_does_not_reach_a_value_that_was_read() {
     }
 }
 
-// Expected to fail: bug 91.
 #[test]
-#[should_panic(expected = "a head is damaged")]
 fn damage_after_its_check_does_not_reach_a_head_that_was_read() {
     use std::os::unix::fs::FileExt;
 
@@ -209,5 +207,40 @@ fn damage_after_its_check_does_not_reach_a_head_that_was_read() {
     let head = disk.table.head(b"key").unwrap();
     let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
     file.write_all_at(b"T", at as u64).unwrap();
-    assert!(std::hint::black_box(head.bytes) == b"the head", "a head is damaged");
+    assert!(std::hint::black_box(head.bytes()) == b"the head", "a head is damaged");
+}
+
+/// The pairs share a leaf, so the later ones are decoded after its check, and after the damage.
+#[test]
+fn damage_after_its_check_does_not_reach_listed_keys_or_single_values() {
+    use std::os::unix::fs::FileExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let mut disk = open(folder.path()).unwrap();
+    let pairs = [(b"spoil 1", 20), (b"spoil 2", 5000), (b"spoil 3", 20)]
+        .map(|(key, bytes)| (key.to_vec(), [&b"spoil me"[..], &vec![7; bytes]].concat()));
+    pairs.iter().for_each(|(key, value)| disk.table.put(key, value.clone()));
+    checkpoint(&mut disk);
+    drop(disk);
+    let mut disk = open(folder.path()).unwrap();
+    let path = folder.path().join("current/table-1");
+    let bytes = std::fs::read(&path).unwrap();
+    let places = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"spoil")));
+    let file = std::fs::OpenOptions::new().write(true).open(path).unwrap();
+    let write = |byte| places.iter().for_each(|&at| file.write_all_at(byte, at as u64).unwrap());
+
+    let snapshot = disk.table.snapshot();
+    for (key, value) in &pairs {
+        let read = [disk.table.get(key), snapshot.get(key)];
+        write(b"S");
+        assert!(read.iter().all(|it| it.as_deref() == Some(value)), "a value is damaged");
+        write(b"s");
+    }
+    let mut listed = Vec::new();
+    disk.table.scan_heads(b"spoil", &mut |key, head| {
+        write(b"S");
+        listed.push((key.to_vec(), head.bytes().starts_with(b"spoil me")));
+        true
+    });
+    assert_eq!(listed, pairs.map(|(key, _)| (key, true)));
 }

@@ -96,7 +96,7 @@ impl Run {
             let key = &self.key(number);
             let value = self.expected.get(key).map(Vec::as_slice);
             check("lend", &|| table.lend(&[key], usize::MAX)[0].as_deref() == value)?;
-            check("get", &|| table.get(key) == value)?;
+            check("get", &|| table.get(key).as_deref() == value)?;
             check("head", &|| table.head(key) == value.map(huddle_store::Head::of))?;
             check("scan", &|| {
                 let found = collect(3, |visit| table.scan(key, visit));

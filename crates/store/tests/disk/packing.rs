@@ -40,7 +40,7 @@ fn steady_overwrites_keep_every_value_in_far_less_than_a_page() {
     }
 
     for (item, round) in (0..ITEMS).zip(rounds) {
-        assert_eq!(disk.table.get(&item.to_be_bytes()), Some(&value(item, round)[..]));
+        assert_eq!(disk.table.get(&item.to_be_bytes()).as_deref(), Some(&value(item, round)[..]));
     }
     let item_bytes = table_bytes(folder.path()) / u64::from(ITEMS);
     assert!(item_bytes < 3400, "{item_bytes} bytes an item");

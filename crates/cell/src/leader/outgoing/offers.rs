@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::leader::incoming::share_bytes;
 use crate::leader::retry::{Retry, RetryTimer};
-use crate::state::{ItemKey, Record, State, charge_bytes};
+use crate::state::offered_bytes;
 
 /// After this many unanswered tries an offer is given up, which frees its permits. Guessed.
 const TRIES_MAX: u32 = 5;
@@ -95,11 +95,9 @@ fn offered_items(context: &Context, items: &[(Bytes, PlacementTag)]) -> Vec<Offe
             probe::hit("cell: an offer had outgrown its move");
             break;
         }
-        let record = State::copy_of_record(table, ItemKey::new(key));
-        if let Some(mut item) = record.as_deref().map(Record::decode).and_then(Record::owned) {
-            bytes += charge_bytes(key, item.value);
-            item.epoch = context.state.lifted(item.epoch);
-            offered.push(item.into_offered(key.clone(), *tag));
+        if let Some(item) = context.state.offered(table, key, *tag) {
+            bytes += offered_bytes(&item);
+            offered.push(item);
         }
     }
     offered

@@ -122,10 +122,8 @@ impl Cluster {
             Payload::Slots(Handover { slots: SLOTS, reserve_bytes: 99 })
         } else {
             self.moves += 1;
-            let item = State::record(self.state(source).1, ItemKey::new(KEY))?.owned()?;
-            Payload::Items(vec![
-                item.into_offered(Bytes::from_static(KEY), PlacementTag::default()),
-            ])
+            let ((state, table), key) = (self.state(source), Bytes::from_static(KEY));
+            Payload::Items(vec![state.offered(table, &key, PlacementTag::default())?])
         };
         let stage = Step::Stage { source, offer: OfferId(0), payload, room_bytes: ROOM_BYTES };
         self.may_propose(target, stage);
@@ -173,14 +171,15 @@ impl Cluster {
     /// What a cell answers: a value or its absence, or where to ask.
     fn ask(&self, cell: CellId, proof: Option<MoveId>) -> Result<Option<u8>, Redirect> {
         let (state, table) = self.state(cell);
-        match state.find(table, ItemKey::new(KEY), proof) {
-            Location::Owned(item) | Location::Released(_, item) => {
-                let value = item.value.filter(|value| !is_placeholder(value));
-                Ok(value.map(|value| Stored::parse(value).payload[0]))
-            }
-            Location::Absent => Ok(None),
-            Location::Elsewhere(redirect) => Err(redirect),
-        }
+        let record = State::copy_of_record(table, ItemKey::new(KEY));
+        let owned = record.as_deref().map(Record::decode).and_then(Record::owned);
+        let item = match (owned, state.find_unowned(table, ItemKey::new(KEY), proof)) {
+            (Some(item), _) | (None, Location::Released(_, item)) => item,
+            (None, Location::Absent) => return Ok(None),
+            (None, Location::Elsewhere(redirect)) => return Err(redirect),
+        };
+        let value = item.value.filter(|value| !is_placeholder(value));
+        Ok(value.map(|value| Stored::parse(value).payload[0]))
     }
 
     fn home(&self) -> Option<CellId> {
@@ -194,7 +193,8 @@ impl Cluster {
 
     fn has_one_owner(&self) -> bool {
         let key = ItemKey::new(KEY);
-        let holds = |cell| State::record(self.state(cell).1, key).and_then(Record::owned).is_some();
+        let holds =
+            |cell| State::header(self.state(cell).1, key).is_some_and(|it| it.owned().is_some());
         let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();

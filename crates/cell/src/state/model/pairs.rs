@@ -10,8 +10,8 @@ use huddle_store::{Snapshot, Table, Ticket, Visitor};
 pub(super) struct Pairs(BTreeMap<Bytes, Bytes>);
 
 impl huddle_store::Lookup for Pairs {
-    fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        self.0.get(key).map(|value| &value[..])
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
     }
 }
 
