@@ -245,6 +245,11 @@ pub trait Table: Lookup {
         false
     }
 
+    /// Where the table's file has the value of `key`, as of its last commit. It is for tests of packing.
+    fn file_offset(&self, _key: &[u8]) -> Option<u64> {
+        None
+    }
+
     /// Freezes a view of the table as it is now.
     fn snapshot(&mut self) -> Box<dyn Snapshot>;
     /// The keys that were set or deleted since the last call, if that call had `keep_tracking`,

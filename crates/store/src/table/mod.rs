@@ -44,6 +44,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
 use self::frozen::{Frozen, OpenChanges};
@@ -304,6 +305,11 @@ impl Table for FileTable {
     fn is_short_of_space(&self) -> bool {
         Space::measure(&self.shared.context.lock, &self.view.pages.meta, self.unsynced_bytes())
             .is_some_and(Space::is_short)
+    }
+
+    fn file_offset(&self, key: &[u8]) -> Option<u64> {
+        let place = self.shared.context.or_stop(self.view.locate(key, xxh3_64(key)))?;
+        Some(place.frame.start)
     }
 
     fn snapshot(&mut self) -> Box<dyn Snapshot> {

@@ -1,6 +1,6 @@
 //! Values that share packs are still overwritten and deleted one by one, and their space comes back.
 
-use huddle_store::Lookup;
+use huddle_store::{Lookup, Table};
 use rand::SeedableRng;
 
 use super::*;
@@ -71,11 +71,11 @@ fn lend(table: &dyn Lookup, items: &[u32]) -> Vec<Option<Bytes>> {
     table.lend(&keys.iter().map(|key| &key[..]).collect::<Vec<_>>(), usize::MAX)
 }
 
-/// Reads a set, and counts the places where it lies. `get` points into the file's memory map.
-fn pieces(table: &dyn Lookup, items: &[u32]) -> usize {
+/// Reads a set, and counts the places where it lies.
+fn pieces(table: &dyn Table, items: &[u32]) -> usize {
     lend(table, items);
-    let values = items.iter().filter_map(|item| table.get(&item.to_be_bytes()));
-    let mut starts: Vec<_> = values.map(|value| value.as_ptr().addr()).collect();
+    let start = |item: &u32| table.file_offset(&item.to_be_bytes()).unwrap();
+    let mut starts: Vec<_> = items.iter().map(start).collect();
     starts.sort_unstable();
     starts.chunk_by(|left, right| right - left < 8192).count()
 }
