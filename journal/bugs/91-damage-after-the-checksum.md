@@ -1,23 +1,21 @@
 # 91. A bit that flips just after a value's check reaches the client
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** One bit of a 1 MB value is flipped in a running server's table, while six clients read it. In some tries one gets the damaged value:
 `damage_after_the_checksum_reaches_a_client` in [`admitted.py`](../../checks/faults/0.4/admitted.py).
 
-**Cause.** The checksum was taken over the mapped file, and the value was sent or copied from there afterwards.
+**Cause.** The checksum was taken over the mapped file, and values, keys, headers and the tree's pages were then used from there.
 
-**Fix.** Values are copied first, and the copy is checked: for reads, backups and copies of the table (`store/src/table/lending.rs`, `view.rs`),
-and for writes that read their item and for moves (`State::copy_of_record`).
+**Fix.** Each page of the tree and each packed value is copied first. The copy is checked, and only it is decoded (`store/src/table/tree.rs`, `view.rs`, `lending.rs`).
+A table no longer has any call that lends bytes of its file, so no caller can get this wrong.
 
-What is left is decoded straight from the file, just after its check: the tree's pages, listed keys, records' headers and pointers, and a cell's own bookkeeping.
-To close that, each leaf would have to be copied for each look-up. We haven't tried it.
+That also closed three places where a borrowed value was stored or trusted after its check: the packing of a group, the changed keys in a copy of the table,
+and the old entries that a commit reads. LMDB's own writer still reads its map. What it writes is compared with the table's digest afterwards.
 
-**Test.** In `crates/store/tests/disk/lending.rs`: `damage_after_its_check_does_not_reach_a_value_that_was_read`. Beside it,
-`damage_after_its_check_does_not_reach_a_head_that_was_read` is expected to fail. No test shows that writes and moves use the copy.
+**Test.** In `crates/store/tests/disk/lending.rs`, the three that begin `damage_after_its_check`: for values, for heads, and for listed keys.
+Two more in `crates/cell/src/state/damage_tests.rs` spoil a real file just after a write or a move has read its item.
 
-**Cost.** Reads are no longer sent straight from the file: each takes one allocation, and one more copy of its values. Backups, copies of the table, moves, and writes
-that read their item copy each value and hash it twice. We haven't measured either.
-
-**Review.** A review read the uses of a value that is still borrowed from the file. None stores or sends it. They take its size, its expiry for a copy, or whether it is a watch's placeholder,
-which belongs with what is left.
+**Cost.** Each read takes an allocation and one more copy of its values. Each search of the tree copies and hashes a page at each level, where it hashed only the leaf.
+Reads that the location cache answers don't search. With 200,000 keys of 100 bytes, the pages' copies took the servers' CPU time for each key of an `EXISTS` from 3.9 to 4.1 µs,
+and of an `MSET` from 61 to 63 µs. That is one run of a debug build on a very busy machine, and within its noise: an `MGET` went from 2.6 to 2.0 µs. No format changes.

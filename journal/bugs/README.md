@@ -96,7 +96,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [88](88-mirrors-late-message.md) | A mirror's late message for a server's former cell relabels what its present cell says | fixed |
 | [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | fixed |
 | [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | fixed |
-| [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | **fixed in part** |
+| [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | fixed |
 | [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | **fixed in part** |
