@@ -1,22 +1,30 @@
 # 77. A simulated surge is answered at 62 to 80% of capacity
 
-**Fixed in part.**
+**Fixed.**
 
-**How it showed.** About one surge in 700 misses the check's 80%, or recovers late. During the work on 0.5, seeds 200 and 1000 of `cargo test` came to do so.
+**How it showed.** About one surge in 700 missed the check's 80%, or recovered late. Any change to the messages shifts the seeds, so it could fail `cargo test`.
 
-**Cause.** There are two at least. In those seeds a router gave up all its copies for a review, in the middle of the surge, and its queries then took 7.3 requests, not 4.
-Moves were paused, so the review could lead to nothing. In [earlier seeds](../bugs.md#open), nothing shares full servers among routers by what their queries cost.
+**Cause.** The servers or the network were always full, but queries cost more in the surge than before it. Counting each router's requests, copies and limit showed why.
 
-**Fix.** No review begins while moves are paused (`placement/src/copies.rs`). Those two seeds went from 0.77 to 1.32 and 1.07. The other cause is open:
-of 1,500 new surges, the same two fail with and without the fix. Any change to the messages shifts every seed, so it can come to fail one in `cargo test`.
+1. *Routers took each other's share.* One whose queries need many round trips saw a lower mean, and so less of the queue. The other fell to two queries, took
+   the queue for distance, raised its target, and then did the same in return. The queue grew with each turn.
+2. *A queue cost the copies.* A lease was renewed 120 ms ahead, which a renewal outlasted.
+3. *Copies replaced each other.* A hit counted only once it was confirmed, so under a queue every copy seemed colder than the items beside it. Its waiting readers then asked the owner.
+4. *A review* took a router's copies in the middle of the surge.
+5. *Afterwards,* a spell of shedding was still on, so a stumble cost queries. And a query without hints could explore for ten slow round trips.
 
-**Test.** `no_copy_is_given_up_for_a_review_while_moves_are_paused`, in `crates/placement/tests/scenarios`. For what is open, [the list of cases](../../checks/faults/bugs.txt) has a seed that is expected to fail.
+**Fix.** All in the router.
 
-**Cost.** None.
+1. A query is judged by its slowest request. The limit stays at 256 KB or more unless requests take over 100 ms, and distance is learnt six times more slowly (`overload/limit.rs`).
+2. A lease is renewed earlier by twice what the last renewal took (`copies/leases.rs`).
+3. A hit counts when its query begins (`operation/query/copied.rs`).
+4. No review begins while moves are paused, or queries have waited 0.1 s for their turn.
+5. The library's spell ends after 0.5 s without a refusal. No step of sampling begins after 120 ms.
 
-**What failed.** Two changes to a router's limit, each tried on about 540 surges: judging a query by its slowest request and not its mean round trip; and that with
-counting a query once for each round trip that queries usually take. The worst share was 0.72 before, and 0.69 and 0.74 with them. Neither was kept.
+**Test.** `crates/router/tests/scenarios/surging.rs`, and `no_copy_is_given_up_for_a_review_while_moves_are_paused`. The check of surges is unchanged.
 
-**Review.** By reading only. The change can give no wrong answer: it only decides whether a valid copy is kept. Reviews go on within 0.1 s of a router's hearing of `RESUME`.
-But the simulation's surges always pause moves. With moves on, which is the default, a review can still take a router's copies in the middle of a surge, and no surge tests that.
-Reviews also go on when moves can't begin for another reason, such as a spent budget.
+**Cost.** Many routers with small queries keep a longer queue at full servers, and a router needs seconds to learn that its servers have become distant.
+Where round trips take over 15 ms, a query without hints may ask more servers. None of this was measured on real processes.
+
+**What failed.** Judging by the slowest request, alone; adding to the limit in every round; counting a query by its requests; and letting the unloaded latency decay.
+A fair share of 384 KB made queues that cost leases. Nothing yet shares servers by what a query costs: routers get about as many queries at once.

@@ -82,7 +82,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | **open** |
 | [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **open** |
 | [76](76-a-returned-spare-is-passed-over.md) | Two replicas share a rack beside a spare in the right one | fixed |
-| [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | **fixed in part** |
+| [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | fixed |
 | [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **open** |
 | [79](79-damaged-header-ends-a-server.md) | Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED` | fixed |
 | [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | **open** |

@@ -138,8 +138,7 @@ impl CopyChooser {
         workload: Workload,
         items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
-        // A review can lead to no move while those are paused, and would only cost the copy.
-        self.first_rank = items.clone().map(rank_of).min().filter(|_| !workload.moves_paused);
+        self.first_rank = items.clone().map(rank_of).min().filter(|_| !workload.defers_reviews);
         let read_visits = (ITEM_VISITS + 1.0 / items.len() as f32).min(1.0);
         let mut loudness = std::mem::take(&mut self.loudness);
         self.queries += 1;

@@ -38,8 +38,9 @@ pub struct Workload {
     pub cells: usize,
     /// The part of its CPU that the mean server uses.
     pub utilization: f32,
-    /// Whether an operator has paused moves.
-    pub moves_paused: bool,
+    /// Whether no copy should be given up for a review. That can lead to nothing while moves are
+    /// paused, and an overloaded router can't spare the copy.
+    pub defers_reviews: bool,
 }
 
 /// A router's counts of its recent reads.

@@ -55,6 +55,8 @@ pub(crate) struct Cluster {
     servers: FxHashMap<ServerId, Server>,
     /// The last result of [`Self::workload`], and until when it is used.
     workload: (Workload, Time),
+    /// Whether the router's queries had long been waiting for their turn, at its last sweep.
+    pub is_crowded: bool,
     pub silences: Silences,
     pub median_latency: MedianLatency,
     pub random: SmallRng,
@@ -79,6 +81,7 @@ impl Cluster {
             common,
             servers: FxHashMap::default(),
             workload: Default::default(),
+            is_crowded: false,
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
@@ -106,9 +109,9 @@ impl Cluster {
                 .map(|it| it.utilization(now))
                 .sum();
             let utilization = busy_servers / (3 * cells.max(1)) as f32;
-            let moves_paused = self.map.settings.moves_paused;
+            let defers_reviews = self.map.settings.moves_paused || self.is_crowded;
             self.workload =
-                (Workload { cells, utilization, moves_paused }, now + WORKLOAD_INTERVAL);
+                (Workload { cells, utilization, defers_reviews }, now + WORKLOAD_INTERVAL);
         }
         self.workload.0
     }

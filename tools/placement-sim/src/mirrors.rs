@@ -70,7 +70,7 @@ impl Mirrors {
         let width = self.choosers[router].width.among(Workload {
             cells: self.cells,
             utilization: UTILIZATION,
-            moves_paused: false,
+            defers_reviews: false,
         });
         let first = self.random.random_range(0..width);
         let seat_at = |index: usize| (self.cells - 1 - index % self.cells, 2 - index / self.cells);

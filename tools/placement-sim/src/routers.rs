@@ -111,7 +111,7 @@ impl Routers {
             let workload = huddle_placement::Workload {
                 cells: self.served.len(),
                 utilization,
-                moves_paused: false,
+                defers_reviews: false,
             };
             let hashes = self.places.iter().map(|place| place.hash);
             self.routers[router].chooser.count_query(workload, hashes);

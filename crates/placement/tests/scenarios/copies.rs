@@ -39,7 +39,7 @@ impl Router {
 
     /// Runs a query against real ledgers. Returns how many of its items no copy served.
     fn query(&mut self, toy: &mut Toy, items: &[usize]) -> usize {
-        let idle = Workload { cells: 3, utilization: 0.0, moves_paused: false };
+        let idle = Workload { cells: 3, utilization: 0.0, defers_reviews: false };
         self.chooser.count_query(idle, items.iter().map(|&item| hash(item)));
         let mut asked = items.to_vec();
         asked.retain(|&item| {
@@ -71,12 +71,12 @@ impl Router {
 
 #[test]
 fn no_copy_is_given_up_for_a_review_while_moves_are_paused() {
-    let is_kept = |moves_paused| {
+    let is_kept = |defers_reviews| {
         let (mut chooser, item) = (CopyChooser::new(1), KeyHash(1));
         chooser.advised(CellId(0), item);
         assert_eq!(chooser.granted(item), None);
         (0..2000).all(|_| {
-            let workload = Workload { cells: 3, utilization: 0.0, moves_paused };
+            let workload = Workload { cells: 3, utilization: 0.0, defers_reviews };
             chooser.count_query(workload, [item, KeyHash(2)].into_iter());
             chooser.hit(item).is_some()
         })
@@ -193,7 +193,7 @@ fn reads_until_wanted(utilization: f32, period: u64) -> Option<u64> {
         let first = if query % period == 0 { 0 } else { query * 100 };
         let items: Vec<_> = (first..first + 100).map(item).collect();
         chooser.count_query(
-            Workload { cells: 20, utilization, moves_paused: false },
+            Workload { cells: 20, utilization, defers_reviews: false },
             items.iter().copied(),
         );
         let wanted = items.iter().filter(|&&hash| chooser.wants(CellId(0), hash).is_some()).count();

@@ -20,6 +20,9 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A lease is renewed when this much of it is left. Guessed: time for a slow round trip.
 const RENEW_AHEAD: Duration = Duration::from_millis(120);
+/// It is renewed earlier by this many times what the last renewal took, or a queue would cost all its
+/// copies just when they are needed most. Measured: `journal/bugs/77-surge-share.md`.
+const RENEWALS_AHEAD: u32 = 2;
 /// What a lease costs in a busy cluster. Derived: three renewals a second, each a visit to a leader,
 /// which is a third of its cell.
 const LEASE_VISITS_PER_SECOND: f32 = 9.0;
@@ -107,7 +110,8 @@ impl Copies {
         self.held.write().leased_until.insert(cell, lease.until);
         let is_next_wanted = lease.confirmation.note_answer(now, asked_at);
         if let Some(ask_at) = &mut lease.ask_at {
-            let pause = (lease.until - now).saturating_sub(RENEW_AHEAD).max(RENEW_AHEAD / 2);
+            let ahead = RENEW_AHEAD + (now - asked_at).saturating_mul(RENEWALS_AHEAD);
+            let pause = (lease.until - now).saturating_sub(ahead).max(RENEW_AHEAD / 2);
             *ask_at = if is_next_wanted { now } else { now + pause };
             self.due = self.due.min(*ask_at);
         }

@@ -138,12 +138,22 @@ impl Copies {
         hash: KeyHash,
         key: &Bytes,
     ) -> Option<Bytes> {
-        let (cell, value) =
-            self.held.read().get(now, hash, key).map(|copy| (copy.cell, copy.value.clone()))?;
-        mark.is_none_or(|mark| self.is_confirmed(cell, mark)).then(|| {
-            self.count_hit(now, cell, hash);
-            value
-        })
+        let (cell, value) = self.peek(now, mark, hash, key)?;
+        self.count_hit(now, cell, hash);
+        Some(value)
+    }
+
+    /// The same, with the copy's cell, for a read that has been counted already.
+    #[inline]
+    pub fn peek(
+        &self,
+        now: Time,
+        mark: Option<Mark>,
+        hash: KeyHash,
+        key: &Bytes,
+    ) -> Option<(CellId, Bytes)> {
+        let copy = self.held.read().get(now, hash, key).map(|it| (it.cell, it.value.clone()));
+        copy.filter(|&(cell, _)| mark.is_none_or(|mark| self.is_confirmed(cell, mark)))
     }
 
     /// A copy from `cell` has answered a read. The chooser may make that its last.

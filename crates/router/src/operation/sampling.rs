@@ -27,6 +27,9 @@ const GUESSES_MAX: usize = 3;
 /// A step that takes longer is waiting for a cell that is down, which mustn't hold up other keys.
 /// Guessed: twice the longest delay before a hedge.
 const STEP_TIMEOUT: Duration = Duration::from_millis(250);
+/// No step begins after this long, or slow round trips would add up to a slow query. Guessed: the
+/// longest delay before a hedge.
+const EXPLORING_MAX: Duration = Duration::from_millis(120);
 
 #[derive(Debug, Default)]
 pub(super) struct Sampling {
@@ -34,6 +37,7 @@ pub(super) struct Sampling {
     guessed: Vec<CellId>,
     guesses_before_samples: usize,
     step_ends_at: Time,
+    began_at: Option<Time>,
 }
 
 impl Sampling {
@@ -68,7 +72,8 @@ impl Sampling {
         }
         self.step_ends_at = now + STEP_TIMEOUT;
 
-        let worthwhile = unlocated(per_key).count() >= UNLOCATED_MIN;
+        let worthwhile = unlocated(per_key).count() >= UNLOCATED_MIN
+            && now - *self.began_at.get_or_insert(now) < EXPLORING_MAX;
         let may_guess = self.guessed.len() - self.guesses_before_samples < GUESSES_MAX;
         if worthwhile
             && may_guess

@@ -1,5 +1,7 @@
 //! What a query waited for, so that a slow one can be explained.
 
+use std::time::Duration;
+
 use huddle_wire::{CellId, ServerId, Time};
 
 use crate::cluster::Cluster;
@@ -32,8 +34,9 @@ impl WaitRecord {
         self.keep_longest(wait);
     }
 
-    pub fn rounds(&self) -> u32 {
-        self.rounds
+    /// What the slowest of its requests took, of those that have ended.
+    pub fn longest(&self) -> Option<Duration> {
+        self.longest.map(|wait| wait.ended_at - wait.sent_at)
     }
 
     pub fn note_late(&mut self, now: Time, sent: &SentRequest) {

@@ -11,7 +11,6 @@
 //! - when it is the oldest of several late ones, now and then, so that a later one can be tried.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +34,9 @@ const VALUE_BYTES_DIVISOR: usize = 8;
 const MEMORY_DIVISOR: usize = 4;
 /// How long after a server's refusal queries are taken to wait for busy servers. Guessed.
 const OVERLOAD_REMEMBERED_FOR: Duration = Duration::from_millis(500);
+/// A spell of shedding ends early once nothing has been shed for this long, or any stumble just after
+/// a surge would cost queries. Guessed: lasting overload sheds many times a second.
+const SPELL_ENDS_AFTER: Duration = Duration::from_millis(500);
 
 /// A query as it was asked.
 pub(crate) struct WaitingQuery {
@@ -51,7 +53,9 @@ pub(crate) struct WaitingQuery {
 
 /// What a query that servers have answered shows of the load.
 pub(crate) struct Sample {
-    pub round_trips: NonZeroU32,
+    /// What its slowest request took. A mean would let a router whose queries need many round trips
+    /// see less of a queue than others do, and so take their share.
+    pub latency: Duration,
     pub mean_value_bytes: usize,
 }
 
@@ -76,6 +80,7 @@ pub(crate) struct Admission {
     shedding: Option<Shedding>,
     /// Whether a query has been shed since none was waiting.
     has_shed: bool,
+    shed_at: Time,
     wait_max: Duration,
 }
 
@@ -93,6 +98,7 @@ impl Admission {
             limit: Limit::new(options.value_bytes_max / MEMORY_DIVISOR),
             shedding: options.sheds_backlog.then(Shedding::default),
             has_shed: false,
+            shed_at: Time::ZERO,
             // The rest is enough for an election.
             wait_max: options.deadline * 2 / 3,
         }
@@ -116,10 +122,14 @@ impl Admission {
         let is_shed = self.shedding.as_mut().is_some_and(|shedding| {
             if Shedding::shows_overload(lag) {
                 shedding.begin(now);
+            } else if now - self.shed_at > SPELL_ENDS_AFTER {
+                *shedding = Shedding::default();
             }
             shedding.is_in_spell(now) && Shedding::is_too_old(lag)
         });
-        self.has_shed |= is_shed;
+        if is_shed {
+            (self.has_shed, self.shed_at) = (true, now);
+        }
         self.waiting
             .pop_front_if(|it| is_shed || now - oldest_at > self.wait_max || it.ends_by <= now)
     }
@@ -169,10 +179,9 @@ impl Admission {
         self.limit.note_running(self.counted.len(), self.counted_bytes);
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
-        if let Some(Sample { round_trips, mean_value_bytes }) = sample {
+        if let Some(Sample { latency, mean_value_bytes }) = sample {
             self.usual_value_bytes -= self.usual_value_bytes / VALUE_BYTES_DIVISOR;
             self.usual_value_bytes += mean_value_bytes / VALUE_BYTES_DIVISOR;
-            let latency = (now - query.admitted_at) / round_trips.get();
             if latency <= self.limit.target() {
                 self.latest_prompt = self.latest_prompt.max(ticket);
             }

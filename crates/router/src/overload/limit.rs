@@ -1,13 +1,16 @@
 //! An adaptive concurrency limit: how many bytes running queries may have asked for.
 //!
 //! Whatever is full, be it this thread, the servers or the network, more queries at once only make
-//! each take longer. So once a *round* the limit is cut if the median query's round trips took
+//! each take longer. So once a *round* the limit is cut if the median query's slowest request took
 //! longer than the *target*, and raised otherwise. The median ignores one slow cell that most
 //! queries don't need. As in TCP's slow start, each query that met no queue also raises it at once,
 //! so a burst waits for only a few round trips.
 //!
 //! The target is a little above the *unloaded* latency, so distant servers or slow disks aren't
 //! taken for a queue.
+//!
+//! Routers judge one queue a little differently, and the one that minds it most would give way to
+//! the others without end. So each keeps a small *fair share*, unless the queue is a *jam*.
 
 use std::time::Duration;
 
@@ -21,8 +24,14 @@ const UNLOADED_FIRST: Duration = Duration::from_millis(10);
 /// It rises no higher than this, or than twice the fastest reply ever if that is more. Derived: a
 /// queue in the network of twice the highest target still lets leases be renewed.
 const UNLOADED_MAX: Duration = Duration::from_millis(100);
-/// In a round, it rises by this part of the difference. Guessed.
-const UNLOADED_RISE_DIVISOR: u32 = 8;
+/// In a round, it rises by this part of the difference. It is slow, since the queue may be another
+/// router's. Measured (`journal/bugs/77-surge-share.md`), as is the next.
+const UNLOADED_RISE_DIVISOR: u32 = 48;
+/// The fair share, and by how much a round brings the limit back to it after a jam.
+const BYTES_FAIR: usize = 256 << 10;
+const FAIR_GROWTH_BYTES: usize = 32 << 10;
+/// A latency above both this and the target is a jam. Derived: servers refuse reads that have waited so long.
+const JAM_LATENCY: Duration = Duration::from_millis(100);
 /// Guessed: a few small queries.
 const BYTES_MIN: usize = 32 << 10;
 /// While the limit isn't reached, it drifts to this many times what is used, by this part in a
@@ -55,7 +64,7 @@ struct Round {
     latencies: Vec<Duration>,
     refusals: usize,
     peak_bytes: usize,
-    /// Whether more queries ran at once than the lowest limit allows.
+    /// Whether more queries ran at once than the fair share allows.
     was_loaded: bool,
     was_reached: bool,
 }
@@ -94,7 +103,7 @@ impl Limit {
     /// So many queries count toward the limit now, as `bytes`.
     pub fn note_running(&mut self, queries: usize, bytes: usize) {
         self.round.peak_bytes = self.round.peak_bytes.max(bytes);
-        self.round.was_loaded |= queries > 2 && bytes - bytes / queries >= BYTES_MIN;
+        self.round.was_loaded |= queries > 2 && bytes - bytes / queries >= BYTES_FAIR;
     }
 
     /// A server has refused a read for overload.
@@ -102,7 +111,7 @@ impl Limit {
         self.round.refusals += 1;
     }
 
-    /// A query of `bytes` has been answered. `latency` is its mean for one round trip.
+    /// A query of `bytes` has been answered. `latency` is what its slowest request took.
     pub fn observe(&mut self, now: Time, latency: Duration, bytes: usize, others_wait: bool) {
         self.lowest_latency = self.lowest_latency.min(latency);
         if others_wait && self.met_no_queue(latency) {
@@ -142,10 +151,12 @@ impl Limit {
             let lowest = self.bytes - self.bytes / UNUSED_FALL_DIVISOR;
             BYTES_IDLE.max(HEADROOM * round.peak_bytes).clamp(lowest, highest)
         };
-        self.bytes = bytes.clamp(BYTES_MIN, self.bytes_max);
+        let is_jam = median > self.target().max(JAM_LATENCY);
+        let kept = if is_jam { 0 } else { BYTES_FAIR.min(self.bytes + FAIR_GROWTH_BYTES) };
+        self.bytes = bytes.max(kept).clamp(BYTES_MIN, self.bytes_max);
     }
 
-    /// It falls quickly. It rises slowly, and only if this router can't have made a queue.
+    /// It falls quickly. It rises slowly, and only if this router takes no more than its fair share.
     fn follow_unloaded_latency(&mut self, median: Duration, may_be_queue: bool) {
         let unloaded = self.unloaded_latency;
         if median < unloaded {

@@ -114,6 +114,7 @@ impl Router {
         self.abandon_old_requests(now);
         let sweeping = self.sweep_at <= now;
         if sweeping {
+            self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
             if !self.woke_late {

@@ -11,15 +11,15 @@ use huddle_wire::{CellId, KeyHash, ServerId};
 use crate::assert_whole;
 use crate::fake_cluster::{FakeCluster, LEASE, keys, millis};
 
-const CELL: CellId = CellId(0);
-const FIRST: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
+pub const CELL: CellId = CellId(0);
+pub const FIRST: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
 
 /// A router that holds copies of two shared items.
-fn holding() -> (FakeCluster, Vec<Bytes>) {
+pub fn holding() -> (FakeCluster, Vec<Bytes>) {
     holding_copies(2, 10)
 }
 
-fn holding_copies(items: usize, copies: usize) -> (FakeCluster, Vec<Bytes>) {
+pub fn holding_copies(items: usize, copies: usize) -> (FakeCluster, Vec<Bytes>) {
     let options = Options { copies, reads: Reads::AnyReplica, ..Options::default() };
     let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", items));
     cluster.stamp = Some(FIRST);

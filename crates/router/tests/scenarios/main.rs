@@ -10,6 +10,7 @@ mod overload;
 mod preferring;
 mod restarting;
 mod siblings;
+mod surging;
 mod writing;
 
 use bytes::Bytes;

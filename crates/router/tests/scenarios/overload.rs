@@ -8,19 +8,24 @@ use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::{assert_whole, plain};
 
 /// A set of 100 keys in `cell`, which the router has read often enough to know it and its speed.
-fn known_set(cluster: &mut FakeCluster, prefix: &str, cell: CellId) -> Vec<Bytes> {
+pub fn known_set(cluster: &mut FakeCluster, prefix: &str, cell: CellId) -> Vec<Bytes> {
     let set = keys(prefix, 100);
     cluster.put(&set, Some(cell));
     (0..500).for_each(|_| assert_whole(&cluster.read(&set)));
     set
 }
 
-fn delay_cell(cluster: &mut FakeCluster, cell: CellId, delay_millis: u64) {
+pub fn delay_cell(cluster: &mut FakeCluster, cell: CellId, delay_millis: u64) {
     cluster.delays.extend(seats(cell).map(|server| (server, millis(delay_millis))));
 }
 
 /// Begins `each` queries every millisecond.
-fn stream(cluster: &mut FakeCluster, set: &[Bytes], each: usize, for_millis: u64) -> Vec<Ticket> {
+pub fn stream(
+    cluster: &mut FakeCluster,
+    set: &[Bytes],
+    each: usize,
+    for_millis: u64,
+) -> Vec<Ticket> {
     let mut tickets = Vec::new();
     for _ in 0..for_millis {
         tickets.extend((0..each).map(|_| cluster.begin_read(set, Want::Values)));

@@ -63,7 +63,9 @@ impl Query {
         }
     }
 
-    fn set_held_aside(&mut self, now: Time, shared: &Shared) {
+    /// The hits count now. Counted at the confirmation, copies would seem colder than the items
+    /// beside them, and be replaced while their readers wait.
+    fn set_held_aside(&mut self, now: Time, shared: &mut Shared) {
         let held = shared.common.held.read();
         for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
             if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
@@ -71,6 +73,7 @@ impl Query {
                 // `ask_to_confirm` says for how long.
                 key_search.stage = Stage::Ready(Time::NEVER);
                 self.awaiting_copies.push(position as u32);
+                shared.uncounted.add_hit(key_search.hash, copy.cell);
             }
         }
     }
@@ -155,18 +158,23 @@ impl Query {
             let (position, key_search) =
                 (position as usize, &mut self.search.per_key[position as usize]);
             let Stage::Ready(until) = key_search.stage else { return false };
-            if let Some(value) = copies.get(now, self.mark, key_search.hash, &self.keys[position]) {
+            let (hash, key) = (key_search.hash, &self.keys[position]);
+            let value = match key_search.reason {
+                Reason::Copy => copies.peek(now, self.mark, hash, key).map(|(_, value)| value),
+                _ => copies.get(now, self.mark, hash, key),
+            };
+            if let Some(value) = value {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(value);
                 self.unanswered -= 1;
                 shared.counters.copy_hits += 1;
                 return false;
             }
-            let KeySearch { cell, hash, .. } = *key_search;
+            let cell = key_search.cell;
             let waits = has_time
                 && now < until
                 && (copies.is_refilling(now, cell, hash)
-                    || copies.source_of(now, hash, &self.keys[position]) == Some(cell));
+                    || copies.source_of(now, hash, key) == Some(cell));
             match waits {
                 true => copies.raise_at_next_news(&shared.signal),
                 false => ask_owner(key_search),

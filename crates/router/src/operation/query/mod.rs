@@ -12,7 +12,6 @@ mod mirroring;
 mod receiving;
 mod sending;
 
-use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -140,8 +139,8 @@ impl Query {
     /// None if it failed, needed no server, or waited for a copy: it then says nothing of the load.
     pub fn sample(&self) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
-        let round_trips = NonZeroU32::new(self.waits.rounds()).filter(|_| shows_load)?;
-        Some(Sample { round_trips, mean_value_bytes: self.sent_bytes() / self.keys.len() })
+        let latency = self.waits.longest().filter(|_| shows_load)?;
+        Some(Sample { latency, mean_value_bytes: self.sent_bytes() / self.keys.len() })
     }
 
     fn sent_bytes(&self) -> usize {
