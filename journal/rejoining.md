@@ -15,6 +15,8 @@ A and C stay, and B's seat goes to N. A disk is *empty* until it has first caugh
 | B's disk, long after N had taken over | a seat is *taken up* once | the same |
 | a former member that was emptied | an empty disk needs its seat *confirmed* | `replica/greetings.rs` |
 | a group of old disks that had gone on | each start without a leader begins an *era* | `lineage.rs` |
+| two old disks, of which others know better | servers outside the group witness *milestones* | `replica/milestones.rs` |
+| a group that would have a sounder disk deleted | a former holder must be *released* | `replica/farewells.rs` |
 
 ## Lives
 
@@ -60,13 +62,35 @@ The one that restarts can't tell that from being a backup beside an emptied form
 
 ## Eras
 
-Old disks can only go on by a start without a leader, so each such start draws a random name. Replicas tell each other of them, and remember the last 32, which is ten starts of the whole group. An older one is taken on trust. A disk has *forked* if it took
+Old disks can only go on by a start without a leader, so each such start draws a random name. Replicas tell each other of them, and remember the last 32, which is ten starts of the whole group. An older one is taken on trust, unless it began
+with a *pair's start*: two restarted replicas went on without the excluded third. The latest of those is remembered for each seat, however old. A disk has *forked* if it took
 entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
 
 A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A sound replica takes nothing from
 a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
 
 Two survivors that have *both* restarted first wait 6 s for the excluded third. Their disks may both be old, and it may only be cut off.
+
+## Milestones
+
+Once a seat has been excluded, the leader tells eight servers outside its group how often each seat was readmitted. While an exclusion holds, it also tells them each second
+what it has applied. They save that. A pair asks every server of the map during its 6 s. If one knows more than both disks, the pair waits for the third, or for the override.
+A pair that has gone on stops when a witness tells it of a readmission that it has missed.
+
+| option | why not |
+|---|---|
+| Record it in the coordinator's log | The coordinator's own pair needs a witness too, and a cell's would need the coordinator to have a leader. |
+| A readmission counts only once a witness has it | The writes just *before* it are as exposed. Closing that would take a witness for each write. |
+| The pair waits until a witness answers | We promise that both may restart, and a map lists servers that are gone for good. |
+
+## Releases
+
+A former holder deletes its disk when the coordinator says so *and* all three present holders have released it. It tells them its seat's readmissions, and the era in which it last took entries.
+
+A successor records a *departure* if its former holder has been excluded since a pair's start. Should that server then show a later readmission, the pair was old: all three holders stop, and the disk stays.
+If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
+
+No command puts such a disk back into its group. The override on a stopped holder chooses the pair's history.
 
 ## During an upgrade
 
@@ -76,11 +100,14 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
   A coordinator whose leader is still of an earlier release doesn't know this rule.
 - A stand-in at another address is heard after 3 s. So a replica that has heard neither peer for 2.4 s goes on only if a peer still has the same token for it, and otherwise rejoins.
   One that greets again after another has is told so by a mark in its token, which a peer forgets when it restarts.
+- Before it joins, a replica has each peer echo a random number, over the token that came with that peer's answer. So of two machines with one id, one came wholly after the other.
+  A refused pull is the echo, which every release gives.
+- A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
 - A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
 - One that joins beside an empty disk and no leader begins an era by itself, so that successors in format 7 can tell a revived backup from before the upgrade.
-- A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. B's disk stands in only for its first incarnation.
+- A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation.
 
-**Left open,** for want of lives and eras: two machines with one id that both run and both rejoin (bug 4), and bug 3's old group, if it meets its successors while the upgrade is still under way.
+**Left open,** for want of lives and eras: [a part of bug 4](bugs/04-paused-server-and-its-stand-in.md), and [one of bug 3](bugs/03-backup-and-two-former-members.md).
 
 ## What no running server can know
 
@@ -94,15 +121,13 @@ In each case two histories give every server that is up the same disk and the sa
 Waiting in both would make one lost disk in a power cut an outage of every cluster of three. Nor would it close the class: with a backup in C's folder too, it is a plain power cut.
 The same holds if the map lists others, and only one with an old map is up. A cell is exposed only through a coordinator that was so revived.
 
-**Bug 9.** A's and B's disks say that C is excluded, and C is silent.
+**Bug 9.** A's and B's disks say that C is excluded, and C is silent. No witness that was told of more is up, as in a cluster of three.
 
 1. C is dead, and A and B have restarted.
 2. C came back, all three saved a write, C went away, and A and B were restored.
 
-A witness outside the group would narrow this for cells, but not for the coordinator, and no such cell could then restart while the coordinator is down.
-
 In both, the old group serves old values until a sound disk returns, and then stops. What it confirmed meanwhile stays on its disks, and the operator chooses a history.
-**Left open:** if the old pair of bug 9 gives C's seat away first, nobody compares pasts with C, and its disk is deleted.
+**Left open:** if the old pair of bug 9 is drained and removed first, nobody is left to release C, and its disk is deleted.
 
 **Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have
 finished the exclusion as leader, or not saved the readmission. If A, C and N went on, and A were restored, A and B would be a group by their disks, with one old disk. So they wait for B.
@@ -110,7 +135,7 @@ finished the exclusion as leader, or not saved the readmission. If A, C and N we
 ## What it costs
 
 A start takes one more round trip, and one more sync at each peer. The new waits are in [the promises](../docs/promises.md#one-server-is-dead-and-another-restarts).
-Each is in the server's log and in `huddle status`, and the override ends it. Format 7 adds a welcome, two linked messages and a question for the status.
+Each is in the server's log and in `huddle status`, and the override ends it. Format 7 adds a welcome, two linked messages, a farewell and its release, milestones, and a question for the status.
 
 ## How it is checked
 

@@ -7,11 +7,10 @@
 **Cause.** Peers fenced the first process, but gave it a new token when it greeted them, or when they greeted it. It still took itself for joined.
 
 **Fix.** Every start claims [a life](../rejoining.md#lives), which its peers save. A process that sees a later one rejoins, at whatever address.
-During an upgrade no message can carry a life, and [tokens stand in](../rejoining.md#during-an-upgrade). That leaves two machines that both run and both rejoin, until the upgrade has ended:
-if each peer welcomes another of them last, both join.
+During an upgrade no message can carry a life, and [tokens stand in](../rejoining.md#during-an-upgrade). Of two machines that start at once, echoes let only one join.
+Still open during an upgrade: a superseded machine goes on if it greets a peer that has restarted since, or runs an old program, before it has been alone for 2.4 s.
 
 **Test.** In `crates/replica/tests/group`: `stand_ins::`, in formats 5 to 7, and the seeded `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
-`stand_ins::during_an_upgrade_two_machines_start_at_once_at_one_address` is expected to fail.
 
 **Cost.** A start takes one more round trip, and one more sync at each peer. Format 7 adds a claim and a longer welcome. During an upgrade, a server that hears no peer for 2.4 s rejoins if a peer has restarted meanwhile.
 

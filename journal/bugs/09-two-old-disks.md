@@ -5,17 +5,24 @@
 **How it showed.** `two_old_disks_split_a_cell_for_good`, and the check's `two_old_disks`. Both pass now.
 
 **Cause.** Both backups said that the third was excluded, so the two went on. When it returned, they took over its later record, and nothing compared the two histories.
+If they had given its seat away first, the coordinator had its disk deleted.
 
-**Fix.** Two survivors that have both restarted wait 6 s for the third. If they have gone on, [they stop when it returns](../rejoining.md#eras), and it takes nothing from them.
-Until then they serve old values: [none can know](../rejoining.md#what-no-running-server-can-know).
-Still open: if they give its seat away first, its disk is deleted. Nor are they noticed if the whole group has started over ten times since the backups. With backups from before the upgrade they may not wait. While an upgrade is under way, they stop only if they haven't restarted again.
+**Fix.** Two survivors that have both restarted wait 6 s for the third, in every format. Meanwhile they [ask all other servers](../rejoining.md#milestones), and go on waiting if one knows that the group got further.
+If they have gone on, they stop when such a witness is heard, or [the third returns](../rejoining.md#eras), however often the real group has restarted.
+If it has lost its seat, [it keeps its disk, and they stop](../rejoining.md#releases).
 
-**Test.** In `crates/replica/tests/group`: `forks::`. There `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail.
+Still open:
+- With no witness up, they serve old values until the third returns: [none can know](../rejoining.md#what-no-running-server-can-know). Witnesses also lack an exclusion's last second of writes.
+- If their cell is then drained and removed before the third returns, its disk is deleted. No fix has been tried.
+- Below format 7 there are no witnesses, and a pair that has restarted again doesn't stop for the third. Programs of 0.4 and 0.3 don't wait at all.
 
-**Cost.** If both survivors of a death restart together, their cell is down for 6 s more. After a fork the cell waits until the operator has chosen a history.
-One backup that was taken during an upgrade, beside a dead server, may be taken for a fork when it is restored afterwards.
+**Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. In `crates/node/tests/cluster`: `revivals::two_old_disks…` and `revivals::the_last_sound_disk…`.
+
+**Cost.** If both survivors of a death restart together, their cell is down for 6 s more. During an upgrade so it is if one restarts beside an old program.
+After a fork, or two disks that a witness shows to be old, the cell waits for the operator.
+A group that ever had an exclusion sends eight small messages every 10 s, and every second while one holds. Witnesses sync a new file, `milestones`, in the background.
+A former holder's disk is deleted a second later, and not during an upgrade.
+One sound backup may be taken for a fork: if it was made during an upgrade beside a dead server, or after a pair's start that another such start and ten of the whole group have followed.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended
 (`upgrades::two_backups_from_before_the_upgrade_stop…`, `forks::two_old_disks_stop_even_if…`).
-The wide simulation excused the third's replacement even if the two had heard it first. It no longer does, and none of 4,800 seeds uses that excuse.
-No test shows the deletion of the third's disk.

@@ -6,7 +6,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 
 | bug | what happens | state |
 |---|---|---|
-| [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | **fixed in part** |
+| [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |

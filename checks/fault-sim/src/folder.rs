@@ -15,6 +15,7 @@ pub(crate) struct Backup {
     pub affiliation: Affiliation,
     pub format_version: Option<FormatVersion>,
     pub images: BTreeMap<Group, Image>,
+    pub new_seats: BTreeMap<Group, u64>,
     pub map: Option<Arc<Map>>,
 }
 
@@ -25,6 +26,7 @@ impl Backup {
             affiliation: folder.affiliation,
             format_version: folder.format_version,
             images,
+            new_seats: folder.new_seats.clone(),
             map: folder.map.clone(),
         }
     }
@@ -39,6 +41,7 @@ impl Backup {
             affiliation: self.affiliation,
             format_version: self.format_version,
             disks: disks.collect(),
+            new_seats: self.new_seats,
             synced_map: self.map.clone(),
             map: self.map,
             ..Folder::default()

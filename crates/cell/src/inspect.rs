@@ -52,6 +52,11 @@ impl Cell {
         }
     }
 
+    /// Whether this replica has applied the end of the cell's drain.
+    pub fn is_sealed(&self) -> bool {
+        self.context.state.totals.phase == crate::state::Phase::Sealed
+    }
+
     /// Whether this replica has applied a write-off of `cell`.
     pub fn has_written_off(&self, cell: CellId) -> bool {
         self.context.state.is_lost(cell)

@@ -1,11 +1,13 @@
 //! What a server is told when it starts, and what it needs from its disk.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_replica::Timing;
 use huddle_store::Disk;
 use huddle_wire::founding::{Affiliation, Host};
+use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map, ServerEntry, Settings};
 
@@ -77,8 +79,20 @@ pub trait Storage {
     }
     /// Notes that a group's replica has caught up. Called at every advance from then on.
     fn note_caught_up(&mut self, _group: Group) {}
+    /// Whether a group's disk is marked as another cluster's or cell's, so that it can't be opened.
+    fn is_foreign(&self, _group: Group) -> bool {
+        false
+    }
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
+    /// The seats that were last saved as new, each with its generation.
+    fn load_new_seats(&self) -> BTreeMap<Group, u64>;
+    /// Saves those, and returns once they are synced.
+    fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>);
+    /// The milestones that were last synced.
+    fn load_milestones(&self) -> BTreeMap<Group, Milestone>;
+    /// Saves those. It returns at once, and the sync follows.
+    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>);
     /// A map from the last one synced to the last one saved; none if it is missing or damaged.
     fn load_map(&mut self) -> Option<Map>;
     /// Saves the map, without waiting for a sync.

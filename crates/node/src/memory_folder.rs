@@ -9,6 +9,7 @@ use std::sync::Arc;
 use huddle_store::Disk;
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map};
 
@@ -23,6 +24,10 @@ pub struct Folder {
     pub format_version: Option<FormatVersion>,
     /// The disk of each replica.
     pub disks: BTreeMap<Group, MemoryDisk>,
+    /// The seats that it has gained during an upgrade.
+    pub new_seats: BTreeMap<Group, u64>,
+    /// What it has witnessed of each group.
+    pub milestones: BTreeMap<Group, Milestone>,
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
@@ -73,6 +78,22 @@ impl Storage for SharedFolder {
 
     fn discard(&mut self, group: Group) {
         self.folder.borrow_mut().disks.remove(&group);
+    }
+
+    fn load_new_seats(&self) -> BTreeMap<Group, u64> {
+        self.folder.borrow().new_seats.clone()
+    }
+
+    fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
+        self.folder.borrow_mut().new_seats = seats.clone();
+    }
+
+    fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
+        self.folder.borrow().milestones.clone()
+    }
+
+    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
+        self.folder.borrow_mut().milestones = milestones.clone();
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -1,11 +1,12 @@
 //! The replicas that a server runs, and the disks under them.
 //!
 //! They follow the map: a seat gained opens a replica, and a seat lost closes it. Its disk stays
-//! until the coordinator says that the successor has caught up, so a change of seat never leaves
+//! until the coordinator says that the successor has caught up, and the present holders have
+//! released it. So a change of seat never leaves
 //! the group's data on only two disks. A seat's former holder also keeps its replica until then, so
 //! that its successor can rely on that disk if another holder fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ use crate::{Config, Storage};
 /// A server that vacated its seat, and still has it after this long, takes it up again. Guessed:
 /// longer than an order waits.
 const VACANCY_MAX: Duration = Duration::from_secs(10);
+/// A disk that isn't released in this time is named in the status. Guessed: it takes one round trip.
+const RELEASE_WAIT: Duration = Duration::from_secs(10);
 
 /// The server's seat in a cell.
 pub(crate) struct Seat {
@@ -58,10 +61,16 @@ pub(crate) struct Replicas {
     format_version: Option<FormatVersion>,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
+    /// The seats that it gained during an upgrade, with their generations, until it has caught up.
+    new_seats: BTreeMap<Group, u64>,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
     overridden: BTreeSet<Group>,
+    /// The last cell whose drain it has seen to the end.
+    sealed: Option<CellId>,
+    /// Since when each disk has been kept against the coordinator's word.
+    kept_since: BTreeMap<Group, Time>,
     random: SmallRng,
 }
 
@@ -75,6 +84,7 @@ impl Replicas {
             coordinator: None,
             former_host: None,
             former_seat: None,
+            new_seats: storage.load_new_seats(),
             storage,
             unsupported_version: None,
             config,
@@ -82,6 +92,8 @@ impl Replicas {
             had_map: false,
             disks,
             overridden,
+            sealed: None,
+            kept_since: BTreeMap::new(),
             random,
         }
     }
@@ -100,6 +112,7 @@ impl Replicas {
         let seated = map.cell_of(self.config.server.id);
         if let Some(seat) = self.seat.take_if(|seat| Some(seat.id) != seated) {
             probe::hit("node: lost a seat in a cell");
+            self.sealed = seat.cell.is_sealed().then_some(seat.id).or(self.sealed);
             let (group, replica) = (Group::Cell(seat.id), seat.cell.into_replica());
             // The coordinator has no disk of a written-off cell deleted, and can't see that one is empty.
             let is_empty = replica.last_index() == 0 && !self.has_history(group);
@@ -114,6 +127,30 @@ impl Replicas {
             self.update_bootstrap(membership);
         }
         self.had_map = true;
+    }
+
+    /// Call it before `map` is saved. During an upgrade, a later process could not otherwise tell
+    /// that it is a successor, and not one that has lost its disk.
+    pub fn note_new_seats(&mut self, map: &Map) {
+        if !self.had_map || map.format_version.is_at_least_0_5() {
+            return;
+        }
+        let me = self.config.server.id;
+        for group in map.cell_of(me).map(Group::Cell).into_iter().chain([Group::Coordinator]) {
+            let seats = map.seats(group).filter(|&it| self.is_successor(group, it));
+            if let Some(seats) = seats.filter(|_| self.each().all(|it| it.0 != group)) {
+                self.new_seats.insert(group, seats.generation);
+                self.storage.sync_new_seats(&self.new_seats);
+            }
+        }
+    }
+
+    /// A coordinator of 0.3 names no successor in a cell's seats.
+    fn is_successor(&self, group: Group, seats: Seats) -> bool {
+        match seats.change {
+            Some(change) => change.successor == self.config.server.id,
+            None => group != Group::Coordinator && seats.generation > 0,
+        }
     }
 
     fn follow_seat(&mut self, now: Time, id: CellId, map: &Arc<Map>) {
@@ -241,14 +278,10 @@ impl Replicas {
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
         let trust_own_disk = self.overridden.remove(&group);
-        // A coordinator of 0.3 names no successor in a cell's seats.
-        let is_successor = match seats.change {
-            Some(change) => change.successor == self.config.server.id,
-            None => group != Group::Coordinator && seats.generation > 0,
-        };
+        let is_new = self.had_map || self.new_seats.get(&group) == Some(&seats.generation);
         let config = huddle_replica::Config {
             trust_own_disk,
-            is_new_holder: self.had_map && is_successor,
+            is_new_holder: is_new && self.is_successor(group, seats),
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
@@ -265,11 +298,60 @@ impl Replicas {
             let mut joined = self.each().filter(|(_, it)| it.joined()).map(|(group, _)| group);
             [joined.next(), joined.next()]
         };
-        caught_up.into_iter().flatten().for_each(|group| self.storage.note_caught_up(group));
+        for group in caught_up.into_iter().flatten() {
+            self.storage.note_caught_up(group);
+            if self.new_seats.remove(&group).is_some() {
+                self.storage.sync_new_seats(&self.new_seats);
+            }
+        }
+    }
+
+    /// Deletes a disk that the coordinator calls unneeded, once its group's holders have released it.
+    pub fn discard_if_released(&mut self, now: Time, group: Group, map: &Map) {
+        let is_seated = self.each().any(|(running, _)| running == group);
+        if is_seated || !self.disks.contains(&group) || self.storage.is_foreign(group) {
+            return self.discard(group);
+        }
+        let Some(seats) = map.seats(group) else { return self.discard_removed(now, group, map) };
+        match group {
+            Group::Coordinator if self.former_host.is_none() => {
+                self.former_host = Some(self.open(now, group, seats));
+            }
+            Group::Cell(cell) if self.former_seat.is_none() => {
+                self.former_seat = Some((cell, self.open(now, group, seats)));
+            }
+            _ => {}
+        }
+        if self.former_replica(group).is_some_and(|it| it.is_released()) {
+            return self.discard(group);
+        }
+        self.kept_since.entry(group).or_insert(now);
+    }
+
+    /// A removed cell has no holders to ask. If this disk missed its drain, that may have been made
+    /// from two old ones.
+    fn discard_removed(&mut self, now: Time, group: Group, map: &Map) {
+        let Group::Cell(cell) = group else { return };
+        let Some(entry) = map.cell(cell).filter(|_| !self.kept_since.contains_key(&group)) else {
+            return;
+        };
+        self.former_seat.take_if(|(id, _)| *id == cell);
+        if self.sealed != Some(cell) && self.open(now, group, entry.seats).was_readmitted() {
+            self.kept_since.insert(group, now);
+        } else {
+            self.discard(group);
+        }
+    }
+
+    /// The disks that have long waited to be released.
+    pub fn unreleased(&self, now: Time) -> impl Iterator<Item = Group> {
+        let overdue = self.kept_since.iter().filter(move |&(_, &at)| now - at >= RELEASE_WAIT);
+        overdue.map(|(&group, _)| group).filter(|&group| self.each().all(|it| it.0 != group))
     }
 
     /// Deletes a disk, unless the server has a seat in its group.
-    pub fn discard(&mut self, group: Group) {
+    fn discard(&mut self, group: Group) {
+        self.kept_since.remove(&group);
         let in_use = self.each().any(|(running, _)| running == group);
         if !in_use && self.disks.remove(&group) {
             probe::hit("node: discarded a disk");
@@ -357,6 +439,21 @@ impl Replicas {
     pub fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
         let cell = self.seat.iter().map(|seat| (Group::Cell(seat.id), seat.cell.replica()));
         cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
+    }
+
+    /// The groups in which it has a seat.
+    pub fn seated_groups(&self) -> [Option<Group>; 2] {
+        let cell = self.seat.as_ref().map(|seat| Group::Cell(seat.id));
+        [cell, self.coordinator.as_ref().map(|_| Group::Coordinator)]
+    }
+
+    pub fn seated_replica(&mut self, group: Group) -> Option<&mut Replica> {
+        match group {
+            Group::Coordinator => self.coordinator.as_mut().map(Coordinator::replica_mut),
+            Group::Cell(cell) => {
+                self.seat.as_mut().filter(|it| it.id == cell).map(|it| it.cell.replica_mut())
+            }
+        }
     }
 
     /// The other servers of its groups.

@@ -26,15 +26,21 @@ pub(crate) struct Witnesses {
     answered: BTreeSet<ServerId>,
     asked: BTreeSet<ServerId>,
     rounds: u32,
+    first_round: Option<Time>,
     next_round: Option<Time>,
 }
 
 impl Witnesses {
     /// A server without a map knows nothing, unless the asker has none either.
-    pub fn handle_greeting(&mut self, own_version: u64, from: ServerId, map_version: u64) {
+    pub fn handle_answer(&mut self, own_version: u64, from: ServerId, map_version: u64) {
         if (own_version.min(1)..=own_version).contains(&map_version) && self.asked.contains(&from) {
             self.answered.insert(from);
         }
+    }
+
+    /// Whether a question of `asked_at` was one of these rounds.
+    pub fn has_asked_at(&self, asked_at: Time, now: Time) -> bool {
+        self.first_round.is_some_and(|first| (first..=now).contains(&asked_at))
     }
 
     /// Whether none of `servers` that is up has a later map.
@@ -50,6 +56,7 @@ impl Witnesses {
         }
         probe::hit("node: an empty host asks for a later map");
         (self.rounds, self.next_round) = (self.rounds.saturating_add(1), Some(now + INTERVAL));
+        self.first_round.get_or_insert(now);
         self.asked.extend(&servers);
         servers.retain(|server| !self.answered.contains(server));
         servers

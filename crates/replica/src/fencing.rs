@@ -13,6 +13,7 @@
 //!
 //! During an upgrade there are no [lives](crate::lineage). An incarnation that greets again after
 //! another has is then given a *marked* token, which tells it to rejoin. Earlier releases see no mark.
+//! Another mark says that the token's replica has joined, for which a welcome has no field then.
 
 use huddle_wire::Time;
 use huddle_wire::replica::{Incarnation, Token};
@@ -23,12 +24,19 @@ use crate::Seat;
 
 /// The upper half of a marked token. Any number would do.
 const MARK: u64 = 0x7265_6a6f;
+/// The same, for a token that was drawn by a replica that had joined.
+const JOINED_MARK: u64 = 0x6a6f_696e;
 /// How many of a seat's latest incarnations are remembered. Guessed.
 const INCARNATIONS_KEPT: usize = 8;
 
 /// Whether the token says that another incarnation has greeted since its receiver first did.
 pub(crate) fn is_marked(token: Token) -> bool {
     token.0 >> 32 == MARK
+}
+
+/// Whether the token says that its replica has joined.
+pub(crate) fn shows_joined(token: Token) -> bool {
+    token.0 >> 32 == JOINED_MARK
 }
 
 /// This incarnation, and the tokens that it has exchanged with each peer.
@@ -99,11 +107,13 @@ impl Fencing {
         self.links[peer] = Link { is_first, ..Link::new(random) };
     }
 
-    /// Marks the token that has just been drawn, if a later incarnation than this one has greeted.
-    pub fn mark_if_superseded(&mut self, peer: Seat, incarnation: Incarnation) {
-        if self.greeted[peer][1..].contains(&Some(incarnation)) {
+    /// Marks the token that has just been drawn: if a later incarnation than this one has greeted,
+    /// and otherwise if it is to show that this replica has joined.
+    pub fn mark(&mut self, peer: Seat, incarnation: Incarnation, shows_joined: bool) {
+        let is_superseded = self.greeted[peer][1..].contains(&Some(incarnation));
+        if let Some(mark) = is_superseded.then_some(MARK).or(shows_joined.then_some(JOINED_MARK)) {
             let token = &mut self.links[peer].incoming;
-            *token = Token(MARK << 32 | token.0 >> 32);
+            *token = Token(mark << 32 | token.0 >> 32);
         }
     }
 

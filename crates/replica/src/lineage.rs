@@ -9,13 +9,18 @@
 //! whose era is unknown to a peer that is provably further has *forked*: it has taken part in another
 //! history. One whose era is known is merely old. `journal/rejoining.md` has the argument.
 //!
-//! It leaves out a fork that the real group has outrun by [`ERAS_KEPT`] eras.
+//! It leaves out a group of former holders that the real one has outrun by [`ERAS_KEPT`] eras.
 
 use std::collections::BTreeSet;
 
-use huddle_wire::replica::{ERAS_KEPT, Era, Lineage};
+use huddle_wire::ServerId;
+use huddle_wire::replica::{
+    DEPARTURES_KEPT, Departure, ERAS_KEPT, Era, Lineage, PairStart, Standing,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
+
+use crate::Seat;
 
 /// The low bits of a life are random, so that two processes which claim at once get different ones.
 const LIFE_RANDOM_BITS: u32 = 24;
@@ -36,12 +41,55 @@ pub(crate) fn begin_era(known: &mut Lineage, generation: u64, random: &mut Small
 /// The lineage of a group that starts anew, for which every era below `count` is too long ago to tell.
 pub(crate) fn starting_above(count: u64, generation: u64) -> Lineage {
     let era = |age: usize| Era { count, name: (ERAS_KEPT - age) as u32, generation };
-    Lineage { taken_up: generation, eras: std::array::from_fn(era), ..Lineage::default() }
+    Lineage {
+        taken_up: generation,
+        eras: std::array::from_fn(era),
+        pair_starts: [Some(PairStart { readmissions: count, era: Era::default() }); 3],
+        ..Lineage::default()
+    }
 }
 
 /// Whether `era` is among those that are known, or too long ago to tell.
 pub(crate) fn knows(known: &Lineage, era: Era) -> bool {
     era <= known.eras[ERAS_KEPT - 1] || known.eras.contains(&era)
+}
+
+/// Whether a disk that knows `behind` took entries in `era`, after a start without `seat` of which
+/// `ahead` shows no trace. This decides once `era` is too long ago to tell.
+pub(crate) fn doubts_pair_start(era: Era, seat: Seat, behind: &Lineage, ahead: &Lineage) -> bool {
+    let (own, theirs) = (behind.pair_starts[seat], ahead.pair_starts[seat]);
+    let has_started_anew = theirs.is_some_and(|it| it.era == Era::default());
+    own.is_some_and(|it| it.era.count > 0 && it.era <= era && !ahead.eras.contains(&it.era))
+        && own != theirs
+        && !has_started_anew
+        && !ahead.eras.contains(&era)
+}
+
+/// Whether the disk of a former holder shows that the group went on from two old ones.
+pub(crate) fn is_disproved(known: &Lineage, server: ServerId, standing: Standing) -> bool {
+    known.departures.iter().flatten().any(|it| {
+        (it.server, it.seat) == (server, standing.seat)
+            && it.generation > standing.generation
+            && it.readmissions < standing.readmissions
+    })
+}
+
+/// Whether the group knows the era of a former holder's disk, and has forgotten no departure since.
+pub(crate) fn remembers(known: &Lineage, standing: Standing) -> bool {
+    let oldest = known.departures[DEPARTURES_KEPT - 1];
+    knows(known, standing.era) && oldest.is_none_or(|it| it.generation <= standing.generation + 1)
+}
+
+pub(crate) fn add_departure(known: &mut Lineage, departure: Departure) {
+    if known.departures.iter().flatten().all(|it| it.generation != departure.generation) {
+        known.departures = latest(known.departures.into_iter().chain([Some(departure)]));
+    }
+}
+
+/// The greatest of `all`, each once.
+fn latest<T: Ord + Default, const N: usize>(all: impl Iterator<Item = T>) -> [T; N] {
+    let mut all = BTreeSet::from_iter(all).into_iter().rev();
+    std::array::from_fn(|_| all.next().unwrap_or_default())
 }
 
 /// Whether `era`, of a replica that knows `behind`, went on among seats that `ahead` had left.
@@ -51,11 +99,11 @@ pub(crate) fn is_left_behind(era: Era, behind: &Lineage, ahead: &Lineage) -> boo
 
 /// The later of each part, and the latest eras of both. Two replicas may begin one each at once.
 pub(crate) fn merge(own: &Lineage, other: &Lineage) -> Lineage {
-    let all = BTreeSet::from_iter(own.eras.into_iter().chain(other.eras));
-    let mut latest = all.into_iter().rev();
     Lineage {
         lives: [0, 1, 2].map(|seat| own.lives[seat].max(other.lives[seat])),
         taken_up: own.taken_up.max(other.taken_up),
-        eras: std::array::from_fn(|_| latest.next().unwrap_or_default()),
+        eras: latest(own.eras.into_iter().chain(other.eras)),
+        pair_starts: [0, 1, 2].map(|seat| own.pair_starts[seat].max(other.pair_starts[seat])),
+        departures: latest(own.departures.into_iter().chain(other.departures)),
     }
 }

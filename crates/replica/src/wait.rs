@@ -11,6 +11,8 @@ pub enum Wait {
     Answer(ServerId),
     /// Its peers have answered, and between them lack a disk that can be relied on.
     SoundDisk,
+    /// A witness has shown that its disk and its partner's are old. This is the third server.
+    LastSoundDisk(ServerId),
     /// It is a seat's new holder, and can't tell what this former holder had saved.
     FormerDisk(ServerId),
     /// A peer's seat has changed hands, and this former holder may not know.
@@ -30,6 +32,11 @@ impl fmt::Display for Wait {
             ),
             Self::SoundDisk => formatter.write_str(
                 "two of the group's disks are empty or old, or lack what a missing server had saved",
+            ),
+            Self::LastSoundDisk(server) => write!(
+                formatter,
+                "another server knows that the group got further than this disk and its partner's, \
+                 and server {server} doesn't answer"
             ),
             Self::FormerDisk(server) => write!(
                 formatter,

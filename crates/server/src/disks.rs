@@ -4,7 +4,7 @@
 //! its peers. Until it has, the damaged disk is kept, and `--trust-own-disk` goes back to it. A
 //! disk that is full or failing stops the server, because its files may be the only good ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::Map;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use tokio::sync::Notify;
 
@@ -162,17 +163,37 @@ impl Storage for Disks {
         }
     }
 
+    fn is_foreign(&self, group: Group) -> bool {
+        huddle_store::is_foreign(&self.folder.disk_path(group), self.folder.disk_owner(group))
+    }
+
     fn discard(&mut self, group: Group) {
         self.published.store(None);
         let path = self.folder.disk_path(group);
         // The coordinator knows only that this cluster has no need of it.
-        if huddle_store::is_foreign(&path, self.folder.disk_owner(group)) {
+        if self.is_foreign(group) {
             tracing::warn!(?group, "keeping a disk of another cluster or cell: move it away");
             return;
         }
         tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
         self.deleted.insert(group);
         huddle_store::delete(&path).unwrap_or_else(|error| stop(error));
+    }
+
+    fn load_new_seats(&self) -> BTreeMap<Group, u64> {
+        self.folder.load_new_seats()
+    }
+
+    fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
+        self.folder.sync_new_seats(seats).unwrap_or_else(|error| stop(error));
+    }
+
+    fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
+        self.folder.load_milestones()
+    }
+
+    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
+        self.folder.sync_milestones_soon(milestones);
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -4,6 +4,8 @@
 //! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
+//! milestones     how far other groups have got, as this server has witnessed
+//! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! override-used  there while the last start had `--trust-own-disk`
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
@@ -14,6 +16,7 @@
 //! The folder is locked while a server uses it. One that is refused is left exactly as it was.
 //! Any other is made private, and synced.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -22,8 +25,10 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
 use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::replica::Milestone;
 use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use huddle_wire::{CellId, Map, ServerId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,6 +38,8 @@ const IDENTITY_FILE: &str = "identity";
 const OVERRIDE_FILE: &str = "override-used";
 const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
+const MILESTONES_FILE: &str = "milestones";
+const NEW_SEATS_FILE: &str = "new-seats";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
 const CHECKSUM_BYTES: usize = 18;
 
@@ -62,31 +69,32 @@ pub struct Folder {
     path: PathBuf,
     lock: File,
     identity: Identity,
-    synced_map: Arc<SyncedMap>,
+    synced_map: Arc<SyncedFile>,
+    milestones: Arc<SyncedFile>,
 }
 
-/// The file `synced-map`, which other threads write too.
+/// A file that other threads write too.
 #[derive(Default)]
-struct SyncedMap {
-    /// The latest map that is to be written, encoded.
+struct SyncedFile {
+    /// The latest contents that are to be written.
     wanted: Mutex<Option<Vec<u8>>>,
-    /// Held throughout a write, so that no map replaces a later one.
+    /// Held throughout a write, so that none replaces a later one.
     writing: Mutex<()>,
 }
 
-impl SyncedMap {
-    /// Says whether no other map was waiting.
+impl SyncedFile {
+    /// Says whether no other contents were waiting.
     fn want(&self, encoded: Vec<u8>) -> bool {
         self.wanted.lock().expect("nothing panics with it").replace(encoded).is_none()
     }
 
-    /// Returns once the map that was last wanted is synced, by this thread or another. A failure is
-    /// acted on before any other writer may take the map for synced.
-    fn write(&self, folder: &Path, on_failure: fn(io::Error) -> !) {
+    /// Returns once what was last wanted is synced, by this thread or another. A failure is acted on
+    /// before any other writer may take the file for synced.
+    fn write(&self, folder: &Path, name: &str, on_failure: impl FnOnce(io::Error)) {
         let _writing = self.writing.lock().expect("nothing panics with it");
         let wanted = self.wanted.lock().expect("nothing panics with it").take();
         if let Some(encoded) = wanted {
-            write_and_sync(folder, SYNCED_MAP_FILE, &encoded).unwrap_or_else(|it| on_failure(it));
+            write_and_sync(folder, name, &encoded).unwrap_or_else(on_failure);
         }
     }
 }
@@ -104,6 +112,7 @@ impl Folder {
                 lock: File::open(path)?,
                 identity,
                 synced_map: Arc::default(),
+                milestones: Arc::default(),
             };
             match folder.lock.try_lock() {
                 Ok(()) => {}
@@ -225,9 +234,7 @@ impl Folder {
     /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or
     /// of another version.
     pub fn load_map(&self) -> Option<Map> {
-        let load = |name| -> Option<Map> {
-            decode_stored(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?).ok()
-        };
+        let load = |name| self.load::<Map>(name);
         [SYNCED_MAP_FILE, MAP_FILE].into_iter().filter_map(load).max_by_key(|map| map.version)
     }
 
@@ -239,14 +246,14 @@ impl Folder {
     /// Saves it with a sync, in a file that no unsynced map replaces.
     pub fn sync_map(&self, map: &Map, on_failure: fn(io::Error) -> !) {
         self.synced_map.want(self.encode_map(map));
-        self.synced_map.write(&self.path, on_failure);
+        self.synced_map.write(&self.path, SYNCED_MAP_FILE, |it| on_failure(it));
     }
 
     /// The same, on another thread. At most one writes and one waits, however slow the disk is.
     pub fn sync_map_soon(&self, map: &Map, on_failure: fn(io::Error) -> !) {
         if self.synced_map.want(self.encode_map(map)) {
             let (synced_map, path) = (self.synced_map.clone(), self.path.clone());
-            let write = move || synced_map.write(&path, on_failure);
+            let write = move || synced_map.write(&path, SYNCED_MAP_FILE, |it| on_failure(it));
             let thread = std::thread::Builder::new().name("sync-map".into());
             thread.spawn(write).unwrap_or_else(|error| on_failure(error));
         }
@@ -254,9 +261,46 @@ impl Folder {
 
     /// Whether a map has yet to be synced.
     pub fn is_syncing_map(&self) -> bool {
-        let SyncedMap { wanted, writing } = &*self.synced_map;
+        let SyncedFile { wanted, writing } = &*self.synced_map;
         // In this order, since a writer holds the second before it empties the first.
         wanted.lock().expect("nothing panics with it").is_some() || writing.try_lock().is_err()
+    }
+
+    /// The seats that it gained during an upgrade, each with its generation.
+    pub fn load_new_seats(&self) -> BTreeMap<Group, u64> {
+        self.load(NEW_SEATS_FILE).unwrap_or_default()
+    }
+
+    /// Saves those, with a sync.
+    pub fn sync_new_seats(&self, seats: &BTreeMap<Group, u64>) -> io::Result<()> {
+        write_and_sync(&self.path, NEW_SEATS_FILE, &self.encode(seats))
+    }
+
+    /// What it has witnessed of each group.
+    pub fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
+        self.load(MILESTONES_FILE).unwrap_or_default()
+    }
+
+    /// Saves that with a sync, on another thread. Nothing relies on it, so a failure stops nothing.
+    pub fn sync_milestones_soon(&self, milestones: &BTreeMap<Group, Milestone>) {
+        let warn = |error| tracing::warn!(%error, "can't save the milestones");
+        if self.milestones.want(self.encode(milestones)) {
+            let (file, path) = (self.milestones.clone(), self.path.clone());
+            let thread = std::thread::Builder::new().name("sync-milestones".into());
+            if thread.spawn(move || file.write(&path, MILESTONES_FILE, warn)).is_err() {
+                self.milestones.write(&self.path, MILESTONES_FILE, warn);
+            }
+        }
+    }
+
+    /// None if the file is missing, damaged, another cluster's or of another version.
+    fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        decode_stored(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?).ok()
+    }
+
+    fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        let version = self.format_version().unwrap_or(Supported::by_this_build().oldest);
+        [&encode_stored(version, value)[..], &self.cluster_mark()].concat()
     }
 
     fn encode_map(&self, map: &Map) -> Vec<u8> {
@@ -346,6 +390,7 @@ fn disk_name(group: Group) -> String {
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
     [IDENTITY_FILE, OVERRIDE_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
+        || [MILESTONES_FILE, NEW_SEATS_FILE].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
 
@@ -385,6 +430,22 @@ mod tests {
         folder.write(IDENTITY_FILE, br#"{"format": 1, "owner": "who knows"}"#).unwrap();
         drop(folder);
         assert!(refusal(path, "shop", 1).contains("format 1"));
+    }
+
+    #[test]
+    fn new_seats_and_milestones_outlive_the_process() {
+        let scratch = tempfile::tempdir().unwrap();
+        let claim = || Folder::claim(scratch.path(), "shop", ServerId(1)).unwrap();
+        let seats = BTreeMap::from([(Group::Cell(CellId(2)), 3)]);
+        let milestone = Milestone { readmissions: [0, 1, 0], ..Milestone::default() };
+        let milestones = BTreeMap::from([(Group::Coordinator, milestone)]);
+        let folder = claim();
+        folder.sync_new_seats(&seats).unwrap();
+        folder.sync_milestones_soon(&milestones);
+        folder.milestones.write(&folder.path, MILESTONES_FILE, |error| panic!("{error}"));
+        drop(folder);
+        let folder = claim();
+        assert_eq!((folder.load_new_seats(), folder.load_milestones()), (seats, milestones));
     }
 
     #[test]

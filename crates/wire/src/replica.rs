@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Seats, Time};
+use crate::{Seats, ServerId, Time};
 
 /// The place of one entry in a log. Of two logs, the one that ends higher is more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,6 +60,75 @@ pub enum ReplicaMessage {
         lineage: Box<Lineage>,
         has_joined: bool,
     },
+    /// From a former holder: may its disk be deleted? Since 0.5.
+    Farewell(Standing),
+    /// The answer, if the sender's history continues that disk's. Since 0.5.
+    Release(Standing),
+}
+
+/// Where a disk stood when its server lost its seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The last generation of seats that it took part in.
+    pub generation: u64,
+    /// Its seat.
+    pub seat: u8,
+    /// How often that seat had been readmitted.
+    pub readmissions: u64,
+    /// How often the operator had overridden the group.
+    pub overrides: u64,
+    /// The latest era in which it took entries.
+    pub era: Era,
+}
+
+/// Two replicas have both restarted, and gone on without the excluded third. Both may have been old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PairStart {
+    /// How often the third had been readmitted before, as far as they knew.
+    pub readmissions: u64,
+    /// The era that began then.
+    pub era: Era,
+}
+
+/// A server has lost its seat, and hadn't been heard since a [`PairStart`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Departure {
+    /// The generation of the seats that first lacked it.
+    pub generation: u64,
+    /// The server.
+    pub server: ServerId,
+    /// Its seat.
+    pub seat: u8,
+    /// How often that seat had been readmitted, as far as the group knew.
+    pub readmissions: u64,
+}
+
+/// How far a group has got, as servers outside it remember.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    /// How often the operator had overridden it.
+    pub overrides: u64,
+    /// The generation of its seats.
+    pub generation: u64,
+    /// How often each seat had been readmitted.
+    pub readmissions: [u64; 3],
+    /// An entry that it applied while a seat was excluded.
+    pub applied: Position,
+}
+
+impl Milestone {
+    /// The later of each part. An override makes void all that was reached before it.
+    pub fn merge(self, other: Self) -> Self {
+        if self.overrides != other.overrides {
+            return std::cmp::max_by_key(self, other, |it| it.overrides);
+        }
+        Self {
+            overrides: self.overrides,
+            generation: self.generation.max(other.generation),
+            readmissions: [0, 1, 2].map(|it| self.readmissions[it].max(other.readmissions[it])),
+            applied: self.applied.max(other.applied),
+        }
+    }
 }
 
 /// What a replica knows of its group's past.
@@ -71,7 +140,14 @@ pub struct Lineage {
     pub taken_up: u64,
     /// The latest eras, the greatest first.
     pub eras: [Era; ERAS_KEPT],
+    /// The latest start without each seat.
+    pub pair_starts: [Option<PairStart>; 3],
+    /// The latest departures, the greatest first.
+    pub departures: [Option<Departure>; DEPARTURES_KEPT],
 }
+
+/// How many departures are remembered. Guessed: most groups never have one.
+pub const DEPARTURES_KEPT: usize = 4;
 
 /// How many eras are remembered. Guessed: ten starts of a whole group, which begin up to three each.
 pub const ERAS_KEPT: usize = 32;

@@ -45,8 +45,6 @@ struct Revival {
     forked: BTreeSet<(usize, Group)>,
     /// The groups whose older self lacked an applied command. Another has lost nothing.
     lacking: BTreeSet<Group>,
-    /// Whether two old disks have lost the only peer that could prove them wrong.
-    has_replaced_third: bool,
 }
 
 impl World {
@@ -84,14 +82,11 @@ impl World {
             wide.revivals.believed_at.insert((machine, map.coordinator.generation), self.now);
         }
         let (mut led, mut lacking) = (Vec::new(), Vec::new());
-        let (mut is_revived, mut has_replaced_third) = (false, false);
+        let mut is_revived = false;
         for (group, replica) in replicas(node).filter(|(_, it)| it.joined()) {
             let has_two_old_disks = self.goes_on_with_two_old_disks(machine, group, replica);
             is_revived |= has_two_old_disks
                 || (group == Group::Coordinator && self.could_not_know(replica.seats()));
-            let third = self.third_beside_two_old_disks(machine, group);
-            has_replaced_third |= has_two_old_disks
-                && third.is_some_and(|it| !holders(replica.seats()).contains(&it));
             let is_older = has_two_old_disks || self.is_outlived(group, replica.seats());
             let took_entry = replica.leader().is_some() && replica.last().term == replica.term();
             // A log may be as long, and end with entries that were replaced.
@@ -106,7 +101,6 @@ impl World {
         if let Some(revival) = &mut self.wide_mut().revivals.happened {
             revival.forked.extend(led);
             revival.lacking.extend(lacking);
-            revival.has_replaced_third |= has_replaced_third;
         }
     }
 
@@ -141,9 +135,7 @@ impl World {
             .exclusions()
             .any(|it| (it.0.0 as usize, it.1) == (third, ExclusionStage::Excluded));
         let wait = self.scenario.timing.exclude_after.as_micros() as Micros * 98 / 100;
-        let version = self.servers[machine].folder.borrow().format_version;
-        let has_waited = self.now >= revivals.started_at[&machine] + wait
-            || version.is_some_and(|it| !it.is_at_least_0_5());
+        let has_waited = self.now >= revivals.started_at[&machine] + wait;
         let is_replaced = !holders(replica.seats()).contains(&third);
         ((is_excluded && has_waited) || is_replaced)
             && !revivals.answered.contains(&(machine, group, third))
@@ -164,7 +156,6 @@ impl World {
             map,
             forked: BTreeSet::new(),
             lacking: BTreeSet::new(),
-            has_replaced_third: false,
         };
         self.wide_mut().revivals.happened = Some(revival);
         (self.scenario.faults, self.scenario.move_crash_odds) = (Vec::new(), 0.0);
@@ -179,17 +170,15 @@ impl World {
             probe::hit("open bugs 3 and 9: an older group went on during an upgrade");
             return Ok(());
         }
-        if revival.has_replaced_third {
-            probe::hit("open bug 9: two old disks had the third replaced before they heard it");
-            return Ok(());
-        }
         for (server, group, entry) in &revival.sound_copies {
             let is_kept = self
                 .replica(*server, *group)
                 .is_some_and(|it| it.last_index() >= entry.index)
                 && self.entry_on_disk(*server, *group, entry.index).is_none_or(|it| it == *entry);
+            let is_kept_without_seat = self.replica(*server, *group).is_none()
+                && self.entry_on_disk(*server, *group, entry.index).as_ref() == Some(entry);
             let has_left = self.has_left_for_a_sound_reason(*server, *group, &revival.map);
-            ensure(is_kept || has_left, Promise::Durable, || {
+            ensure(is_kept || is_kept_without_seat || has_left, Promise::Durable, || {
                 format!("server {server} gave up its sound copy of {group:?} beside an older group")
             })?;
         }

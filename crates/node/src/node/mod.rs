@@ -5,6 +5,7 @@
 //! `status` only looks.
 //! A message that the server addresses to itself never leaves it.
 
+mod milestones;
 mod mirroring;
 mod peers;
 mod relaying;
@@ -27,6 +28,7 @@ use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::milestones::Milestones;
 use self::mirroring::Holders;
 use self::vouching::UnansweredCall;
 use crate::duplicates::Duplicates;
@@ -56,6 +58,7 @@ pub struct Node {
     unanswered_calls: BTreeMap<ServerId, UnansweredCall>,
     fence: Fence,
     witnesses: Witnesses,
+    milestones: Milestones,
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
@@ -77,6 +80,7 @@ impl Node {
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let roll_call = RollCall::new(config.trust_own_disk);
+        let milestones = Milestones::new(storage.load_milestones());
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         let mut node = Self {
@@ -88,6 +92,7 @@ impl Node {
             unanswered_calls: BTreeMap::new(),
             fence: Fence::default(),
             witnesses: Witnesses::default(),
+            milestones,
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
@@ -128,6 +133,7 @@ impl Node {
             }
             self.replicas.advance_former_holders(now);
             self.seek_confirmation(now);
+            self.exchange_milestones(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
@@ -219,6 +225,7 @@ impl Node {
         }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
+        self.replicas.note_new_seats(map);
         match sync {
             MapSync::First => {
                 self.replicas.storage.sync_map(map);

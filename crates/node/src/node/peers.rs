@@ -11,6 +11,7 @@ use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId, Time};
 
 impl Node {
@@ -115,7 +116,20 @@ impl Node {
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
                 self.note_greeting(now, sender, map_version);
-                self.witnesses.handle_greeting(self.membership.map_version(), from, map_version);
+                // Earlier formats have no better answer, though this may have been sent long ago.
+                if !self.uses(FormatVersion::is_at_least_0_5) {
+                    self.witnesses.handle_answer(self.membership.map_version(), from, map_version);
+                }
+            }
+            PeerMessage::AskMapVersion { server, map_version, nonce } if server.id == from => {
+                self.compare_maps(&server, map_version);
+                let map_version = self.membership.map_version();
+                self.send(from, PeerMessage::MapVersion { map_version, nonce });
+            }
+            PeerMessage::MapVersion { map_version, nonce } => {
+                if self.witnesses.has_asked_at(self.time_of(nonce), now) {
+                    self.witnesses.handle_answer(self.membership.map_version(), from, map_version);
+                }
             }
             PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
@@ -130,8 +144,15 @@ impl Node {
             PeerMessage::Heartbeat(_)
             | PeerMessage::RollCall { .. }
             | PeerMessage::Greeting { .. }
+            | PeerMessage::AskMapVersion { .. }
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
+            PeerMessage::Milestone { group, milestone: told, is_reply } => {
+                let milestone = self.note_milestone(group, told);
+                if !is_reply && milestone != told {
+                    self.send(from, PeerMessage::Milestone { group, milestone, is_reply: true });
+                }
+            }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
@@ -206,7 +227,11 @@ impl Node {
             if reply.map_version > 0 {
                 self.confirm_seats();
             }
-            reply.discard.into_iter().for_each(|group| self.replicas.discard(group));
+            if let Some(map) = self.membership.map() {
+                for group in reply.discard {
+                    self.replicas.discard_if_released(now, group, map);
+                }
+            }
             if reply.vacate {
                 self.replicas.vacate(now);
             }

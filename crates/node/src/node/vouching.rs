@@ -168,13 +168,18 @@ impl Node {
     }
 
     /// Names a question, so that its answer shows which incarnation asked, and when.
-    fn nonce(&self, now: Time) -> u64 {
+    pub(super) fn nonce(&self, now: Time) -> u64 {
         self.membership.incarnation().wrapping_add(now.micros)
+    }
+
+    /// When this incarnation drew `nonce`. For another's it is no time that has passed.
+    pub(super) fn time_of(&self, nonce: u64) -> Time {
+        Time { micros: nonce.wrapping_sub(self.membership.incarnation()) }
     }
 
     /// When this incarnation asked that about its present cell, if it did.
     fn asked_at(&self, now: Time, (cell, nonce): (CellId, u64)) -> Option<Time> {
-        let asked_at = Time { micros: nonce.wrapping_sub(self.membership.incarnation()) };
+        let asked_at = self.time_of(nonce);
         (asked_at <= now && self.seated_cell() == Some(cell)).then_some(asked_at)
     }
 
@@ -183,7 +188,7 @@ impl Node {
     }
 
     /// Goes by the folder's version, since a power cut may have brought back an older map.
-    fn uses(&self, format: fn(FormatVersion) -> bool) -> bool {
+    pub(super) fn uses(&self, format: fn(FormatVersion) -> bool) -> bool {
         self.membership.identity.versions().active.is_some_and(format)
     }
 }

@@ -35,7 +35,17 @@ impl Node {
                  one and write off the others",
             )
         };
-        waits.chain(uninvited).chain(overridden.map(str::to_owned)).collect()
+        let kept = self.replicas.unreleased(now).map(|group| {
+            let group = match group {
+                Group::Cell(cell) => format!("cell {cell}"),
+                Group::Coordinator => "the coordinator".to_owned(),
+            };
+            format!(
+                "it keeps its disk of {group}, since no servers have shown that they have \
+                 all its writes: after any upgrade has ended, move that disk aside"
+            )
+        });
+        waits.chain(uninvited).chain(overridden.map(str::to_owned)).chain(kept).collect()
     }
 
     /// The coordinator's leader has just said that this server's map is the latest.
@@ -70,7 +80,12 @@ impl Node {
         servers.extend(peers);
         for to in self.witnesses.advance(now, servers) {
             let server = self.membership.me().clone();
-            self.send(to, PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS });
+            let (map_version, nonce) = (self.membership.map_version(), self.nonce(now));
+            let question = match self.uses(|it| it.is_at_least_0_5()) {
+                true => PeerMessage::AskMapVersion { server, map_version, nonce },
+                false => PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS },
+            };
+            self.send(to, question);
         }
     }
 }

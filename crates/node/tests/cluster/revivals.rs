@@ -188,3 +188,189 @@ fn no_server_takes_a_map_from_hosts_that_were_replaced() {
     shop.deliver(Packet::Peer { from: ServerId(0), to: ServerId(3), message });
     assert_eq!(shop.node(3).map(), Some(&map));
 }
+
+/// Servers 3 and 4 are down, with folders from when server 5 was excluded. It has since saved writes.
+fn with_two_old_folders(shop: &mut Shop) {
+    shop.kill(5);
+    shop.run(seconds(10));
+    let backups = [3, 4].map(|server| (server, back_up(shop, server)));
+    shop.start(5);
+    shop.wait_until_ready();
+    shop.write(ITEMS);
+    shop.run(seconds(1));
+    (3..6).for_each(|server| shop.kill(server));
+    for (server, backup) in backups {
+        shop.servers[server as usize].folder.replace(backup);
+    }
+}
+
+#[test]
+fn the_last_sound_disk_is_kept_though_two_old_ones_gave_its_seat_away() {
+    let mut shop = Shop::open(7, 6);
+    shop.loses = Box::new(is_milestone);
+    with_two_old_folders(&mut shop);
+    (3..5).for_each(|server| shop.start(server));
+    shop.wait_until("the spare has the seat", |it| it.map().cell_of(ServerId(6)).is_some());
+    shop.wait_until_ready();
+    shop.start(5);
+    shop.run(seconds(20));
+    assert_eq!(shop.servers[5].folder.borrow().disks.len(), 1, "the sound disk is deleted");
+    assert_eq!(shop.leader_of(CellId(1)), None);
+}
+
+fn is_milestone(packet: &Packet) -> bool {
+    matches!(packet, Packet::Peer { message: PeerMessage::Milestone { .. }, .. })
+}
+
+#[track_caller]
+fn assert_the_pair_waits(shop: &mut Shop) {
+    shop.run(seconds(40));
+    assert_eq!(shop.leader_of(CellId(1)), None, "two old disks serve");
+    let now = shop.now;
+    assert!(shop.node(3).waits(now)[0].contains("got further"));
+}
+
+#[test]
+fn two_old_disks_wait_for_the_third_if_a_witness_is_up_even_after_a_power_cut() {
+    let mut shop = Shop::open(6, 6);
+    with_two_old_folders(&mut shop);
+    (0..3).for_each(|server| shop.kill(server));
+    [0, 3, 4].into_iter().for_each(|server| shop.start(server));
+    assert_the_pair_waits(&mut shop);
+
+    [1, 2, 5].into_iter().for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
+}
+
+#[test]
+fn two_old_disks_that_went_on_stop_when_a_witness_is_heard() {
+    let mut shop = Shop::open(6, 6);
+    with_two_old_folders(&mut shop);
+    shop.loses = Box::new(is_milestone);
+    (3..5).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    assert!(shop.leader_of(CellId(1)).is_some());
+    shop.loses = Box::new(|_| false);
+    assert_the_pair_waits(&mut shop);
+}
+
+#[test]
+fn two_old_disks_from_an_exclusion_that_still_holds_wait_until_the_override() {
+    let mut shop = Shop::open(6, 6);
+    shop.kill(5);
+    shop.run(seconds(10));
+    let backups = [3, 4].map(|server| (server, back_up(&shop, server)));
+    shop.write(ITEMS);
+    shop.run(seconds(2));
+    (3..5).for_each(|server| shop.kill(server));
+    for (server, backup) in backups {
+        shop.servers[server as usize].folder.replace(backup);
+        shop.start(server);
+    }
+    assert_the_pair_waits(&mut shop);
+
+    shop.kill(3);
+    shop.servers[3].trusts_own_disk = true;
+    shop.start(3);
+    shop.wait_until_ready();
+    shop.servers[3].trusts_own_disk = false;
+    (3..5).for_each(|server| shop.kill(server));
+    (3..5).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+}
+
+#[test]
+fn two_old_disks_of_the_coordinator_wait_if_a_spare_is_up() {
+    let mut shop = Shop::open(4, 3);
+    shop.kill(2);
+    shop.run(seconds(10));
+    let backups = [0, 1].map(|server| (server, back_up(&shop, server)));
+    shop.start(2);
+    shop.wait_until_ready();
+    shop.write(ITEMS);
+    (0..3).for_each(|server| shop.kill(server));
+    for (server, backup) in backups {
+        shop.servers[server as usize].folder.replace(backup);
+        shop.start(server);
+    }
+    shop.run(seconds(40));
+    assert_eq!((shop.coordinator_leader(), shop.leader_of(CellId(0))), (None, None));
+}
+
+/// A coordinator of 0.4 gives a seat away whether or not its holder is excluded.
+#[test]
+#[cfg(debug_assertions)]
+fn during_an_upgrade_an_old_disk_meets_a_successor_that_crashed_before_its_first_sync() {
+    use huddle_wire::version::{FormatVersion, rehearsal};
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    let mut shop = Shop::open(7, 6);
+    shop.run(seconds(2));
+    let backup = back_up(&shop, 3);
+    shop.kill(4);
+    shop.write(ITEMS);
+    [3, 5].into_iter().for_each(|server| shop.kill(server));
+    shop.servers[3].folder.replace(backup);
+
+    let mut map = huddle_wire::Map::clone(&shop.map());
+    let (former, successor, seats) = (ServerId(5), ServerId(6), &mut map.cells[1].seats);
+    seats.change = Some(huddle_wire::SeatChange { former, successor, entry: Default::default() });
+    (seats.servers[2], seats.generation) = (successor, 1);
+    map.version += 1;
+    let message = PeerMessage::Map(map.into());
+    shop.deliver(Packet::Peer { from: ServerId(0), to: successor, message });
+    shop.servers[6].node = None;
+    shop.servers[6].folder.borrow_mut().disks.clear();
+    [3, 4, 6].into_iter().for_each(|server| shop.start(server));
+    for _ in 0..200 {
+        // The coordinator would do this, had it made that map.
+        shop.node(6).cell_mut().unwrap().replica_mut().confirm_seats();
+        shop.run(seconds(1) / 10);
+        assert_eq!(shop.leader_of(CellId(1)), None, "a write is lost");
+    }
+    shop.start(5);
+    shop.run(seconds(10));
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_late_greeting_confirms_no_seats() {
+    let mut shop = Shop::open(5, 3);
+    shop.run(seconds(2));
+    let (backup, old_map) = (back_up(&shop, 0), shop.map());
+    shop.kill(1);
+    replace(&mut shop, 1);
+    shop.wipe(2);
+    replace(&mut shop, 2);
+    shop.write(ITEMS);
+    [0, 3, 4].into_iter().for_each(|server| shop.kill(server));
+    shop.servers[0].folder.replace(backup);
+    (0..3).for_each(|server| shop.start(server));
+    let (from, map_version) = (ServerId(3), old_map.version);
+    for _ in 0..100 {
+        let server = old_map.server(from).unwrap().clone();
+        let message = PeerMessage::Greeting { server, map_version };
+        shop.deliver(Packet::Peer { from, to: ServerId(2), message });
+        shop.run(seconds(1) / 10);
+        assert_eq!(shop.coordinator_leader(), None, "the old group has a leader");
+    }
+}
+
+#[test]
+fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
+    let mut shop = Shop::open(6, 6);
+    shop.loses = Box::new(is_milestone);
+    with_two_old_folders(&mut shop);
+    (3..5).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
+    shop.start(5);
+    shop.run(seconds(20));
+    let disks = [3, 4, 5].map(|server| shop.servers[server].folder.borrow().disks.len());
+    assert_eq!(disks, [0, 0, 1], "only the sound disk must be kept");
+    let now = shop.now;
+    assert!(shop.node(5).waits(now)[0].contains("keeps its disk"));
+}

@@ -112,6 +112,14 @@ impl Answers {
         Self::none(self.asked_at)
     }
 
+    /// Drops the answers of the other peers.
+    pub fn only_from(mut self, peers: [bool; 3]) -> Self {
+        for seat in (0..3).filter(|&seat| !peers[seat]) {
+            (self.by_seat[seat], self.joined[seat]) = (None, false);
+        }
+        self
+    }
+
     pub fn note(&mut self, peer: Seat, answer: Answer) {
         (self.by_seat[peer], self.joined[peer]) = (Some(answer.status), answer.has_joined);
     }
@@ -135,6 +143,12 @@ impl Answers {
 
     pub fn is_any_joined(&self) -> bool {
         self.joined.contains(&true)
+    }
+
+    /// Whether one of them is from a disk that isn't old, unless two are.
+    pub fn include_a_sound_disk(&self) -> bool {
+        self.any(|it| it.leads)
+            || self.by_seat.iter().flatten().filter(|it| it.trusted).count() >= 2
     }
 
     /// Whether a group that has moved on could have left these disks behind.

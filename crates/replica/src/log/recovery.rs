@@ -6,12 +6,13 @@
 
 use bytes::Bytes;
 use huddle_store::{Applied, Disk, LogEntry, Table};
-use huddle_wire::replica::{Era, Lineage, Position};
+use huddle_wire::replica::{Era, Lineage, Position, Standing};
 use huddle_wire::{Seats, ServerId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
 use crate::Config;
+use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::consensus::Vote;
 use crate::exclusion::Records;
 
@@ -57,6 +58,9 @@ pub(crate) struct HardState {
     /// From [`Config::is_new_holder`], until it has caught up.
     #[serde(skip)]
     pub is_new_holder: bool,
+    /// From when it lost its seat until it has caught up in another: see `replica::farewells`.
+    #[serde(skip)]
+    pub standing: Option<Standing>,
 }
 
 impl HardState {
@@ -73,17 +77,33 @@ impl HardState {
             wrote_unchecked: false,
             floor: None,
             is_new_holder: false,
+            standing: None,
         }
     }
 
     /// A disk stays trusted for the seat that it was written in, and for that seat's successor.
-    pub fn change_seats(&mut self, me: ServerId, seats: Seats) {
+    pub fn change_seats(&mut self, me: ServerId, seats: Seats, records: Records) {
         let seat = self.seats.seat_of(me);
+        let standing = seat.filter(|_| self.trusted).map(|seat| Standing {
+            generation: self.seats.generation,
+            seat: seat as u8,
+            readmissions: records[seat].readmissions,
+            overrides: self.term / OVERRIDE_TERM_GAP,
+            era: self.written_era,
+        });
         // It may get its own seat back without ever having heard that it had lost it.
         let is_successor = seats.change.is_some_and(|change| change.successor == me);
         self.trusted &=
             seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me)) && !is_successor;
         let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
+        // An era that it could tell nobody, among seats of which it has missed two changes. A sound
+        // disk misses at most one, since a seat moves only while the other two holders are ready.
+        self.is_forked |= keeps_seat
+            && self.lineage.lives == [0; 3]
+            && self.written_era.count > 0
+            && self.written_era.generation == self.seats.generation
+            && seats.generation > self.seats.generation + 1;
+        self.standing = standing.filter(|_| !keeps_seat || is_successor).or(self.standing);
         self.contested_by = [0, 1, 2].map(|seat| {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
             self.contested_by[seat].or(former).filter(|_| keeps_seat)
@@ -96,7 +116,7 @@ impl SavedState {
     pub fn encode(&self) -> Bytes {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
-        let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder));
+        let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
         postcard::to_stdvec(&all).expect("numbers always encode").into()
     }
 
@@ -108,7 +128,8 @@ impl SavedState {
         }
         if !rest.is_empty() {
             let past;
-            (past, hard.floor, hard.is_new_holder) = postcard::from_bytes(rest).ok()?;
+            (past, hard.floor, hard.is_new_holder, hard.standing) =
+                postcard::from_bytes(rest).ok()?;
             (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)
@@ -147,11 +168,11 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let trusted = config.trust_own_disk && applied.index > 0;
     let empty = HardState::empty(config.seats, trusted);
     let mut state = saved_state.map_or(empty, |state| state.hard);
-    state.is_forked &= !config.trust_own_disk;
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if config.seats.generation > state.seats.generation {
-        state.change_seats(config.me, config.seats);
+        state.change_seats(config.me, config.seats, exclusions);
     }
+    state.is_forked &= !config.trust_own_disk;
     if contents.entries.first().is_some_and(|first| first.index > applied.index + 1) {
         probe::hit("replica: the table is older than the log");
         state.trusted = false;

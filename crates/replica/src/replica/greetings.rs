@@ -35,7 +35,7 @@ impl Welcome {
         };
         let (lineage, has_joined) = match message {
             WelcomeWithLineage { lineage, has_joined, .. } => (Some(**lineage), *has_joined),
-            _ => (None, status.leads || status.saw_seat_change),
+            _ => (None, status.leads || status.saw_seat_change || fencing::shows_joined(token)),
         };
         let answer = Answer { status, has_joined };
         Some(Self { incarnation, token, seats, answer, exclusions, lineage })
@@ -85,7 +85,9 @@ impl Replica {
         if self.state.is_forked || (peer == self.seat && self.wanted_former_holder().is_none()) {
             return Time::NEVER;
         }
-        let wants_answer = matches!(self.phase, Phase::Asking(_)) || self.has_contested_seat();
+        let wants_answer = matches!(self.phase, Phase::Asking(_))
+            || self.has_contested_seat()
+            || self.guards.wants_welcome(peer);
         self.fencing.hello_due(peer, wants_answer)
     }
 
@@ -93,10 +95,11 @@ impl Replica {
         self.doubt_seats_if_new(peer, token);
         if self.fencing.welcomed(peer) != Some(incarnation) {
             self.fence(peer);
-            if !self.format_version.is_at_least_0_5() {
+            let is_upgrading = !self.format_version.is_at_least_0_5();
+            if is_upgrading {
                 self.fencing.remember(peer, incarnation);
             }
-            self.fencing.mark_if_superseded(peer, incarnation);
+            self.fencing.mark(peer, incarnation, is_upgrading && self.joined());
         }
         self.fencing.note_hello(peer, incarnation, token);
         self.welcome(peer);
@@ -194,6 +197,12 @@ impl Replica {
         {
             probe::hit("replica: its token shows a stand-in, and it rejoins");
             return self.begin_incarnation();
+        }
+        if peer != self.seat && !self.may_take_token(peer, token) {
+            return;
+        }
+        if lineage.is_some_and(|it| self.disproves(&it)) && !answer.status.overrides {
+            return self.send_farewell(self.server(peer));
         }
         if !answer.has_joined {
             self.doubt_seats_if_new(peer, token);

@@ -6,7 +6,7 @@
 
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::probe;
-use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage};
+use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage, Pulled};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
@@ -28,6 +28,7 @@ impl Replica {
         (known.lives[self.seat], self.life) = (life, Some(life));
         if answers.could_be_from_an_old_group(own) {
             lineage::begin_era(known, self.state.seats.generation, &mut self.random);
+            self.note_pair_start(&answers);
         }
         self.take_up_seat();
         self.phase = Phase::Asking(answers.without_any());
@@ -54,8 +55,10 @@ impl Replica {
         if let Body::Claim(theirs) | Body::ExclusionsWithLineage { lineage: theirs, .. } = body {
             self.state.lineage.lives = lineage::merge(&self.state.lineage, theirs).lives;
         }
-        if let Body::Claim(_) = body {
-            self.welcome(peer);
+        match *body {
+            Body::Claim(_) => self.welcome(peer),
+            Body::Pull(pull) => self.send(peer, Body::Pulled(Pulled::Refused(pull))),
+            _ => {}
         }
     }
 
@@ -76,13 +79,13 @@ impl Replica {
         lineage: Option<Lineage>,
     ) -> bool {
         // A readmission is on both partners' disks before it counts, so this one has missed it.
-        let has_missed_readmission = self.peers().into_iter().any(|seat| {
+        let missed = self.peers().into_iter().find(|&seat| {
             let own = self.exclusions.records()[seat];
             own.stage == Stage::Excluded && own.readmissions < records[seat].readmissions
         });
         // The override readmits without asking.
-        let is_proof = has_missed_readmission && term / OVERRIDE_TERM_GAP <= self.override_count();
-        if self.is_seated() && self.has_forked(is_proof, lineage) {
+        let proven = missed.filter(|_| term / OVERRIDE_TERM_GAP <= self.override_count());
+        if self.is_seated() && self.has_forked(proven, lineage) {
             probe::hit("replica: it has forked, and stops");
             self.state.is_forked = true;
             self.begin_incarnation();
@@ -90,8 +93,7 @@ impl Replica {
         }
         let is_superseded = lineage.is_some_and(|theirs| self.merge_lineage(theirs));
         let has_begun = self.life.is_some() || !matches!(self.phase, Phase::Asking(_));
-        let must_rejoin =
-            (is_superseded || has_missed_readmission) && has_begun && self.is_seated();
+        let must_rejoin = (is_superseded || missed.is_some()) && has_begun && self.is_seated();
         if must_rejoin {
             probe::hit("replica: it has been left behind, and rejoins");
             self.adopt_exclusions(records);
@@ -114,16 +116,22 @@ impl Replica {
         has_later_life && !planted::is_on(Bug::IgnoreLaterLife)
     }
 
-    fn has_forked(&self, has_missed_readmission: bool, lineage: Option<Lineage>) -> bool {
-        let era = self.state.written_era;
+    /// `missed` is a seat whose readmission this disk has missed.
+    fn has_forked(&self, missed: Option<Seat>, lineage: Option<Lineage>) -> bool {
+        let (era, own) = (self.state.written_era, &self.state.lineage);
         let is_unknown = |theirs: Lineage| {
-            (has_missed_readmission && !lineage::knows(&theirs, era))
-                || lineage::is_left_behind(era, &self.state.lineage, &theirs)
+            missed.is_some_and(|seat| {
+                let readmissions = self.exclusions.records()[seat].readmissions;
+                let is_its_own =
+                    own.pair_starts[seat].is_some_and(|it| it.readmissions == readmissions);
+                !lineage::knows(&theirs, era)
+                    || (is_its_own && lineage::doubts_pair_start(era, seat, own, &theirs))
+            }) || lineage::is_left_behind(era, own, &theirs)
         };
         // A backup may have that mark too. One that is restored during the upgrade is taken for merely old.
         let went_on_unchecked =
             self.state.wrote_unchecked && (self.guards.is_unchecked || lineage.is_some());
-        (has_missed_readmission && went_on_unchecked) || lineage.is_some_and(is_unknown)
+        (missed.is_some() && went_on_unchecked) || lineage.is_some_and(is_unknown)
     }
 
     /// The disk has taken entries, or a table.

@@ -4,16 +4,19 @@
 //! table. `peers` admits messages, `greetings`, `leader` and `follower` act on them, and `queries` only looks.
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
-//! and `upgrade_guards` has the rules for a cluster that still uses an earlier format.
+//! `farewells` when its former holder's disk may be deleted, `milestones` what
+//! servers outside the group can prove, and `upgrade_guards` has the rules for a cluster that still uses an earlier format.
 
 mod catch_up_driver;
 mod exclusion_driver;
+mod farewells;
 mod follower;
 mod greetings;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
 mod overriding;
+mod milestones;
 mod peers;
 mod queries;
 mod read_check_driver;
@@ -25,7 +28,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{Body, Exclusion, Incarnation, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Exclusion, Incarnation, Milestone, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
@@ -49,6 +52,7 @@ use crate::read_checks::ReadChecks;
 use crate::resignation::Resignation;
 use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
+use farewells::Farewells;
 use follower::LeaderProgress;
 use upgrade_guards::UpgradeGuards;
 
@@ -83,6 +87,9 @@ pub struct Replica {
     /// The life that this incarnation has claimed.
     life: Option<u64>,
     guards: UpgradeGuards,
+    farewells: Farewells,
+    /// The latest milestone that the caller knows of.
+    witnessed: Milestone,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -143,6 +150,8 @@ impl Replica {
             doubts_seats: config.doubts_seats,
             life: None,
             guards: UpgradeGuards::default(),
+            farewells: Farewells::default(),
+            witnessed: Milestone::default(),
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,
@@ -249,6 +258,7 @@ impl Replica {
         self.now = now;
         self.advance_upgrade_guards();
         self.advance_succession();
+        self.advance_farewells();
         self.write_log();
         self.advance_receiver();
         self.advance_rejoin();
@@ -292,6 +302,7 @@ impl Replica {
             role_timeout,
             self.peers_timeout(),
             self.succession_timeout(),
+            self.farewell_timeout(),
             self.guards.solitude_ends,
             self.read_check_timeout(),
             self.resignation.timeout(),

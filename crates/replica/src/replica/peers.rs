@@ -28,7 +28,7 @@ impl Replica {
         if seats.generation <= former.generation {
             return;
         }
-        self.state.change_seats(self.config.me, seats);
+        self.state.change_seats(self.config.me, seats, self.exclusions.records());
         // In a generation that this replica never saw, another server may have had its seat.
         if seats.generation > former.generation + 1 || !self.joined() {
             return self.begin_incarnation();
@@ -45,6 +45,7 @@ impl Replica {
                 probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
                 self.fencing.expect_successor(peer);
+                self.guards.note_new_holder(peer);
             }
         }
     }
@@ -55,8 +56,11 @@ impl Replica {
         from: ServerId,
         message: ReplicaMessage,
     ) -> Option<(Seat, u64, Body)> {
-        if let ReplicaMessage::Unseated(seats) = message {
-            self.note_seats_saved(from, seats);
+        match message {
+            ReplicaMessage::Unseated(seats) => self.note_seats_saved(from, seats),
+            ReplicaMessage::Farewell(standing) => self.handle_farewell(from, standing),
+            ReplicaMessage::Release(standing) => self.handle_release(from, standing),
+            _ => {}
         }
         let peer = self.identify(from, &message)?;
         self.note_peer_heard();
@@ -79,7 +83,7 @@ impl Replica {
                     answers.note_former_without_disk();
                 }
             }
-            ReplicaMessage::Unseated(_) => {}
+ReplicaMessage::Unseated(_) | ReplicaMessage::Farewell(_) | ReplicaMessage::Release(_) => {}
             ReplicaMessage::Hello { incarnation, token, seats } => {
                 if seats == self.state.seats {
                     self.offer_override(peer, incarnation);

@@ -29,10 +29,11 @@ impl Replica {
 
     /// For reads that use no clock: if a leader and one other replica give the same stamp after a
     /// read began, no later leader had been elected by then. The term alone wouldn't do, because a
-    /// server that has lost its seat may not know it.
+    /// server that has lost its seat may not know it. One that may have had a stand-in gives none, since
+    /// a leader of an earlier release makes no check of its own.
     pub fn quorum_stamp(&self) -> Option<u64> {
         let generation = self.state.seats.generation << STAMP_GENERATION_SHIFT;
-        self.joined().then_some(generation ^ self.state.term)
+        (self.joined() && !self.guards.suspects_stand_in()).then_some(generation ^ self.state.term)
     }
 
     /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.

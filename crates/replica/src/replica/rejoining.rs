@@ -9,7 +9,7 @@ use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
 use crate::log::recovery::FIRST_CALLER_KEY;
-use crate::{Seat, Wait, consensus};
+use crate::{Seat, Wait, consensus, third_seat};
 
 impl Replica {
     /// Leaves every quorum, and begins to rejoin as if the process had just started.
@@ -59,6 +59,7 @@ impl Replica {
             return self.ask_again();
         }
         (self.state.trusted, self.state.floor, self.state.is_new_holder) = (true, None, false);
+        self.state.standing = None;
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();
@@ -114,8 +115,18 @@ impl Replica {
             }
             _ => return None,
         };
-        let silent = self.peers().into_iter().find(|&peer| !answers.has_answered(peer));
-        let silent = silent.map(|peer| Wait::Answer(self.server(peer)));
+        let silent = self
+            .peers()
+            .into_iter()
+            .find(|&peer| !answers.has_answered(peer) || self.guards.awaits_echo(peer));
+        let silent = silent.map(|peer| {
+            let is_excluded = self.exclusions.stage(peer) == Stage::Excluded;
+            let has_partner = answers.has_answered(third_seat(self.seat, peer));
+            match is_excluded && has_partner && self.is_behind_milestone(peer, answers) {
+                true => Wait::LastSoundDisk(self.server(peer)),
+                false => Wait::Answer(self.server(peer)),
+            }
+        });
         self.reason_to_keep_quiet().or(silent).or(Some(Wait::SoundDisk))
     }
 
@@ -150,14 +161,20 @@ impl Replica {
         }
         let floor = self.override_floor.saturating_mul(OVERRIDE_TERM_GAP);
         // On a history that an earlier override left behind, this one must begin a new one.
-        let safe_plan = (self.safe_plan(answers, own))
-            .filter(|plan| plan.term >= floor || !self.config.trust_own_disk);
-        if safe_plan.is_none() && !answers.are_overridden(self.now, own, self.config.timing) {
+        let judge = |replica: &Self, answers: Answers| {
+            let plan = (replica.safe_plan(answers, own))
+                .filter(|plan| plan.term >= floor || !replica.config.trust_own_disk);
+            let is_overridden = answers.are_overridden(replica.now, own, replica.config.timing);
+            (plan.is_some() || is_overridden).then_some(plan)
+        };
+        if judge(self, answers).is_none() {
             return;
         }
         if self.must_claim() {
             return self.claim_life(answers);
         }
+        let answers = if self.life.is_some() { answers } else { self.echoed(answers) };
+        let Some(safe_plan) = judge(self, answers) else { return };
         if let Some(plan) = safe_plan {
             self.begin_era_without_life(&answers, own);
             return self.follow_plan(plan, self.seat_change_entry());
@@ -190,8 +207,11 @@ impl Replica {
         let has_waited =
             answers.is_any_joined() || answers.have_waited(self.now, timing.exclude_after);
         // Two disks must record that a seat is taken up, or one empty disk could hide it.
-        let may_do_without = !has_lives || (has_waited && (!is_first_disk || answers.has_former()));
-        let is_excluded = |peer: &Seat| self.exclusions.stage(*peer) == Stage::Excluded;
+        let may_do_without = has_waited && (!is_first_disk || answers.has_former());
+        let is_excluded = |&peer: &Seat| {
+            self.exclusions.stage(peer) == Stage::Excluded
+                && !self.is_behind_milestone(peer, &answers)
+        };
         let excluded_peers =
             self.peers().into_iter().filter(|it| may_do_without && is_excluded(it));
         let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);

@@ -124,6 +124,7 @@ impl Replica {
         let Some(floor) = answers.floor(self.seat, is_excluded) else { return };
         let is_first_disk = self.state.floor.is_some() || !self.is_seat_taken_up();
         if is_first_disk && (self.state.is_new_holder || self.wanted_former_holder().is_some()) {
+            self.note_departure(answers);
             // Its answers also stand for the former holder's votes.
             self.state.term = answers.highest_term().max(self.state.term);
             self.state.floor = Some(self.state.floor.map_or(floor, |it| it.min(floor)));

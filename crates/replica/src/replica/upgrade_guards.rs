@@ -2,19 +2,27 @@
 //!
 //! - A replica that has long heard no peer may have had a stand-in. Any stand-in has greeted its
 //!   peers, so it goes on only if a peer still has the same token for it.
+//! - A peer's token may also change because a stand-in has greeted that peer. So it takes a new one
+//!   only once the other peer has shown the same as before, and rejoins if that has changed too.
 //! - One that joined on its partner's word is *unchecked* until that exclusion ends. If it turns out
 //!   to have ended before, both disks were old.
 //! - One that joins beside an empty disk and no leader begins an era, which it can tell nobody yet.
-//!   So it drops that era if a seat changes hands before the upgrade has ended.
+//!   So it drops that era if a seat changes hands before the upgrade has ended. If two have, it
+//!   has forked.
+//! - Once its answers suffice, a replica asks for an *echo* over each token that they came with. So at
+//!   one instant it held all those tokens, and of two processes with one id, one came wholly later.
 //!
-//! It leaves out two processes with one id that rejoin at once.
+//! It leaves out a superseded process that hears from neither peer, until it suspects a stand-in.
 
-use huddle_wire::replica::{ExclusionStage as Stage, ReplicaStatus, Token};
+use huddle_wire::replica::{
+    Body, ExclusionStage as Stage, Position, Pull, Pulled, ReplicaStatus, Token,
+};
 use huddle_wire::{Time, probe};
+use rand::Rng;
 
 use super::Replica;
-use crate::catch_up::rejoin::Answers;
-use crate::{Seat, lineage};
+use crate::catch_up::rejoin::{Answers, Phase};
+use crate::{Seat, lineage, third_seat};
 
 /// After this many leases without a peer, a replica suspects a stand-in. Derived: less than the 3 s
 /// after which its peers listen to another machine with its id.
@@ -27,17 +35,63 @@ pub(super) struct UpgradeGuards {
     tokens_before_solitude: Option<[Option<Token>; 3]>,
     /// Whether this process has joined without an excluded peer's answer.
     pub is_unchecked: bool,
+    echoes: Option<Echoes>,
+    /// The tokens that this incarnation has taken.
+    taken: [Option<Token>; 3],
+    /// A peer's new token, which it hasn't taken yet.
+    doubted: Option<(Seat, Token)>,
+}
+
+/// Every release refuses a pull of entries that it lacks, and repeats the pull in its refusal.
+struct Echoes {
+    question: Pull,
+    tokens: [Option<Token>; 3],
+    heard: [bool; 3],
+    ask_at: Time,
 }
 
 impl Default for UpgradeGuards {
     fn default() -> Self {
-        Self { solitude_ends: Time::NEVER, tokens_before_solitude: None, is_unchecked: false }
+        Self {
+            solitude_ends: Time::NEVER,
+            tokens_before_solitude: None,
+            is_unchecked: false,
+            echoes: None,
+            taken: [None; 3],
+            doubted: None,
+        }
     }
 }
 
 impl UpgradeGuards {
     pub fn note_new_incarnation(&mut self) {
-        self.tokens_before_solitude = None;
+        (self.tokens_before_solitude, self.echoes) = (None, None);
+        (self.taken, self.doubted) = ([None; 3], None);
+    }
+
+    pub fn note_new_holder(&mut self, peer: Seat) {
+        self.taken[peer] = None;
+        self.doubted.take_if(|it| it.0 == peer);
+    }
+
+    /// Whether it waits for this peer's welcome, before it takes the other's new token.
+    pub fn wants_welcome(&self, peer: Seat) -> bool {
+        self.doubted.is_some_and(|it| it.0 != peer)
+    }
+
+    pub fn note_echo(&mut self, peer: Seat, pulled: &Pulled) {
+        if let Some(echoes) = &mut self.echoes {
+            echoes.heard[peer] |= *pulled == Pulled::Refused(echoes.question);
+        }
+    }
+
+    pub fn awaits_echo(&self, peer: Seat) -> bool {
+        self.echoes.as_ref().is_some_and(|it| !it.heard[peer])
+    }
+
+    /// Whether it may have had a stand-in, and no peer has shown yet that it hadn't.
+    pub fn suspects_stand_in(&self) -> bool {
+        self.tokens_before_solitude.is_some() || self.doubted.is_some()
     }
 
     /// Takes a peer's welcome, and says whether a stand-in may have greeted that peer.
@@ -78,6 +132,55 @@ impl Replica {
             // An upgrade ends only while all three are up, so its disk is likely to be from before that.
             self.begin_incarnation();
         }
+    }
+
+    /// Whether the token of a peer's welcome may be taken. Beside an exclusion the partner is in
+    /// every quorum, so two processes can't save different writes.
+    pub(super) fn may_take_token(&mut self, peer: Seat, token: Token) -> bool {
+        let is_in_force = !self.format_version.is_at_least_0_5()
+            && self.guards.taken[third_seat(self.seat, peer)].is_some()
+            && !matches!(self.phase, Phase::Asking(_))
+            && self.peers().into_iter().all(|it| self.exclusions.counts(it));
+        let guards = &mut self.guards;
+        let doubted = guards.doubted.take();
+        if !is_in_force || guards.taken[peer].is_none_or(|it| it == token) {
+            // A late welcome of the doubted peer itself settles nothing.
+            match doubted {
+                Some((seat, _)) if seat == peer && is_in_force => guards.doubted = doubted,
+                Some((seat, token)) => guards.taken[seat] = Some(token),
+                None => {}
+            }
+            guards.taken[peer] = Some(token);
+            return true;
+        }
+        if doubted.is_some_and(|it| it.0 != peer) {
+            probe::hit("replica: both its tokens have changed, and it rejoins");
+            self.begin_incarnation();
+        } else {
+            guards.doubted = Some((peer, token));
+        }
+        false
+    }
+
+    /// Those of `answers` whose tokens have held since it had them all. It asks for the rest.
+    pub(super) fn echoed(&mut self, answers: Answers) -> Answers {
+        let tokens = [0, 1, 2].map(|seat| {
+            let is_held = answers.has_answered(seat) && self.fencing.is_answered(seat);
+            self.fencing.outgoing_token(seat).filter(|_| is_held)
+        });
+        self.guards.echoes.take_if(|it| it.tokens != tokens);
+        let echoes = self.guards.echoes.get_or_insert_with(|| {
+            let after = Position { term: u64::MAX, index: self.random.random::<u32>().into() };
+            Echoes { question: Pull::Entries(after), tokens, heard: [false; 3], ask_at: self.now }
+        });
+        let (question, heard) = (echoes.question, echoes.heard);
+        if self.now >= echoes.ask_at {
+            echoes.ask_at = self.now + self.config.timing.renew;
+            for peer in self.peers().into_iter().filter(|&it| tokens[it].is_some() && !heard[it]) {
+                self.send(peer, Body::Pull(question));
+            }
+        }
+        answers.only_from(heard)
     }
 
     /// These may be a backup from before the upgrade, and former members of its group.

@@ -8,7 +8,7 @@ use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use crate::group::Group;
 
 /// Servers 0 and 1 have disks from when server 2 was excluded. It has since saved writes with them.
-fn with_two_old_disks(format_version: FormatVersion) -> Group {
+pub fn with_two_old_disks(format_version: FormatVersion) -> Group {
     let mut group = Group::started_in(format_version);
     group.crash(2);
     group.run(10_000);
@@ -113,14 +113,20 @@ fn one_old_disk_from_a_restart_beside_an_exclusion_is_not_taken_for_a_fork() {
 
 #[test]
 fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
-    [WIRE_VERSION, FormatVersion(6)].into_iter().for_each(revive_beside_two_successors);
+    revive_beside_two_successors(WIRE_VERSION, Group::end_upgrade);
+    revive_beside_two_successors(FormatVersion(6), Group::end_upgrade);
 }
 
-fn revive_beside_two_successors(format_of_backup: FormatVersion) {
+#[test]
+fn they_do_so_during_an_upgrade_too() {
+    revive_beside_two_successors(FormatVersion(6), |_| {});
+}
+
+fn revive_beside_two_successors(format_of_backup: FormatVersion, upgrade: fn(&mut Group)) {
     let mut group = Group::started_in(format_of_backup);
     group.write(5);
     let backup = group.servers[0].disk.image();
-    group.end_upgrade();
+    upgrade(&mut group);
     let successors = [1, 2].map(|seat| {
         group.crash(seat);
         let successor = group.hand_over_by(seat, Position::default());
@@ -137,7 +143,7 @@ fn revive_beside_two_successors(format_of_backup: FormatVersion) {
     restore(&mut group, 0, backup);
     (1..3).for_each(|server| group.start(server));
     go_on_apart(&mut group, &[0, 1, 2]);
-    group.end_upgrade();
+    upgrade(&mut group);
 
     successors.into_iter().for_each(|server| group.start(server));
     group.run(1000);
@@ -189,9 +195,9 @@ fn sound_disks_do_not_fork_on_an_era_in_which_nobody_joined() {
 }
 
 #[test]
-fn two_old_disks_stop_even_if_the_real_group_has_had_a_few_power_cuts() {
+fn two_old_disks_stop_even_if_the_real_group_has_had_many_power_cuts() {
     let mut unnoticed = Vec::new();
-    for power_cuts in 0..9 {
+    for power_cuts in (0..9).chain([12, 40]) {
         let mut group = Group::started();
         group.crash(2);
         group.run(10_000);
@@ -234,4 +240,39 @@ fn a_sound_disk_does_not_fork_on_a_claim_that_only_it_has_heard() {
     group.start(0);
     group.run(3000);
     assert_eq!(group.replica(0).wait(), None);
+}
+
+#[test]
+fn two_old_disks_that_gave_the_thirds_seat_away_stop_and_do_not_release_it() {
+    for later_replacements in 0..2 {
+        let mut group = with_two_old_disks(WIRE_VERSION);
+        group.crash(2);
+        group.heal();
+        go_on_apart(&mut group, &[0, 1]);
+        for _ in 0..=later_replacements {
+            let former = group.seated()[2];
+            group.crash(former);
+            let successor = group.hand_over_by(2, Position::default());
+            group.servers[successor].is_unchecked = true;
+            group.wait_until("the successor serves", |group| group.may_read(successor));
+        }
+        group.start(2);
+        group.run(5000);
+        assert!(!group.replica(2).is_released(), "the last sound disk is released");
+        assert_eq!(group.seated().map(|it| group.replica(it).wait()), [Some(Wait::Forked); 3]);
+    }
+}
+
+#[test]
+fn two_sound_disks_that_restarted_and_gave_the_thirds_seat_away_release_it() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.run(10_000);
+    (0..2).for_each(|server| group.start(server));
+    group.write(5);
+    group.hand_over(2);
+    group.settle();
+    group.start(2);
+    group.wait_until("it is released", |group| group.replica(2).is_released());
+    group.settle();
 }

@@ -182,7 +182,8 @@ fn during_an_upgrade_an_old_disk_and_a_replaced_server_lose_no_write() {
         group.crash(0);
         group.servers[0].disk.restore(old_disk);
         group.start(0);
-        group.run(5000);
+        // Neither has joined, so they first wait 6 s for the third.
+        group.run(11_000);
 
         group.heal();
         group.start(2);

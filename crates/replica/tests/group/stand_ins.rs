@@ -71,9 +71,7 @@ fn a_paused_server_learns_of_its_stand_in_together_with_a_readmission() {
     assert_it_waits_for_server_0(group);
 }
 
-// Expected to fail: bug 4.
 #[test]
-#[should_panic(expected = "lost write")]
 fn during_an_upgrade_two_machines_start_at_once_at_one_address() {
     let mut group = Group::started_in(FormatVersion(6));
     let meet_only = |group: &mut Group, peer: usize| {
@@ -93,9 +91,44 @@ fn during_an_upgrade_two_machines_start_at_once_at_one_address() {
     group.swap_machines(2);
     group.heal();
     group.isolate(1);
+    group.run(300);
+    if group.joined(2) {
+        group.write(5);
+    }
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+    group.heal();
+    group.settle();
+    group.write(1);
+}
+
+#[test]
+fn during_an_upgrade_a_server_that_was_long_cut_off_witnesses_no_quorum_read() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.isolate(2);
+    group.run(3000);
+    assert_eq!(group.replica(2).quorum_stamp(), None);
+    group.heal();
+    group.settle();
+    assert_eq!(group.replica(2).quorum_stamp(), group.replica(0).quorum_stamp());
+}
+
+#[test]
+fn during_an_upgrade_a_superseded_machine_rejoins_though_the_peer_that_it_meets_has_restarted() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.start_stand_in(2);
+    group.wait_until("the stand-in joins", |group| group.joined(2));
+    group.start(1);
+    group.wait_until("it joins", |group| group.joined(1));
+    group.isolate(1);
     group.write(5);
     group.swap_machines(2);
     group.heal();
     group.isolate(0);
     group.run(5000);
+    group.heal();
+    group.settle();
+    group.write(1);
 }
