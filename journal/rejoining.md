@@ -55,7 +55,7 @@ until one of these has happened *since it met its peers' present processes*:
 - A peer answers that it leads, under a lease. That is the usual case, and needs nobody else.
 - The coordinator's leader says that its map is the latest.
 - In the coordinator's own group, which has nobody above it: it has asked every other server of the map, and one at least has answered, with no later map
-  (`crates/node/src/witnesses.rs`). It also asks the hosts that it has heard, since their maps may list servers that its own lacks. If none lists any, that is enough.
+  (`crates/node/src/witnesses.rs`). In format 7 an answer repeats its question's number. It also asks the hosts that it has heard, since their maps may list servers that its own lacks. If none lists any, that is enough.
 
 And a server that no member has answered invites nobody. 0.4 made [an exception](one-death.md) for three machines, of which one is dead, one restarts and one is empty.
 The one that restarts can't tell that from being a backup beside an emptied former member: its disk and all that it hears are the same. So it now waits for the override.
@@ -89,6 +89,7 @@ A former holder deletes its disk when the coordinator says so *and* all three pr
 
 A successor records a *departure* if its former holder has been excluded since a pair's start. Should that server then show a later readmission, the pair was old: all three holders stop, and the disk stays.
 If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
+A removed cell has no holders to ask. Its disk stays if it was ever readmitted, unless its server saw the drain end.
 
 No command puts such a disk back into its group. The override on a stopped holder chooses the pair's history.
 
@@ -102,12 +103,14 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
   One that greets again after another has is told so by a mark in its token, which a peer forgets when it restarts.
 - Before it joins, a replica has each peer echo a random number, over the token that came with that peer's answer. So of two machines with one id, one came wholly after the other.
   A refused pull is the echo, which every release gives.
+- A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, it rejoins. That needs no mark.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
 - A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
 - One that joins beside an empty disk and no leader begins an era by itself, so that successors in format 7 can tell a revived backup from before the upgrade.
+  It has also forked if it then finds that it has missed two changes of seats.
 - A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation.
 
-**Left open,** for want of lives and eras: [a part of bug 4](bugs/04-paused-server-and-its-stand-in.md), and [one of bug 3](bugs/03-backup-and-two-former-members.md).
+**Left open,** for want of lives and eras: parts of bugs [3](bugs/03-backup-and-two-former-members.md), [4](bugs/04-paused-server-and-its-stand-in.md) and [9](bugs/09-two-old-disks.md).
 
 ## What no running server can know
 
@@ -127,7 +130,6 @@ The same holds if the map lists others, and only one with an old map is up. A ce
 2. C came back, all three saved a write, C went away, and A and B were restored.
 
 In both, the old group serves old values until a sound disk returns, and then stops. What it confirmed meanwhile stays on its disks, and the operator chooses a history.
-**Left open:** if the old pair of bug 9 is drained and removed first, nobody is left to release C, and its disk is deleted.
 
 **Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have
 finished the exclusion as leader, or not saved the readmission. If A, C and N went on, and A were restored, A and B would be a group by their disks, with one old disk. So they wait for B.
@@ -135,7 +137,7 @@ finished the exclusion as leader, or not saved the readmission. If A, C and N we
 ## What it costs
 
 A start takes one more round trip, and one more sync at each peer. The new waits are in [the promises](../docs/promises.md#one-server-is-dead-and-another-restarts).
-Each is in the server's log and in `huddle status`, and the override ends it. Format 7 adds a welcome, two linked messages, a farewell and its release, milestones, and a question for the status.
+Each is in the server's log and in `huddle status`, and the override ends it. Format 7 adds a welcome, two linked messages, a farewell and its release, milestones, and questions for a map's version and for the status.
 
 ## How it is checked
 

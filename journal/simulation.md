@@ -117,8 +117,7 @@ Each excuse is judged from what happened, and not from what a replica says that 
 | The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better (bug 3). | Once all are heard, the older group has stopped, and every sound copy is as it was. Below format 7, nothing. |
 | Two old disks say that the third is excluded, and it stays away (bug 9). | The same. |
 
-Open bugs are counted, with `--probes`, and fail no run. One is an older group below format 7. Another is what is left of bug 4: below format 7, two machines with one id may both
-join, and a wrong answer after that is put down to it. A successor and an empty disk may also wait for good below format 7.
+Open bugs are counted, with `--probes`, and fail no run. One is an older group below format 7. A successor and an empty disk may also wait for good below format 7.
 A backup from the upgrade may take itself for forked; the operator then empties that folder, and the run must end as usual.
 
 With `--death`, three more waits are allowed (`checks/survival/waits.rs`): a contested seat whose former holder is the dead server, a successor that needs that server's disk, and an

@@ -17,5 +17,6 @@ The witness is still asked, since servers of earlier releases make no check.
 **What failed.** Putting the seats' lives into the stamp was only thought through. A claim that reaches one peer, from a server that then dies, would leave the two survivors with different stamps.
 
 **Review.** By reading only, and it found no way round the fix. Reading threads hand a quorum read to the cell, and a listing already had its check. A leader that is deposed while it waits answers only as a checked follower would, or refuses.
-A leader of 0.4 or 0.3 still makes no check, so the bug stays at such a leader until it is upgraded. The new test doesn't cover the reading threads' part of the fix.
+A leader of 0.4 or 0.3 still makes no check, so during an upgrade a witness of 0.5 gives no stamp while it suspects a stand-in (`stand_ins::…witnesses_no_quorum_read`).
+That leaves an old program as the witness, the first 2.4 s in which it hears no peer, and the instant in which it wakes from a pause. The new test doesn't cover the reading threads' part of the fix.
 Two tests in `leases.rs` now wait for the leader's answer, which no longer comes at once. Their assertions are unchanged, and they are as strict about stamps.

@@ -150,12 +150,8 @@ pub fn run(seed: u64, options: Options) -> Tally {
         }
         None => violation,
     };
-    let violations = result
-        .err()
-        .filter(|it| !world.is_open_bug(it))
-        .map(|violation| (seed, with_plots(violation)))
-        .into_iter()
-        .collect();
+    let violations =
+        result.err().map(|violation| (seed, with_plots(violation))).into_iter().collect();
     Tally { seeds: 1, probes: probe::take(), violations, ..world.tally }
 }
 

@@ -60,7 +60,6 @@ impl World {
         if self.wide.is_none() || self.has_revival() {
             return;
         }
-        self.watch_two_machines(machine);
         let (server, shares_id) = (self.id_of(machine), self.shares_id(machine));
         let (Some(node), Some(wide)) = (&self.servers[machine].node, &mut self.wide) else {
             return;

@@ -59,8 +59,6 @@ pub(crate) struct Wide {
     filters: Filters,
     revivals: Revivals,
     stand_in: Option<StandIn>,
-    /// Whether two machines with one id have both taken part, and neither had claimed a life.
-    had_twins: bool,
     /// Of the plot that is being played.
     cast: Option<Cast>,
 }

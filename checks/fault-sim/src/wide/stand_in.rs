@@ -6,12 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use huddle_wire::replica::Incarnation;
 use huddle_wire::{ServerEntry, probe};
 use rand::Rng;
 
-use crate::checks::entries::replicas;
-use crate::checks::{Promise, Violation};
 use crate::folder::Backup;
 use crate::network::Process;
 use crate::servers::entry;
@@ -21,8 +18,6 @@ pub(super) struct StandIn {
     /// The machine whose id it has.
     first: usize,
     has_own_address: bool,
-    /// The first machine's replicas, when the stand-in began.
-    superseded: Vec<Incarnation>,
     /// Who still reaches the first machine at a shared address, as through an open connection.
     reach_first: BTreeSet<Process>,
 }
@@ -89,45 +84,9 @@ impl World {
         (host.is_kept_down, host.older_build, host.backup) = (false, older_build, backup.clone());
         host.folder.replace(backup.restore());
         self.checks.durability.hand_over(first, second);
-        let running = self.servers[first].node.iter().flat_map(replicas);
-        let superseded = running.map(|(_, replica)| replica.incarnation()).collect();
         self.wide_mut().stand_in =
-            Some(StandIn { first, has_own_address, superseded, reach_first: BTreeSet::new() });
+            Some(StandIn { first, has_own_address, reach_first: BTreeSet::new() });
         self.schedule_within(20 * MILLISECOND, Event::Start(Process::Server(second)));
-    }
-
-    /// Notes what is left of bug 4: until the upgrade has ended, two machines that both run may both
-    /// take part. At another address, that needs the first to have rejoined.
-    pub(super) fn watch_two_machines(&mut self, machine: usize) {
-        let Some(stand_in) = &self.wide().stand_in else { return };
-        let both = [stand_in.first, self.scenario.servers()];
-        let joined_without_life = |machine: usize| {
-            let host = &self.servers[machine];
-            let node = host.node.iter().filter(|_| host.paused_until <= self.now);
-            let joined = node.flat_map(replicas).filter(|(_, it)| {
-                let must_have_left =
-                    stand_in.has_own_address && stand_in.superseded.contains(&it.incarnation());
-                it.joined() && it.life().is_none() && !must_have_left
-            });
-            BTreeSet::from_iter(joined.map(|(group, _)| group))
-        };
-        let [first, second] = both.map(joined_without_life);
-        let is_upgrading = both.iter().any(|&it| {
-            self.servers[it].folder.borrow().format_version.is_none_or(|it| !it.is_at_least_0_5())
-        });
-        self.wide_mut().had_twins |=
-            is_upgrading && both.contains(&machine) && !first.is_disjoint(&second);
-    }
-
-    /// Whether this is a wrong answer or a lost write after that. It is counted, and fails no run.
-    pub fn is_open_bug(&self, violation: &Violation) -> bool {
-        let is_loss =
-            [Promise::Durable, Promise::Latest, Promise::ComingBack].contains(&violation.promise);
-        let is_open = is_loss && self.wide.as_ref().is_some_and(|wide| wide.had_twins);
-        if is_open {
-            probe::hit("open bug 4: two machines with one id did harm during an upgrade");
-        }
-        is_open
     }
 
     pub(super) fn redraw_routes(&mut self) {

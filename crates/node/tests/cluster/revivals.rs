@@ -365,7 +365,11 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     with_two_old_folders(&mut shop);
     (3..5).for_each(|server| shop.start(server));
     shop.wait_until_ready();
-    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    let (leader, order) = (shop.coordinator_leader().unwrap(), Order::DrainCell(CellId(1)));
+    shop.tell(
+        leader,
+        huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
+    );
     shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
     shop.start(5);
     shop.run(seconds(20));

@@ -15,8 +15,8 @@ mod greetings;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
-mod overriding;
 mod milestones;
+mod overriding;
 mod peers;
 mod queries;
 mod read_check_driver;
@@ -28,7 +28,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{Body, Exclusion, Incarnation, Milestone, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{
+    Body, Exclusion, Incarnation, Milestone, Position, RaftMessage, ReplicaMessage,
+};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;

@@ -83,7 +83,9 @@ impl Replica {
                     answers.note_former_without_disk();
                 }
             }
-ReplicaMessage::Unseated(_) | ReplicaMessage::Farewell(_) | ReplicaMessage::Release(_) => {}
+            ReplicaMessage::Unseated(_)
+            | ReplicaMessage::Farewell(_)
+            | ReplicaMessage::Release(_) => {}
             ReplicaMessage::Hello { incarnation, token, seats } => {
                 if seats == self.state.seats {
                     self.offer_override(peer, incarnation);

@@ -6,6 +6,8 @@
 //! the group's data on only two disks. A seat's former holder also keeps its replica until then, so
 //! that its successor can rely on that disk if another holder fails.
 
+mod discarding;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,8 +30,6 @@ use crate::{Config, Storage};
 /// A server that vacated its seat, and still has it after this long, takes it up again. Guessed:
 /// longer than an order waits.
 const VACANCY_MAX: Duration = Duration::from_secs(10);
-/// A disk that isn't released in this time is named in the status. Guessed: it takes one round trip.
-const RELEASE_WAIT: Duration = Duration::from_secs(10);
 
 /// The server's seat in a cell.
 pub(crate) struct Seat {
@@ -303,61 +303,6 @@ impl Replicas {
             if self.new_seats.remove(&group).is_some() {
                 self.storage.sync_new_seats(&self.new_seats);
             }
-        }
-    }
-
-    /// Deletes a disk that the coordinator calls unneeded, once its group's holders have released it.
-    pub fn discard_if_released(&mut self, now: Time, group: Group, map: &Map) {
-        let is_seated = self.each().any(|(running, _)| running == group);
-        if is_seated || !self.disks.contains(&group) || self.storage.is_foreign(group) {
-            return self.discard(group);
-        }
-        let Some(seats) = map.seats(group) else { return self.discard_removed(now, group, map) };
-        match group {
-            Group::Coordinator if self.former_host.is_none() => {
-                self.former_host = Some(self.open(now, group, seats));
-            }
-            Group::Cell(cell) if self.former_seat.is_none() => {
-                self.former_seat = Some((cell, self.open(now, group, seats)));
-            }
-            _ => {}
-        }
-        if self.former_replica(group).is_some_and(|it| it.is_released()) {
-            return self.discard(group);
-        }
-        self.kept_since.entry(group).or_insert(now);
-    }
-
-    /// A removed cell has no holders to ask. If this disk missed its drain, that may have been made
-    /// from two old ones.
-    fn discard_removed(&mut self, now: Time, group: Group, map: &Map) {
-        let Group::Cell(cell) = group else { return };
-        let Some(entry) = map.cell(cell).filter(|_| !self.kept_since.contains_key(&group)) else {
-            return;
-        };
-        self.former_seat.take_if(|(id, _)| *id == cell);
-        if self.sealed != Some(cell) && self.open(now, group, entry.seats).was_readmitted() {
-            self.kept_since.insert(group, now);
-        } else {
-            self.discard(group);
-        }
-    }
-
-    /// The disks that have long waited to be released.
-    pub fn unreleased(&self, now: Time) -> impl Iterator<Item = Group> {
-        let overdue = self.kept_since.iter().filter(move |&(_, &at)| now - at >= RELEASE_WAIT);
-        overdue.map(|(&group, _)| group).filter(|&group| self.each().all(|it| it.0 != group))
-    }
-
-    /// Deletes a disk, unless the server has a seat in its group.
-    fn discard(&mut self, group: Group) {
-        self.kept_since.remove(&group);
-        let in_use = self.each().any(|(running, _)| running == group);
-        if !in_use && self.disks.remove(&group) {
-            probe::hit("node: discarded a disk");
-            self.former_host.take_if(|_| group == Group::Coordinator);
-            self.former_seat.take_if(|(id, _)| group == Group::Cell(*id));
-            self.storage.discard(group);
         }
     }
 
