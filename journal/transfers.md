@@ -24,6 +24,7 @@ answers reads, whose p99 rose to 1.2 s.
 So the table holds back about one checkpoint's worth of space, however long the rebuild takes. A peer that
 asks for nothing for 1 s holds back none, and no log. Writes are throttled only while more than 256 MiB waits to
 be sent again, or as much log. Towards the end both limits fall, so that the peer gains on the writes.
+Since 0.5, [heavy writes also give way](bugs/62-refused-writes-go-to-followers.md), and [a command counts for its items](bugs/63-rebuild-beside-small-changes.md).
 
 Pages are read on a thread of their own, which rests for as long as each read took.
 

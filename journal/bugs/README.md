@@ -61,14 +61,14 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [53](53-slow-log-and-shipped-password.md) | Any client can silence the slow log; the shipped files send the clients' password over plain HTTP | fixed |
 | [54](54-restart-after-damage.md) | The restart after damage fails after an upgrade, and keeps a deleted disk's space; a full disk is called broken | fixed |
 | [55](55-options-without-a-limit.md) | Options that mean "no limit" panic | fixed |
-| [56](56-wide-set-stops-a-cell.md) | Small writes to a wide set stop a cell's writes | **open** |
+| [56](56-wide-set-stops-a-cell.md) | Small writes to a wide set stop a cell's writes | fixed |
 | [57](57-crash-looping-follower.md) | One follower in a quick crash loop stops all writes | fixed |
 | [58](58-disk-reads-hang.md) | A leader whose disk's reads hang stops writes for good, and is called healthy | fixed |
 | [59](59-exclusion-on-slow-disks.md) | On slow disks a dead server is never excluded, and a hung, idle leader excludes one for good | fixed |
 | [60](60-death-while-a-seat-moves.md) | One death while a seat moves leaves the cell down | fixed |
 | [61](61-replace-beside-an-unsound-server.md) | `REPLACE` is accepted beside a server that isn't sound | fixed |
-| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | **open** |
-| [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | **open** |
+| [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | fixed |
+| [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | fixed |
 | [64](64-failed-watch-spoils-its-connection.md) | One failed `WATCH` spoils its connection for good | fixed |
 | [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
 | [66](66-pipeline-to-a-dead-cell.md) | A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys | fixed |

@@ -98,7 +98,9 @@ impl Cell {
             }
             self.conclude(now, entry.term, entry.index, applied);
             applied_any = true;
-            bytes += entry.command.len().max(std::mem::take(&mut self.context.state.work_bytes));
+            let work_bytes = std::mem::take(&mut self.context.state.work_bytes);
+            self.context.replica.note_work(work_bytes);
+            bytes += entry.command.len().max(work_bytes);
             self.has_backlog =
                 bytes >= APPLY_BYTES_PER_TURN || items >= items_max || writes >= WRITES_PER_TURN;
         }

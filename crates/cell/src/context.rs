@@ -66,6 +66,19 @@ impl Context {
         Ok(())
     }
 
+    /// Proposes a client's writes, which will handle about `work_bytes`.
+    pub fn propose_writes(
+        &mut self,
+        command: &Command,
+        work_bytes: usize,
+        requester: Requester,
+    ) -> Result<Position, ProposeError> {
+        let position = self.replica.propose_work(work_bytes, command.encode())?;
+        self.has_proposed = true;
+        self.proposals.push_back((position, Purpose::Write(requester)));
+        Ok(position)
+    }
+
     /// Proposes an entry whose outcome nobody is to be told.
     pub fn propose_untracked(&mut self, command: &Command) -> Result<Position, ProposeError> {
         let position = self.replica.propose(command.encode())?;

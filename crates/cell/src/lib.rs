@@ -67,6 +67,7 @@
 //! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
 //! `pending`: a follower makes their readers wait. Before it enters the log, it waits for any script's
 //! turn on those keys (`turns`), and until routers and mirrors have given up their `copies` of them.
+//! It also waits while the log holds as much work as can be applied in a moment (`backlog`).
 //!
 //! # Using it
 //!
@@ -83,6 +84,7 @@
 //! `expiry.md`.
 
 mod applying;
+mod backlog;
 mod context;
 mod copies;
 mod evidence;
@@ -116,6 +118,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
 use huddle_wire::{CellId, Map, ServerId, Time, WallClock};
 
+use backlog::Backlog;
 use context::Context;
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
@@ -150,6 +153,7 @@ pub struct Cell {
     pending: Pending,
     turns: Turns,
     copies: Copies,
+    backlog: Backlog,
     feed: Feed,
     traffic: Traffic,
     unchecked: Unchecked,
@@ -176,6 +180,7 @@ impl Cell {
             pending: Pending::default(),
             turns: Turns::default(),
             copies: Copies::new(config.revocation_interval),
+            backlog: Backlog::default(),
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),
@@ -226,14 +231,16 @@ impl Cell {
             leader.advance(now, &mut self.context);
         }
         self.context.end_round_if_due(now, false);
+        // Only now, so that the cell's own entries get their share of the room that has come free.
+        self.writing().propose_backlog(now);
         self.context.flush_outbox(now);
         if self.context.take_has_proposed() || applied_any {
             self.advance_replica(now);
         }
         let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
-        if self.copies.has_waiting_changes() {
-            self.reachability.note_revocation(now);
+        if self.copies.has_waiting_changes() || self.backlog.has_waiting_writes() {
+            self.reachability.note_waiting_write(now);
         }
         self.feed.advance(now, &mut self.context);
     }
@@ -268,6 +275,7 @@ impl Cell {
             .min(self.feed.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.turns.poll_timeout())
+            .min(self.backlog.poll_timeout())
     }
 
     /// Which cell this is a replica of.
@@ -294,6 +302,7 @@ impl Cell {
         Reading {
             context: &mut self.context,
             pending: &self.pending,
+            backlog: &self.backlog,
             unchecked: &mut self.unchecked,
             waiting_reads: &mut self.waiting_reads,
             expiry: &mut self.expiry,
@@ -309,6 +318,7 @@ impl Cell {
             context: &mut self.context,
             turns: &mut self.turns,
             copies: &mut self.copies,
+            backlog: &mut self.backlog,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             wall_clock: self.wall_clock,

@@ -37,8 +37,8 @@ pub(crate) struct Reachability {
     timed_entry: Option<(u64, Time)>,
     /// Until then, a silence may be due to a slow entry.
     slow_until: Time,
-    /// Until then, a short one may be due to a write that waits for copies to be given up.
-    revoking_until: Time,
+    /// Until then, a short one may be due to a write that waits outside the log.
+    waiting_until: Time,
 }
 
 impl Reachability {
@@ -46,10 +46,10 @@ impl Reachability {
         self.request_at = now;
     }
 
-    /// A write is waiting for copies, so its router may hear nothing for a lease or so. Such writes
+    /// A write is waiting for copies or for room, so its router may hear nothing for a while. Such writes
     /// may follow each other for ever, and must not excuse a longer silence.
-    pub fn note_revocation(&mut self, now: Time) {
-        self.revoking_until = now + SLOW_ENTRY;
+    pub fn note_waiting_write(&mut self, now: Time) {
+        self.waiting_until = now + SLOW_ENTRY;
     }
 
     /// Times one entry after another, from the log to the state.
@@ -66,7 +66,7 @@ impl Reachability {
     fn should_hand_over(&self, now: Time, silent_for: Duration) -> bool {
         let interval = match now - self.request_at >= ISOLATED_AFTER {
             _ if now < self.slow_until => return false,
-            _ if now < self.revoking_until && silent_for < ONE_ROUTER_SILENCE => return false,
+            _ if now < self.waiting_until && silent_for < ONE_ROUTER_SILENCE => return false,
             true => ISOLATED_INTERVAL,
             false if silent_for >= ONE_ROUTER_SILENCE => ONE_ROUTER_INTERVAL,
             false => return false,
@@ -104,7 +104,7 @@ mod tests {
     #[test]
     fn writes_that_wait_for_copies_excuse_only_a_short_silence() {
         let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
-        reachability.note_revocation(now);
+        reachability.note_waiting_write(now);
         assert!(!reachability.should_hand_over(now, ONE_ROUTER_SILENCE / 2));
         reachability.note_request(now);
         assert!(reachability.should_hand_over(now, ONE_ROUTER_SILENCE));

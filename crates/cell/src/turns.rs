@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::data::{Edit, Outcome, Refusal, Write};
+use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
 
 use crate::context::Context;
@@ -26,8 +27,6 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 const TURNS_MAX: usize = 4096;
 /// While this much is waiting, further writes go ahead at once. Guessed.
 const WAITING_BYTES_MAX: usize = 16 << 20;
-/// What a waiting write takes beside its key and its edit. Guessed.
-const WRITE_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct Turns {

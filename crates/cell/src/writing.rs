@@ -1,7 +1,7 @@
 //! Taking a router's writes into the log. They are judged, and answered, when they are applied.
 //!
 //! A write is admitted, waits for a script's turn (`turns`), waits until its copies are given up
-//! (`copies`), and is proposed. Its keys are then `pending`.
+//! (`copies`) and until the log has room (`backlog`), and is proposed. Its keys are then `pending`.
 //!
 //! Invariant: a write is proposed at most once, and a refusal means that it was not proposed.
 
@@ -14,11 +14,12 @@ use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::{KeyHash, Time, WallClock, probe};
 
+use crate::backlog::{Backlog, Weighed};
 use crate::context::Context;
 use crate::copies::{Change, Copies};
 use crate::leader::Leader;
 use crate::pending::Pending;
-use crate::proposal::{Purpose, Requester};
+use crate::proposal::Requester;
 use crate::state::{Command, Phase, Touched};
 use crate::turns::{Admitted, Turns};
 
@@ -27,6 +28,7 @@ pub(crate) struct Writing<'a> {
     pub context: &'a mut Context,
     pub turns: &'a mut Turns,
     pub copies: &'a mut Copies,
+    pub backlog: &'a mut Backlog,
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
     pub wall_clock: WallClock,
@@ -84,10 +86,23 @@ impl Writing<'_> {
         }
     }
 
+    /// Proposes the writes for which the log now has room.
+    pub fn propose_backlog(&mut self, now: Time) {
+        self.backlog.advance(now, self.context);
+        // Without a lease they stay here, where their outcome is still certain.
+        while self.context.replica.may_read(now)
+            && let Some(request) = self.backlog.take_next(self.context)
+        {
+            self.propose_writes(now, request);
+        }
+        self.context.replica.set_backed_up(now, self.backlog.is_backed_up());
+    }
+
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(&mut self) {
         self.turns.refuse_waiting(self.context);
         self.copies.refuse_waiting(self.context);
+        self.backlog.refuse_waiting(self.context);
     }
 
     /// Sends writes on toward the log, in order, but for those that must wait for a script's turn.
@@ -110,19 +125,27 @@ impl Writing<'_> {
 
     fn propose_change(&mut self, now: Time, change: Change) {
         match change {
-            Change::Writes(requester, writes) => self.propose_writes(now, requester, writes),
+            Change::Writes(requester, writes) => {
+                if let Some(request) = self.backlog.enter(now, self.context, requester, writes) {
+                    self.propose_writes(now, request);
+                }
+            }
             Change::Release(step, pace) => self.context.add_step(now, step, pace),
         }
     }
 
-    fn propose_writes(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
+    fn propose_writes(&mut self, now: Time, mut request: Weighed) {
+        let (requester, writes) = (request.requester, std::mem::take(&mut request.writes));
         let room_bytes = match self.context.may_grow(now) {
             true => room_bytes(self.context.capacity_bytes(), None),
             false => 0,
         };
         let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
-        match self.context.propose(&command, Purpose::Write(requester)) {
-            Ok(()) => self.track_new_entries(now),
+        match self.context.propose_writes(&command, request.work_bytes(), requester) {
+            Ok(position) => {
+                self.backlog.note_proposed(position.index, request);
+                self.track_new_entries(now);
+            }
             Err(ProposeError::NotLeader) => self.context.refuse(requester, Refusal::NotLeader),
             Err(ProposeError::Busy) => self.context.refuse(requester, Refusal::Overloaded),
         }

@@ -77,9 +77,20 @@ impl Config {
         self.unapplied_bytes_max().saturating_mul(16)
     }
 
+    /// A follower without a lease is waited for if it lacks this much of what is committed. Less may
+    /// merely be on its way to a distant one.
+    pub(crate) fn unheld_bytes_max(&self) -> usize {
+        self.unapplied_bytes_max() / 4
+    }
+
     /// A checkpoint starts early once this much has been applied.
     pub(crate) fn checkpoint_bytes(&self) -> usize {
         self.log_bytes_max / 4
+    }
+
+    /// It also starts once applying has handled this much: on a server, about a second of wide sets.
+    pub(crate) fn checkpoint_work_bytes(&self) -> usize {
+        self.log_bytes_max.saturating_mul(4)
     }
 
     /// Applying and pulling wait while this much of the table is only in memory.

@@ -13,6 +13,7 @@
 //!   thread can keep or use a copy after its revocation was confirmed.
 //! - Each thread reads its own clock, so the time may step back a little from one hold to the next.
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -29,6 +30,7 @@ use crate::cluster::Leadership;
 use crate::copies::{Copies, Held};
 use crate::proofs::Proofs;
 use crate::server::Liveness;
+use crate::write_windows::Window;
 use crate::{Hints, Options, Reads};
 
 const POISONED: &str = "a sibling panicked, and may have left its change half made";
@@ -42,6 +44,7 @@ pub struct Common {
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
+    pub(crate) write_windows: Lock<BTreeMap<CellId, Window>>,
     /// Whether an item without a hint may well be away from home.
     pub(crate) hints_are_lacking: AtomicBool,
     /// Wakes the first router.
@@ -83,6 +86,7 @@ impl Common {
             proofs: Lock::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
+            write_windows: Lock::default(),
             hints_are_lacking: AtomicBool::new(false),
             background: Arc::default(),
             routers: AtomicU64::new(0),

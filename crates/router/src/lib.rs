@@ -110,6 +110,7 @@ mod silence;
 mod slowness;
 mod subscriptions;
 mod types;
+mod write_windows;
 
 pub use common::Common;
 pub use hints::Hints;

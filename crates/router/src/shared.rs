@@ -14,6 +14,7 @@ use crate::copies::{Copies, Uncounted};
 use crate::in_flight::InFlight;
 use crate::outages::Outages;
 use crate::overload::Budget;
+use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
 
 pub(crate) struct Shared {
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub cluster: Cluster,
     pub in_flight: InFlight,
     pub outages: Outages,
+    pub write_windows: WriteWindows,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -82,13 +84,15 @@ impl Shared {
     }
 
     pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
-        let seed = common.id.0.wrapping_add(common.routers.fetch_add(1, Relaxed));
+        let number = common.routers.fetch_add(1, Relaxed);
+        let seed = common.id.0.wrapping_add(number);
         let cluster = Cluster::new(Arc::clone(&common), seed);
         Self {
             id: common.id,
             options: common.options.clone(),
             in_flight: InFlight::new(),
             outages: Outages::new(common.options.deadline),
+            write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             mirrors: MirrorChooser::default(),
             planner: Planner::new(cluster.map().live_cells().count()),
             counters: Counters::default(),

@@ -13,6 +13,9 @@ pub const VALUE_BYTES_MAX: usize = 1 << 20;
 pub const REQUEST_KEYS_MAX: usize = 4096;
 /// A write request holds at most this many bytes of keys and values, or else a single write.
 pub const WRITE_BYTES_MAX: usize = 1 << 20;
+/// What one key's write weighs beside its bytes, wherever work or memory is bounded. Guessed: it
+/// takes as long to apply as this much of a wide set.
+pub const WRITE_OVERHEAD_BYTES: usize = 256;
 /// The most bytes of operations in one write, and of projections in one query.
 pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
 /// The most bytes that one key's operations or projections may yield. It fits any hash whole.

@@ -247,6 +247,9 @@ pub enum Body {
     Claim(Box<Lineage>),
     /// Takes the place of `Exclusions`. Since 0.5.
     ExclusionsWithLineage { report: ExclusionReport, lineage: Box<Lineage> },
+    /// With a pong, from a follower that is behind: the last entry that it has applied. None once it
+    /// is level again. Since 0.5.
+    Behind { applied_index: Option<u64> },
 }
 
 /// Raft's messages.

@@ -86,18 +86,18 @@ struct Revocation {
 
 /// A multiset of items.
 #[derive(Debug, Default)]
-struct Counts {
+pub(crate) struct Counts {
     counts: SeededMap<KeyHash, u32>,
     /// Whether the last of some item has gone, since the user cleared this.
     has_shrunk: bool,
 }
 
 impl Counts {
-    fn add(&mut self, items: &[KeyHash]) {
+    pub fn add(&mut self, items: &[KeyHash]) {
         items.iter().for_each(|&item| *self.counts.entry(item).or_default() += 1);
     }
 
-    fn remove(&mut self, items: &[KeyHash]) {
+    pub fn remove(&mut self, items: &[KeyHash]) {
         for item in items {
             let count = self.counts.get_mut(item).expect("only what was added is removed");
             *count -= 1;
@@ -108,7 +108,7 @@ impl Counts {
         }
     }
 
-    fn has_any(&self, items: &[KeyHash]) -> bool {
+    pub fn has_any(&self, items: &[KeyHash]) -> bool {
         !self.counts.is_empty() && items.iter().any(|item| self.counts.contains_key(item))
     }
 }

@@ -26,6 +26,7 @@ pub use self::reader::{Reader, Served};
 pub use self::waiting_reads::WaitCounts;
 pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
+use crate::backlog::Backlog;
 use crate::context::Context;
 use crate::copies::Copies;
 use crate::evidence::Evidence;
@@ -55,6 +56,7 @@ enum PendingKeys {
 pub(crate) struct Reading<'a> {
     pub context: &'a mut Context,
     pub pending: &'a Pending,
+    pub backlog: &'a Backlog,
     pub unchecked: &'a mut Unchecked,
     pub waiting_reads: &'a mut WaitingReads,
     pub expiry: &'a mut Expiry,
@@ -240,6 +242,7 @@ impl Reading<'_> {
     fn is_changing(&self, hash: KeyHash) -> bool {
         self.pending.index_for(hash).is_some()
             || self.copies.has_waiting_write_to(hash)
+            || self.backlog.has_waiting_write_to(hash)
             || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(hash))
     }
 

@@ -133,7 +133,7 @@ impl Applier<'_> {
 
 /// Whether an edit depends on more than that the key exists. If not, an empty string stands in for
 /// the item, so that overwriting, deleting and expiring never wait for the disk to read a value.
-fn reads_value(edit: &Edit) -> bool {
+pub(crate) fn reads_value(edit: &Edit) -> bool {
     let is_blind = |condition: &Condition| !matches!(condition, Condition::Equals(_));
     match edit {
         Edit::Replace { condition, .. } => !is_blind(condition),

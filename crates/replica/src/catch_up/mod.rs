@@ -2,8 +2,10 @@
 //! the leader has trimmed.
 //!
 //! The replica that is behind asks, one request at a time (`receiver`), and any peer answers
-//! (`sender`). `rejoin` decides how far a replica that has just started must get.
+//! (`sender`). `rejoin` decides how far a replica that has just started must get. A leader slows its
+//! proposals (`throttle`) for a transfer that loses ground, or a follower that does (`lag`).
 
+pub(crate) mod lag;
 pub(crate) mod receiver;
 pub(crate) mod rejoin;
 pub(crate) mod sender;

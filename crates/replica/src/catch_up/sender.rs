@@ -144,17 +144,26 @@ impl Sender {
     /// Whether writes come faster than a peer can take them. One that makes no progress at all
     /// doesn't count: it may be dead, or its disk may hang.
     pub fn needs_throttle(&self, now: Time, config: &Config, log: &MemoryLog) -> bool {
-        let is_active = |rebuild: &&Rebuild| now - rebuild.active_at < config.timing.disk_stall;
-        self.rebuilds.iter().flatten().filter(is_active).any(|rebuild| {
+        self.active_rebuilds(now, config).any(|rebuild| {
             let allowed_bytes = rebuild.allowed_log_bytes.max(config.log_bytes_max / 2);
             log.bytes_after(rebuild.needed_after()) > allowed_bytes
                 || rebuild.transfer.is_falling_behind(config)
         })
     }
 
+    /// Whether a peer is pulling pages of the table.
+    pub fn is_sending_table(&self, now: Time, config: &Config) -> bool {
+        self.active_rebuilds(now, config).any(|rebuild| !rebuild.transfer.is_complete())
+    }
+
     /// Entries after this index must stay in the log.
     pub fn pinned_after(&self) -> u64 {
         self.rebuilds.iter().flatten().map(Rebuild::needed_after).fold(u64::MAX, u64::min)
+    }
+
+    fn active_rebuilds(&self, now: Time, config: &Config) -> impl Iterator<Item = &Rebuild> {
+        let stall = config.timing.disk_stall;
+        self.rebuilds.iter().flatten().filter(move |rebuild| now - rebuild.active_at < stall)
     }
 
     fn handle_page_pull(

@@ -38,8 +38,8 @@ pub(crate) struct Transfer {
     stale: Keys,
     /// Keys that have changed since the view was taken.
     changed: Keys,
-    /// The backlog above which writes are throttled. Once the scan is complete it falls by one byte
-    /// for every two that are sent, so that the peer gains on the writes.
+    /// The backlog above which writes are throttled. Once the scan is complete it is no more than the
+    /// backlog, and falls by one byte for every two that are sent, so that the peer gains on the writes.
     allowed_bytes: usize,
     latest: Latest,
 }
@@ -190,7 +190,8 @@ impl Transfer {
         let stale_keys = self.stale.take(if is_scanned { page_bytes } else { page_bytes / 2 });
         if is_scanned {
             let sent_bytes = stale_bytes - self.stale.bytes;
-            self.allowed_bytes = self.allowed_bytes.saturating_sub(sent_bytes / 2);
+            let allowed_bytes = self.allowed_bytes.min(stale_bytes + self.changed.bytes);
+            self.allowed_bytes = allowed_bytes.saturating_sub(sent_bytes / 2);
         }
         let (transfer, applied, is_last) = (self.number, view.applied, self.stale.bytes == 0);
         let page = Page { transfer, number, applied, changes: Vec::new(), is_last };

@@ -47,6 +47,7 @@ struct Follower {
     floor: u64,
     /// Its request for a lease, on its own clock.
     asked: Option<Time>,
+    wants_lease: bool,
     /// When the last ping that it answered was sent.
     answered: Time,
     /// The last entry that it has been asked about, for being late.
@@ -108,6 +109,7 @@ impl LeaderLeases {
         self.unanswered_since.take_if(|since| sent >= *since);
         let follower = &mut self.followers[peer];
         follower.asked = follower.asked.max(asked);
+        follower.wants_lease = asked.is_some();
         follower.answered = follower.answered.max(sent);
         !std::mem::replace(&mut follower.has_answered_lately, true)
     }
@@ -118,6 +120,15 @@ impl LeaderLeases {
         let follower = &mut self.followers[peer];
         let is_blocking = now < follower.lease_until && follower.held_index < index;
         is_blocking && std::mem::replace(&mut follower.asked_index, index) < index
+    }
+
+    pub fn held_index(&self, peer: Seat) -> u64 {
+        self.followers[peer].held_index
+    }
+
+    /// Whether the last of its pongs asked for a lease.
+    pub fn wants_lease(&self, peer: Seat) -> bool {
+        self.followers[peer].wants_lease
     }
 
     pub fn note_held(&mut self, peer: Seat, index: u64) {

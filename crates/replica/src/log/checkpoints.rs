@@ -24,6 +24,8 @@ pub(crate) struct Checkpoints {
     running: Option<Running>,
     /// When the next one starts, if anything has been applied since the last.
     due: Option<Due>,
+    /// What applying has handled since the last one began.
+    work_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +44,7 @@ struct Running {
 
 impl Checkpoints {
     pub fn new(durable_index: u64) -> Self {
-        Self { durable_index, running: None, due: None }
+        Self { durable_index, running: None, due: None, work_bytes: 0 }
     }
 
     pub fn durable_index(&self) -> u64 {
@@ -52,6 +54,10 @@ impl Checkpoints {
     /// How long the running checkpoint has taken.
     pub fn delay(&self, now: Time) -> Duration {
         self.running.as_ref().map_or(Duration::ZERO, |running| now - running.began)
+    }
+
+    pub fn note_work(&mut self, bytes: usize) {
+        self.work_bytes = self.work_bytes.saturating_add(bytes);
     }
 
     pub fn timeout(&self) -> Time {
@@ -75,7 +81,10 @@ impl Checkpoints {
         let due = self.next_due(now, applied.index, config.timing.checkpoint, random);
         self.due = Some(due);
         let applied_bytes = log.bytes_after(self.durable_index) - log.bytes_after(applied.index);
-        if now >= due.at || applied_bytes.max(table.unsynced_bytes()) >= config.checkpoint_bytes() {
+        if now >= due.at
+            || applied_bytes.max(table.unsynced_bytes()) >= config.checkpoint_bytes()
+            || self.work_bytes >= config.checkpoint_work_bytes()
+        {
             self.start(now, table, applied);
             self.note_synced(table);
         }
@@ -85,7 +94,7 @@ impl Checkpoints {
         table.put(APPLIED_KEY, encode_applied(applied));
         self.running =
             Some(Running { ticket: table.checkpoint(), index: applied.index, began: now });
-        self.due = None;
+        (self.due, self.work_bytes) = (None, 0);
     }
 
     /// The waits are random, so that servers which share a disk don't all write at once.
@@ -103,7 +112,7 @@ impl Checkpoints {
         // Asked even when none is running, because the table frees a little memory at each call.
         let synced = table.synced();
         if let Some(running) = self.running.take_if(|running| synced >= running.ticket) {
-            *self = Self::new(running.index);
+            self.durable_index = running.index;
         }
     }
 }

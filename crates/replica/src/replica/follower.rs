@@ -118,6 +118,7 @@ impl Replica {
             self.vouched_index = self.vouched_index.max(self.last_index());
         }
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
+        self.report_lag(peer, ping.applied.index);
         // With a hung disk it would only make the leader begin a transfer that can't go on.
         if self.receiver.is_idle() && self.lacks(ping.trimmed) && self.writer.is_synced() {
             self.receiver.request_table(self.now, peer);

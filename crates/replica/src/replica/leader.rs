@@ -1,4 +1,4 @@
-//! What a leader does: takes proposals, sends entries and pings, tells followers what it has
+//! What a leader does: sends entries and pings, tells followers what it has
 //! applied, and hands over.
 //!
 //! It hands over when it resigns, when it is asked to, and when its disk falls behind both
@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{ServerId, Time, probe};
@@ -15,7 +14,7 @@ use huddle_wire::{ServerId, Time, probe};
 use super::Replica;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
-use crate::{ProposeError, Seat, third_seat};
+use crate::{Seat, third_seat};
 
 /// A checkpoint may take this many times as long as a log write before the disk counts as stalled.
 /// Guessed: it writes megabytes all over a file, where a log write appends.
@@ -25,32 +24,6 @@ const CHECKPOINT_STALL_FACTOR: u32 = 10;
 const SLOWER_THAN_FOLLOWERS_FACTOR: u32 = 8;
 
 impl Replica {
-    /// Adds a command to the log. It took effect if and only if the entry that is applied at that
-    /// index has that term.
-    pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
-        let (now, config, log) = (self.now, &self.config, self.consensus.log());
-        if !self.leader_leases.as_ref().is_some_and(|leases| leases.accepts_proposals(now)) {
-            return Err(ProposeError::NotLeader);
-        }
-        if log.bytes_after(self.applied.index) >= config.unapplied_bytes_max() {
-            probe::hit("replica: a proposal is refused as too much is unapplied");
-            return Err(ProposeError::Busy);
-        }
-        if log.bytes_after(self.consensus.synced_index()) >= config.unsynced_log_bytes_max() {
-            probe::hit("replica: a proposal is refused as the leader's disk is far behind");
-            return Err(ProposeError::Busy);
-        }
-        if self.sender.needs_throttle(now, config, log)
-            && !self.throttle.admit(now, command.len(), config.log_bytes_max)
-        {
-            probe::hit("replica: a proposal is refused for a rebuilding peer's sake");
-            return Err(ProposeError::Busy);
-        }
-        self.consensus.append(command);
-        self.take_raft_output();
-        Ok(self.log().last())
-    }
-
     /// How long this leader may promise something to a third party, who counts from when it asked.
     /// No other leader is elected, nor does this one hand over, before that has run out.
     pub fn grant_span(&mut self, now: Time) -> Option<Duration> {
@@ -77,6 +50,7 @@ impl Replica {
             self.election_timer.note_leader_elected();
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
+            self.laggards = [None; 3];
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -178,6 +152,7 @@ impl Replica {
     pub(super) fn forget_progress(&mut self, peer: Seat) {
         if let Some(leases) = &mut self.leader_leases {
             leases.fence(self.now, peer);
+            self.laggards[peer] = None;
             self.consensus.forget_progress(peer);
         }
     }
@@ -206,6 +181,7 @@ impl Replica {
                 misses_third,
                 ..self.plain_ping(peer)
             };
+            self.watch_lag(peer, ping.grant.is_some());
             self.send_ping(peer, ping);
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));

@@ -1,7 +1,7 @@
 //! [`Replica`], which passes inputs to its parts, and one part's results to the next.
 //!
 //! This file has its inputs, its timers, and the path of an entry from Raft to the disk and the
-//! table. `peers` admits messages, `greetings`, `leader` and `follower` act on them, and `queries` only looks.
+//! table. `peers` admits messages, `greetings`, `proposals`, `leader` and `follower` act on them, and `queries` only looks.
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
 //! `farewells` when its former holder's disk may be deleted, `milestones` what
@@ -18,6 +18,7 @@ mod lineage_driver;
 mod milestones;
 mod overriding;
 mod peers;
+mod proposals;
 mod queries;
 mod read_check_driver;
 mod rejoining;
@@ -37,6 +38,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::lead_proofs::LeadProof;
+use crate::catch_up::lag::{Laggard, Leaseless, OwnLag};
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -124,6 +126,10 @@ pub struct Replica {
     receiver: Receiver,
     sender: Sender,
     throttle: Throttle,
+    own_lag: OwnLag,
+    /// Of use only while it leads.
+    laggards: [Option<Laggard>; 3],
+    leaseless: [Leaseless; 3],
 }
 
 impl Replica {
@@ -171,6 +177,9 @@ impl Replica {
             resignation: Resignation::default(),
             sender: Sender::default(),
             throttle: Throttle::default(),
+            own_lag: OwnLag::default(),
+            laggards: [None; 3],
+            leaseless: Default::default(),
             random,
             config,
             override_floor: 0,
@@ -247,6 +256,7 @@ impl Replica {
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
+            Body::Behind { applied_index } => self.handle_behind(peer, term, applied_index),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
@@ -347,6 +357,12 @@ impl Replica {
     /// Only for applying the entry that [`Replica::next_to_apply`] has just returned.
     pub fn table_mut(&mut self) -> &mut dyn Table {
         &mut *self.table
+    }
+
+    /// Says how many bytes applying that entry has handled. A restart must do it again, until a
+    /// checkpoint covers it.
+    pub fn note_work(&mut self, bytes: usize) {
+        self.checkpoints.note_work(bytes);
     }
 
     /// Acts on whatever the last call into Raft produced. Only a leader's appends are sent at once:

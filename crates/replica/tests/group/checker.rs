@@ -7,6 +7,9 @@ use huddle_store::{LogEntry, Table};
 use huddle_wire::{KeyHash, ServerId, Time};
 
 const DIGEST_KEY: &[u8] = b"digest";
+/// A short command that changes a large value.
+pub const LARGE_CHANGE: &[u8] = b"large";
+pub const LARGE_VALUE_BYTES: usize = 1000;
 
 /// The one history that all replicas must agree on.
 #[derive(Default)]
@@ -80,6 +83,9 @@ pub fn apply(table: &mut dyn Table, entry: &LogEntry) {
     let key = [b'k', digest as u8];
     match digest >> 8 & 3 {
         0 => table.delete(&key),
+        _ if entry.command == LARGE_CHANGE => {
+            table.put(&key, digest.to_le_bytes().repeat(LARGE_VALUE_BYTES / 8))
+        }
         _ => table.put(&key, entry.command.to_vec()),
     }
 }

@@ -20,6 +20,10 @@ pub struct Server {
     pub is_unchecked: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
+    /// The most messages that it takes in a millisecond.
+    pub reads_max: usize,
+    /// The most entries that it applies in a millisecond.
+    pub applies_max: usize,
     /// Microseconds on its clock for each true millisecond.
     pub clock_rate: u64,
     pub now: Time,
@@ -28,6 +32,7 @@ pub struct Server {
     /// The writes that the running sync covers, and how long it has run.
     syncing: Option<(Writes, u64)>,
     disk_signalled: bool,
+    has_backlog: bool,
 }
 
 impl Server {
@@ -42,12 +47,15 @@ impl Server {
             is_unchecked: false,
             sync_millis: 2,
             table_stalled: false,
+            reads_max: usize::MAX,
+            applies_max: usize::MAX,
             clock_rate: 1000,
             now: Time::ZERO,
             wake_ups: 0,
             syncs: 0,
             syncing: None,
             disk_signalled: false,
+            has_backlog: false,
         }
     }
 
@@ -92,20 +100,26 @@ impl Server {
         let (now, mut sent) = (self.now, Vec::new());
         let Some(replica) = self.replica.as_mut().filter(|_| !self.paused) else { return sent };
         let disk_signalled = std::mem::take(&mut self.disk_signalled);
-        if self.inbox.is_empty() && !disk_signalled && replica.poll_timeout() > now {
+        if self.inbox.is_empty()
+            && !disk_signalled
+            && !self.has_backlog
+            && replica.poll_timeout() > now
+        {
             return sent;
         }
         self.wake_ups += 1;
-        for (from, message) in self.inbox.drain(..) {
+        for (from, message) in self.inbox.drain(..self.inbox.len().min(self.reads_max)) {
             replica.handle_message(now, from, message);
         }
         replica.advance(now);
-        while let Some(entry) = replica.next_to_apply(now, u64::MAX) {
+        let limit_index = replica.applied().saturating_add(self.applies_max as u64);
+        while let Some(entry) = replica.next_to_apply(now, limit_index) {
             if !self.is_unchecked {
                 checker.note_applied(&entry);
             }
             apply(replica.table_mut(), &entry);
         }
+        self.has_backlog = replica.applied() == limit_index;
         replica.advance(now);
         for (check, applied) in self.reads.extract_if(.., |(check, _)| replica.has_passed(*check)) {
             assert!(checker.holds(replica, applied), "stale read: {check:?} passed too soon");

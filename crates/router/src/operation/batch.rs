@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::item::Value;
-use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
+use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
@@ -23,6 +23,7 @@ use super::search::{Search, SubRequest};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::outages::Service;
 use crate::shared::Shared;
+use crate::write_windows::SMALL_WRITE_BYTES_MAX;
 use crate::{Change, Output, Ticket, Written};
 
 /// No write is sent in the last one of this many parts of its deadline. Guessed.
@@ -36,6 +37,9 @@ const ENTRY_DIVISOR: u32 = 8;
 const RESULT_ROOM_BYTES_MIN: usize = 64 << 20;
 /// A batch whose results take less than this is never ended for the sake of others. Guessed.
 const LARGE_RESULT_BYTES: usize = 16 << 10;
+/// A batch that waits for a cell's window looks over its keys only this often. Guessed: it may have
+/// 65,536.
+const WAITING_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Batch {
     pub(super) search: Search,
@@ -51,6 +55,10 @@ pub(crate) struct Batch {
     has_given_way: bool,
     /// The longest wait for a reply that left changes for the cell's next entry, up to a limit.
     longest_entry: Duration,
+    /// The longest that a cell has kept a request, only to refuse it.
+    longest_refusal: Duration,
+    /// Until then, only a reply or its turn in a window gives it anything to do.
+    idle_until: Time,
 }
 
 impl Batch {
@@ -76,6 +84,8 @@ impl Batch {
             result_bytes: 0,
             has_given_way: false,
             longest_entry: Duration::ZERO,
+            longest_refusal: Duration::ZERO,
+            idle_until: Time::ZERO,
         }
     }
 
@@ -89,6 +99,11 @@ impl Batch {
         self.unfinished == 0 || is_cut_short || self.has_given_way || self.search.deadline <= now
     }
 
+    /// It may have something to do.
+    pub fn wake(&mut self) {
+        self.idle_until = Time::ZERO;
+    }
+
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         for position in self.search.take_sharing(now) {
@@ -96,6 +111,10 @@ impl Batch {
                 values.iter_mut().for_each(Value::unshare);
             }
         }
+        if now < self.idle_until {
+            return;
+        }
+        shared.write_windows.leave(self.search.ticket);
         if self.room_bytes == 0 {
             return probe::hit("router: a batch's results filled its room");
         }
@@ -103,7 +122,7 @@ impl Batch {
             self.fail(position, Written::NotApplied);
         }
         // A last-moment try would more likely turn "not applied" into "unknown" than succeed.
-        let margin = shared.options.deadline / LAST_ATTEMPT_DIVISOR;
+        let margin = self.longest_refusal.max(shared.options.deadline / LAST_ATTEMPT_DIVISOR);
         if self.search.deadline - now < margin.max(self.longest_entry * LAST_ATTEMPT_ENTRIES) {
             return;
         }
@@ -117,25 +136,49 @@ impl Batch {
             let cell = keys[0].0;
             let Some(server) = shared.cluster.pick_for_write(now, cell) else { continue };
             while !keys.is_empty() {
-                let (request, rest) = keys.split_at(self.fitting(keys));
+                let (count, bytes) = self.fitting(keys);
+                let is_large = bytes > SMALL_WRITE_BYTES_MAX;
+                if is_large && !self.enter_window(now, cell, shared) {
+                    break;
+                }
+                let (request, rest) = keys.split_at(count);
                 keys = rest;
                 let positions: Vec<u32> = request.iter().map(|&(_, position)| position).collect();
                 let writes = positions.iter().map(|&position| self.write(position)).collect();
                 let part = SubRequest { cell, server, positions };
-                self.search.send(now, part, Purpose::Write, RequestBody::Write(writes), shared);
+                let body = RequestBody::Write(writes);
+                let id = self.search.send(now, part, Purpose::Write, body, shared);
+                if is_large {
+                    shared.write_windows.note_sent(cell, id, bytes);
+                }
             }
         }
     }
 
-    /// How many of `keys` fit in one request.
-    fn fitting(&self, keys: &[(CellId, u32)]) -> usize {
-        let mut bytes = 0;
-        let fitting = keys.iter().take(REQUEST_KEYS_MAX).take_while(|&&(_, position)| {
+    /// Whether a large request may go to `cell` now.
+    fn enter_window(&mut self, now: Time, cell: CellId, shared: &mut Shared) -> bool {
+        let windows = &mut shared.write_windows;
+        let may_send = self.search.deadline - now >= windows.latency(cell)
+            && windows.enter(now, cell, self.search.ticket, self.search.began_at);
+        if !may_send {
+            probe::hit("router: a large write waited for its turn");
+            self.idle_until = now + WAITING_SWEEP_INTERVAL;
+        }
+        may_send
+    }
+
+    /// How many of `keys` fit in one request, and what that weighs.
+    fn fitting(&self, keys: &[(CellId, u32)]) -> (usize, usize) {
+        let (mut count, mut bytes) = (0, 0);
+        for &(_, position) in keys.iter().take(REQUEST_KEYS_MAX) {
             let Change { key, edit } = &self.changes[position as usize];
-            bytes += key.len() + edit.size_bytes();
-            bytes <= WRITE_BYTES_MAX
-        });
-        fitting.count().max(1)
+            let more_bytes = bytes + key.len() + edit.size_bytes();
+            if count > 0 && more_bytes > WRITE_BYTES_MAX {
+                break;
+            }
+            (count, bytes) = (count + 1, more_bytes);
+        }
+        (count, bytes + count * WRITE_OVERHEAD_BYTES)
     }
 
     fn write(&self, position: u32) -> Write {
@@ -150,6 +193,7 @@ impl Batch {
         reply: Reply,
         shared: &mut Shared,
     ) {
+        self.wake();
         let outcomes = match reply.body {
             ReplyBody::Write(outcomes) if outcomes.len() == sent.positions.len() => outcomes,
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
@@ -213,6 +257,10 @@ impl Batch {
         sent: &SentRequest,
         failure: Failure,
     ) {
+        self.wake();
+        if failure == Failure::Refused {
+            self.longest_refusal = self.longest_refusal.max(now - sent.sent_at);
+        }
         match failure {
             Failure::Late => {}
             Failure::Unsent | Failure::Refused => {
@@ -248,6 +296,7 @@ impl Batch {
     }
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
+        shared.write_windows.leave(self.search.ticket);
         self.search.note_misses(now, Service::Writes, shared);
         shared.result_bytes -= self.result_bytes;
         for (key_search, written) in self.search.per_key.iter().zip(&mut self.written) {

@@ -214,7 +214,7 @@ impl Search {
         purpose: Purpose,
         body: RequestBody,
         shared: &mut Shared,
-    ) {
+    ) -> RequestId {
         let SubRequest { cell, server, positions } = part;
         let redirected =
             |&position: &u32| self.per_key[position as usize].reason == Reason::Redirect;
@@ -233,6 +233,7 @@ impl Search {
             }
         }
         shared.cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+        id
     }
 
     /// Applies `change` to the keys that wait for nothing but this request.

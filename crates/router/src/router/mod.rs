@@ -128,12 +128,19 @@ impl Router {
         loop {
             self.advance_operations(now);
             self.begin_waiting_queries(now);
+            for ticket in self.shared.write_windows.next_in_turn(now) {
+                if let Some(Operation::Batch(batch)) = self.operations.get_mut(&ticket) {
+                    batch.wake();
+                    self.to_advance.push(ticket);
+                }
+            }
             if self.to_advance.is_empty() {
                 break;
             }
         }
         if sweeping {
-            let idle = self.operations.is_empty();
+            // Siblings may be waiting for a large write that has outlived its operation.
+            let idle = self.operations.is_empty() && !self.shared.write_windows.has_sent();
             self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
         }
         let has_errands = self.shared.leave_errands();

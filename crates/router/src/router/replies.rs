@@ -59,8 +59,9 @@ impl Router {
         }
         cluster.map_is_old |= !seated;
         if let ReplyBody::Refused(refusal) = reply.body {
-            // A follower that turns a write away may serve reads perfectly well.
-            if sent.is_read() || refusal != Refusal::NotLeader {
+            // A follower that turns a write away may serve reads perfectly well. A leader that is
+            // too busy for one is still the only server that can take it.
+            if sent.is_read() || !matches!(refusal, Refusal::NotLeader | Refusal::Overloaded) {
                 cluster.server(server).fail(now);
             }
             if sent.is_read() {
@@ -71,7 +72,7 @@ impl Router {
             }
             return self.fail(now, reply.id, Failure::Refused);
         }
-        let Some(sent) = self.take_in_flight(reply.id) else { return };
+        let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
         if let Some(service) = sent.service() {
             self.shared.outages.note_answer(now, sent.cell, service);
         }
@@ -115,14 +116,20 @@ impl Router {
         self.operations.insert(ticket, Operation::Query(crowded));
     }
 
-    fn take_in_flight(&mut self, id: RequestId) -> Option<SentRequest> {
+    fn take_in_flight(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        was_refused: bool,
+    ) -> Option<SentRequest> {
         let sent = self.shared.in_flight.take(id)?;
         *self.shared.cluster.server(sent.server).awaited(sent.is_read()) -= 1;
+        self.shared.write_windows.note_ended(now, id, sent.sent_at, was_refused);
         Some(sent)
     }
 
     pub(super) fn fail(&mut self, now: Time, id: RequestId, failure: Failure) {
-        let Some(sent) = self.take_in_flight(id) else { return };
+        let Some(sent) = self.take_in_flight(now, id, failure == Failure::Refused) else { return };
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use huddle_router::{Change, Options, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{CopyOffer, CopyStamp};
+use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::assert_whole;
@@ -86,4 +87,20 @@ fn a_sibling_that_meets_a_dead_leader_has_the_first_find_the_next() {
     replace_leader(&mut cluster);
     replace_leader(cluster.first());
     assert!(matches!(cluster.write(vec![Change::set("a", "1")])[..], [Written::Applied { .. }]));
+}
+
+#[test]
+fn siblings_share_one_window_for_large_writes() {
+    let mut second = FakeCluster::warm(1, crate::plain()).sibling();
+    let large = |key| Change::set(key, vec![0; VALUE_BYTES_MAX]);
+    second.write(vec![Change::set("a", "0")]);
+    let first = second.first();
+    first.write(vec![Change::set("a", "0")]);
+    first.delays.insert(first.leader(CellId(0)), millis(200));
+    first.begin_write(keys("b", 8).into_iter().map(large).collect());
+
+    let ticket = second.begin_write(vec![large("c".into())]);
+    second.wait(millis(190));
+    assert!(second.requests.is_empty());
+    assert_eq!(second.end_write(ticket), [Written::Applied { existed: false }]);
 }

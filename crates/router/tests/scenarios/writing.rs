@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_router::{Change, Rejected, Written};
-use huddle_wire::data::Condition;
+use huddle_wire::data::{Condition, RequestBody};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ServerId};
 
@@ -99,4 +99,43 @@ fn what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_u
         cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
     assert!(written.contains(&CREATED) && written.contains(&Written::NotApplied));
     assert!(!written.contains(&Written::Unknown));
+}
+
+fn large_change(key: Bytes) -> Vec<Change> {
+    vec![Change::set(key, vec![0; VALUE_BYTES_MAX])]
+}
+
+#[test]
+fn writes_that_a_busy_leader_refuses_go_to_no_follower_and_large_ones_seldom_to_the_leader() {
+    let mut cluster = connected();
+    let leader = cluster.leader(CELL);
+    cluster.busy.insert(leader);
+    let mut tickets: Vec<_> =
+        keys("b", 16).into_iter().map(|key| cluster.begin_write(large_change(key))).collect();
+    cluster.wait(millis(1000));
+    assert!(cluster.requests.len() <= 20, "{} large requests", cluster.requests.len());
+    tickets.push(cluster.begin_write(vec![Change::set("small", "1")]));
+    cluster.wait(millis(500));
+    assert_eq!(cluster.servers_asked(), [leader].into());
+
+    cluster.busy.clear();
+    tickets.into_iter().for_each(|ticket| assert_eq!(cluster.end_write(ticket), [CREATED]));
+}
+
+#[test]
+fn large_writes_go_a_few_at_a_time_and_oldest_first_while_small_ones_pass() {
+    let (mut cluster, keys) = (connected(), keys("b", 16));
+    cluster.delays.insert(cluster.leader(CELL), millis(100));
+    let tickets: Vec<_> =
+        keys.iter().map(|key| cluster.begin_write(large_change(key.clone()))).collect();
+    let small = cluster.begin_write(vec![Change::set("small", "1")]);
+    assert_eq!(cluster.requests.len(), 1);
+    tickets.into_iter().for_each(|ticket| assert_eq!(cluster.end_write(ticket), [CREATED]));
+    assert_eq!(cluster.end_write(small), [CREATED]);
+
+    let later = cluster.requests[1..].iter().map(|(_, request)| match &request.body {
+        RequestBody::Write(writes) => &writes[0].key,
+        _ => unreachable!(),
+    });
+    assert!(later.eq(&keys[8..]));
 }

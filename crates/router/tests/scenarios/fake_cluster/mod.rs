@@ -62,6 +62,8 @@ pub struct FakeCluster {
     pub paused: BTreeSet<ServerId>,
     /// What is added to the time that these servers take over a request.
     pub delays: BTreeMap<ServerId, Duration>,
+    /// Leaders that refuse every write as overloaded.
+    pub busy: BTreeSet<ServerId>,
     /// Servers whose sockets take nothing.
     pub clogged: BTreeSet<ServerId>,
     /// Servers that keep to an old term, and still believe that they lead.
@@ -134,6 +136,7 @@ impl FakeCluster {
             paused: BTreeSet::new(),
             delays: BTreeMap::new(),
             requested_at: BTreeMap::new(),
+            busy: BTreeSet::new(),
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),
             loads: BTreeMap::new(),

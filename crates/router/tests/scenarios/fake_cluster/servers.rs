@@ -48,6 +48,9 @@ impl FakeCluster {
                 ReplyBody::Refused(Refusal::Invalid)
             }
             RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
+            RequestBody::Write(_) if self.busy.contains(&server) => {
+                ReplyBody::Refused(Refusal::Overloaded)
+            }
             RequestBody::Write(writes) => {
                 let apply = |(position, write)| match position < self.entry_changes {
                     true => self.apply(cell, write),

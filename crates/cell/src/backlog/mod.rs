@@ -1,0 +1,186 @@
+//! Keeps a leader's log from holding more work than can be applied in a moment.
+//!
+//! A short write may cost as much to apply as its whole item, and no later entry can overtake it.
+//! So each write is weighed (`work`), and waits here, outside the log, while the log holds enough or
+//! the replica has no room. Light writes have a lane of their own, and within a lane the items take
+//! turns (`fair_queue`). So a flood of writes to one item keeps only that item's writers waiting.
+//!
+//! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
+//! waits at most [`WAIT_MAX`]. Nothing that waits has been proposed, so it can still be refused.
+
+mod fair_queue;
+mod work;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_wire::data::{Refusal, Write};
+use huddle_wire::{KeyHash, Time, probe};
+
+use self::fair_queue::FairQueue;
+use self::work::{Growth, Work};
+use crate::context::Context;
+use crate::copies::Counts;
+use crate::proposal::Requester;
+
+/// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much
+/// of the widest sets takes about 0.2 s.
+const LANE_WORK_BYTES_MAX: usize = 8 << 20;
+/// The log is backed up while it holds this much of heavy writes. Guessed: two of the largest requests.
+const BACKED_UP_WORK_BYTES: usize = 2 << 20;
+/// A write is light up to this much work. Derived: as for the replica's throttle.
+const LIGHT_WORK_BYTES_MAX: usize = 16 << 10;
+/// After this long a write is refused, and its router sends it again if there is time. Derived: half
+/// of a router's deadline, and less than the silence after which a leader hands over.
+const WAIT_MAX: Duration = Duration::from_millis(1500);
+/// The most memory that one lane's waiting writes take. Guessed: the windows of eight routers.
+const WAITING_BYTES_MAX: usize = 32 << 20;
+/// How often waiting writes are looked at when nothing else happens. Guessed.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+const LIGHT: usize = 0;
+const HEAVY: usize = 1;
+
+/// One request's writes, which have nothing else to wait for.
+pub(crate) struct Weighed {
+    pub requester: Requester,
+    pub writes: Vec<Write>,
+    items: Vec<KeyHash>,
+    work: Work,
+}
+
+impl Weighed {
+    pub fn work_bytes(&self) -> usize {
+        self.work.bytes
+    }
+}
+
+#[derive(Default)]
+struct Lane {
+    waiting: FairQueue<Weighed>,
+    waiting_bytes: usize,
+    logged_work_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    lanes: [Lane; 2],
+    waiting_items: Counts,
+    /// This leader's unapplied writes, by index.
+    logged: VecDeque<(u64, Work)>,
+    growth: Growth,
+    retry_at: Time,
+}
+
+impl Backlog {
+    /// Returns the writes if they may be proposed now. Otherwise they wait, or are refused.
+    #[must_use]
+    pub fn enter(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        requester: Requester,
+        writes: Vec<Write>,
+    ) -> Option<Weighed> {
+        let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
+        let work = Work::of(context.replica.table(), &self.growth, &writes, &items);
+        let (lane, request) = (lane_of(&work), Weighed { requester, writes, items, work });
+        if self.lanes[lane].waiting.is_empty() && self.has_room(context, &request.work) {
+            return Some(request);
+        }
+        probe::hit("cell: a write waited for room in the log");
+        self.waiting_items.add(&request.items);
+        self.lanes[lane].waiting_bytes += request.work.own_bytes;
+        let (item, work_bytes) = (request.work.heaviest_item, request.work.bytes);
+        self.lanes[lane].waiting.push(now, item, work_bytes, request);
+        while self.lanes[lane].waiting_bytes > WAITING_BYTES_MAX
+            && let Some(last) = self.lanes[lane].waiting.pop_last()
+        {
+            self.refuse(context, last);
+        }
+        None
+    }
+
+    /// Forgets the entries that have been applied, and refuses the writes that have waited too long.
+    pub fn advance(&mut self, now: Time, context: &mut Context) {
+        let applied = context.replica.applied();
+        while let Some((_, work)) = self.logged.pop_front_if(|(index, _)| *index <= applied) {
+            self.lanes[lane_of(&work)].logged_work_bytes -= work.bytes;
+            self.growth.remove(&work);
+        }
+        for lane in 0..self.lanes.len() {
+            while let Some(overdue) = self.lanes[lane].waiting.pop_older_than(now, WAIT_MAX) {
+                self.refuse(context, overdue);
+            }
+        }
+        self.retry_at = now + RETRY_INTERVAL;
+    }
+
+    /// The next waiting request that may be proposed now. The lane with less in the log goes first.
+    #[must_use]
+    pub fn take_next(&mut self, context: &Context) -> Option<Weighed> {
+        let may_go = |lane: &&Lane| {
+            lane.waiting.first().is_some_and(|first| self.has_room(context, &first.work))
+        };
+        let next = self.lanes.iter().filter(may_go).min_by_key(|lane| lane.logged_work_bytes)?;
+        let lane = lane_of(&next.waiting.first()?.work);
+        let mut request = self.lanes[lane].waiting.pop_first()?;
+        self.note_left(&request);
+        // Its items may have grown meanwhile.
+        let table = context.replica.table();
+        request.work = Work::of(table, &self.growth, &request.writes, &request.items);
+        Some(request)
+    }
+
+    /// The request has become the entry at `index`.
+    pub fn note_proposed(&mut self, index: u64, Weighed { work, .. }: Weighed) {
+        self.lanes[lane_of(&work)].logged_work_bytes += work.bytes;
+        self.growth.add(&work);
+        self.logged.push_back((index, work));
+    }
+
+    /// This replica's time as leader has ended. The next begins with nothing unapplied.
+    pub fn refuse_waiting(&mut self, context: &mut Context) {
+        for mut lane in std::mem::take(self).lanes {
+            while let Some(request) = lane.waiting.pop_first() {
+                context.refuse(request.requester, Refusal::NotLeader);
+            }
+        }
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.lanes[HEAVY].logged_work_bytes >= BACKED_UP_WORK_BYTES
+    }
+
+    pub fn has_waiting_writes(&self) -> bool {
+        self.lanes.iter().any(|lane| !lane.waiting.is_empty())
+    }
+
+    pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
+        self.waiting_items.has_any(&[item])
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.has_waiting_writes() { self.retry_at } else { Time::NEVER }
+    }
+
+    fn has_room(&self, context: &Context, work: &Work) -> bool {
+        self.lanes[lane_of(work)].logged_work_bytes < LANE_WORK_BYTES_MAX
+            && !context.replica.is_too_busy_for(work.bytes)
+    }
+
+    fn refuse(&mut self, context: &mut Context, request: Weighed) {
+        probe::hit("cell: a write that waited for room in the log was refused");
+        self.note_left(&request);
+        context.refuse(request.requester, Refusal::Overloaded);
+    }
+
+    fn note_left(&mut self, request: &Weighed) {
+        self.waiting_items.remove(&request.items);
+        self.lanes[lane_of(&request.work)].waiting_bytes -= request.work.own_bytes;
+    }
+}
+
+fn lane_of(work: &Work) -> usize {
+    if work.bytes > LIGHT_WORK_BYTES_MAX { HEAVY } else { LIGHT }
+}

@@ -1,0 +1,106 @@
+//! Guesses what a request will cost to apply, in bytes handled, before it enters the log.
+//!
+//! An edit that depends on its item's value costs what that item takes: what is stored, and all that
+//! unapplied entries may add to it. A wrong guess costs time, and never an answer.
+
+use huddle_store::{HEADS_ONLY, Table};
+use huddle_wire::data::{Edit, Write};
+use huddle_wire::item::Operation;
+use huddle_wire::limits::{
+    REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
+};
+use huddle_wire::{KeyHash, SeededMap};
+
+use crate::state::{Header, ItemKey, State, missing_records, reads_value};
+
+/// Derived: any operation may pass over its item, but all of them together only over this many of
+/// the largest.
+const PASSES_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX;
+/// What a request's items count for if only the disk knows their sizes. Guessed: it keeps 32 reads
+/// of the disk under way, and so at most that many entries of unknown cost.
+const UNKNOWN_ITEMS_BYTES: usize = 256 << 10;
+/// A value this short that replaces another isn't worth remembering. Guessed.
+const TRIVIAL_VALUE_BYTES: usize = 1 << 10;
+
+pub(super) struct Work {
+    /// All of it.
+    pub bytes: usize,
+    /// The part that is the request itself.
+    pub own_bytes: usize,
+    pub heaviest_item: KeyHash,
+    /// The most that it adds to each item.
+    growth: Vec<(KeyHash, usize)>,
+}
+
+/// The most that unapplied entries add to each item.
+#[derive(Default)]
+pub(super) struct Growth(SeededMap<KeyHash, usize>);
+
+impl Growth {
+    pub fn add(&mut self, work: &Work) {
+        work.growth.iter().for_each(|&(item, bytes)| *self.0.entry(item).or_default() += bytes);
+    }
+
+    pub fn remove(&mut self, work: &Work) {
+        for (item, bytes) in &work.growth {
+            let Some(total) = self.0.get_mut(item) else { continue };
+            *total -= bytes;
+            if *total == 0 {
+                self.0.remove(item);
+            }
+        }
+    }
+}
+
+impl Work {
+    pub fn of(table: &dyn Table, earlier: &Growth, writes: &[Write], items: &[KeyHash]) -> Self {
+        let is_known = are_sizes_in_memory(table, writes);
+        let mut item_bytes = if is_known { 0 } else { UNKNOWN_ITEMS_BYTES };
+        let (mut own_bytes, mut heaviest, mut growth) = (0, (0, KeyHash(0)), Vec::new());
+        for (write, &item) in writes.iter().zip(items) {
+            let (added, reads) = (added_bytes(&write.edit), reads_value(&write.edit));
+            let mut bytes = 0;
+            if reads {
+                let stored = if is_known { stored_bytes(table, write, item) } else { 0 };
+                let size = stored + earlier.0.get(&item).unwrap_or(&0) + added;
+                let passes = write.edit.operations().len().clamp(1, PASSES_MAX);
+                bytes = size.min(VALUE_BYTES_MAX) * passes;
+            }
+            if added > if reads { 0 } else { TRIVIAL_VALUE_BYTES } {
+                growth.push((item, added));
+            }
+            own_bytes += WRITE_OVERHEAD_BYTES + write.key.len() + write.edit.size_bytes();
+            item_bytes += bytes;
+            heaviest = heaviest.max((bytes.max(added), item));
+        }
+        // An entry that has done so much leaves its other writes undone.
+        let bytes = own_bytes + item_bytes.min(RESULTS_BYTES_MAX);
+        Self { bytes, own_bytes, heaviest_item: heaviest.1, growth }
+    }
+}
+
+/// Whether the sizes that matter can be looked up without waiting for the disk.
+fn are_sizes_in_memory(table: &dyn Table, writes: &[Write]) -> bool {
+    let read = writes.iter().filter(|write| reads_value(&write.edit));
+    let keys: Vec<&[u8]> = read.map(|write| &write.key[..]).collect();
+    let is_cached = |bytes_max| missing_records(table, keys.iter().copied(), bytes_max).is_none();
+    // The table checks only a sample of such questions, so the first must notice cold values too.
+    keys.is_empty() || is_cached(REPLY_BYTES_MAX) || is_cached(HEADS_ONLY)
+}
+
+fn stored_bytes(table: &dyn Table, write: &Write, hash: KeyHash) -> usize {
+    match State::header(table, ItemKey { hash, bytes: &write.key }).and_then(Header::owned) {
+        Some(item) => item.value_bytes.unwrap_or(0),
+        // The item is on its way here.
+        None if write.proof.is_some() => UNKNOWN_ITEMS_BYTES,
+        None => 0,
+    }
+}
+
+fn added_bytes(edit: &Edit) -> usize {
+    let padding = edit.operations().iter().map(|operation| match *operation {
+        Operation::SetRange { offset, .. } => offset.min(VALUE_BYTES_MAX as u64) as usize,
+        _ => 0,
+    });
+    edit.size_bytes() + padding.max().unwrap_or(0)
+}

@@ -1,0 +1,93 @@
+//! Short writes that cost as much to apply as their large items. A cell applies about one of them in
+//! each step here.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_router::{Change, Output, Ticket, Written};
+use huddle_wire::CellId;
+use huddle_wire::data::Edit;
+use huddle_wire::item::{Deadline, ExpireIf, Operation};
+
+use crate::shop::Shop;
+
+const LARGE_BYTES: usize = 1_000_000;
+const BURST: usize = 200;
+
+fn run(key: impl Into<Bytes>, operation: Operation) -> Change {
+    Change { key: key.into(), edit: Edit::Run(vec![operation]) }
+}
+
+fn append(key: impl Into<Bytes>) -> Change {
+    run(key, Operation::Append("x".into()))
+}
+
+fn begin(shop: &mut Shop, change: Change) -> Ticket {
+    let now = shop.now;
+    shop.router().write(now, vec![change]).unwrap()
+}
+
+fn entries_to_apply(shop: &mut Shop) -> u64 {
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    let replica = shop.node(leader).cell().unwrap().replica();
+    replica.last_index() - replica.applied()
+}
+
+/// Sends the changes at once. The log must stay short, other keys' writes must pass, and all succeed.
+fn burst(shop: &mut Shop, changes: impl Iterator<Item = Change>) {
+    let tickets: Vec<_> = changes.map(|change| begin(shop, change)).collect();
+    shop.run(Duration::from_millis(3));
+    assert!(entries_to_apply(shop) <= 16, "{} entries wait", entries_to_apply(shop));
+    for bytes in [1, 100_000] {
+        let began = shop.now;
+        shop.change(vec![Change::set("other", vec![0; bytes])]);
+        let took = shop.now - began;
+        assert!(took < Duration::from_millis(30), "a write of {bytes} bytes took {took:?}");
+    }
+    for ticket in tickets {
+        let Output::Written(_, written) = shop.finish(ticket) else { unreachable!() };
+        assert!(matches!(written[..], [Written::Ran(_)]), "{written:?}");
+    }
+}
+
+#[test]
+fn small_writes_to_a_large_set_hold_up_no_other_key() {
+    let mut shop = Shop::open(3, 3);
+    let members = (0..1000).map(|member| format!("{member:01000}").into()).collect();
+    shop.try_change(vec![run("set", Operation::AddMembers(members))]);
+    let add = |member| run("set", Operation::AddMembers(vec![format!("{member}").into()]));
+    burst(&mut shop, (0..BURST).map(add));
+}
+
+#[test]
+fn nor_do_changes_to_the_expiry_of_many_large_items() {
+    let mut shop = Shop::open(3, 3);
+    let key = |number| format!("large{}", number % 20);
+    shop.change((0..20).map(|number| Change::set(key(number), vec![0; LARGE_BYTES])).collect());
+    let expire = |number| Operation::Expire {
+        deadline: Deadline::AfterMillis(100_000 + number as i64),
+        only_if: ExpireIf::default(),
+    };
+    burst(&mut shop, (0..BURST).map(|number| run(key(number), expire(number))));
+}
+
+#[test]
+fn nor_do_writes_to_an_item_that_the_entry_before_them_makes_large() {
+    let mut shop = Shop::open(3, 3);
+    let grow = Operation::SetRange { offset: LARGE_BYTES as u64, bytes: "x".into() };
+    burst(&mut shop, [run("new", grow)].into_iter().chain((0..BURST).map(|_| append("new"))));
+}
+
+#[test]
+fn a_restart_has_little_of_such_work_to_do_again() {
+    let mut shop = Shop::open(3, 3);
+    shop.change(vec![Change::set("large", vec![0; LARGE_BYTES])]);
+    // These read the item and change nothing, so no size of the table's calls for a checkpoint.
+    (0..2 * BURST).for_each(|_| drop(shop.try_change(vec![run("large", Operation::Persist)])));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.start(leader);
+    let replica = shop.node(leader).cell().unwrap().replica();
+    let entries = replica.last_index() - replica.applied();
+    assert!(entries < 100, "{entries} entries must be applied again");
+}

@@ -1,0 +1,111 @@
+//! Whether a leader takes a proposal: not while its own log is backed up, and only slowly while a
+//! peer would otherwise never catch up.
+
+use bytes::Bytes;
+use huddle_wire::replica::{Body, Position};
+use huddle_wire::{Time, probe};
+
+use super::Replica;
+use crate::catch_up::lag::Laggard;
+use crate::{ProposeError, Seat};
+
+impl Replica {
+    /// Adds a command to the log. It took effect if and only if the entry that is applied at that
+    /// index has that term.
+    pub fn propose(&mut self, command: Bytes) -> Result<Position, ProposeError> {
+        self.propose_work(command.len(), command)
+    }
+
+    /// The same, for a command that handles about `work_bytes` when it is applied.
+    pub fn propose_work(
+        &mut self,
+        work_bytes: usize,
+        command: Bytes,
+    ) -> Result<Position, ProposeError> {
+        if !self.takes_proposals() {
+            return Err(ProposeError::NotLeader);
+        }
+        if self.is_too_busy_for(work_bytes) {
+            return Err(ProposeError::Busy);
+        }
+        if self.needs_throttle(work_bytes) {
+            self.throttle.spend(self.now, work_bytes, self.config.log_bytes_max);
+        }
+        self.consensus.append(command);
+        self.take_raft_output();
+        Ok(self.log().last())
+    }
+
+    /// Whether such a proposal would be refused as [`ProposeError::Busy`].
+    pub fn is_too_busy_for(&self, work_bytes: usize) -> bool {
+        let (config, log) = (&self.config, self.log());
+        if !self.takes_proposals() {
+            return false;
+        }
+        if log.bytes_after(self.applied.index) >= config.unapplied_bytes_max() {
+            probe::hit("replica: a proposal is refused as too much is unapplied");
+            return true;
+        }
+        if log.bytes_after(self.consensus.synced_index()) >= config.unsynced_log_bytes_max() {
+            probe::hit("replica: a proposal is refused as the leader's disk is far behind");
+            return true;
+        }
+        if self.needs_throttle(work_bytes)
+            && !self.throttle.allows(self.now, work_bytes, config.log_bytes_max)
+        {
+            probe::hit("replica: a proposal is refused for a rebuilding peer's sake");
+            return true;
+        }
+        false
+    }
+
+    /// Says whether heavy entries are queued in this leader's log. A transfer then gets breaks.
+    pub fn set_backed_up(&mut self, now: Time, is_backed_up: bool) {
+        let starves_transfer = is_backed_up && self.sender.is_sending_table(now, &self.config);
+        self.throttle.note_backed_up(now, starves_transfer);
+    }
+
+    /// A follower has been pinged by `leader`, which has applied `leaders_index`.
+    pub(super) fn report_lag(&mut self, leader: Seat, leaders_index: u64) {
+        let report =
+            self.own_lag.report(self.now, self.config.timing, leaders_index, self.applied.index);
+        // A transfer has its own throttle.
+        if let Some(applied_index) = report
+            && self.receiver.is_idle()
+            && self.format_version.is_at_least_0_5()
+        {
+            self.send(leader, Body::Behind { applied_index });
+        }
+    }
+
+    pub(super) fn handle_behind(&mut self, peer: Seat, term: u64, applied_index: Option<u64>) {
+        if self.is_leader() && term == self.state.term {
+            let (knew, timing) = (self.laggards[peer], self.config.timing);
+            self.laggards[peer] = applied_index
+                .map(|it| Laggard::after_report(knew, self.now, timing, self.applied.index, it));
+        }
+    }
+
+    /// This leader is about to ping a follower.
+    pub(super) fn watch_lag(&mut self, peer: Seat, is_granted: bool) {
+        let Some(leases) = &self.leader_leases else { return };
+        let (log, held_index) = (self.consensus.log(), leases.held_index(peer));
+        let uncommitted_bytes = log.bytes_after(self.consensus.committed_index());
+        let lags = !is_granted
+            && leases.wants_lease(peer)
+            && log.bytes_after(held_index) > uncommitted_bytes + self.config.unheld_bytes_max();
+        self.leaseless[peer].note_ping(self.now, self.config.timing, lags, held_index);
+    }
+
+    fn takes_proposals(&self) -> bool {
+        self.leader_leases.as_ref().is_some_and(|leases| leases.accepts_proposals(self.now))
+    }
+
+    fn needs_throttle(&self, work_bytes: usize) -> bool {
+        let (now, config) = (self.now, &self.config);
+        self.throttle.is_break_for(now, work_bytes, config.log_bytes_max)
+            || self.sender.needs_throttle(now, config, self.log())
+            || self.leaseless.iter().any(|it| it.needs_throttle(now))
+            || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))
+    }
+}

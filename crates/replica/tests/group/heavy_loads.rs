@@ -1,0 +1,120 @@
+//! A replica catches up under any load that its group accepts, however short the commands.
+
+use bytes::Bytes;
+
+use crate::checker::{LARGE_CHANGE, LARGE_VALUE_BYTES};
+use crate::group::Group;
+
+/// A group with a server's log, whose servers apply one entry in a millisecond.
+fn group_of_slow_appliers() -> Group {
+    let mut group = Group::unstarted(1);
+    for server in &mut group.servers {
+        (server.config.log_bytes_max, server.applies_max) = (16 << 20, 1);
+    }
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    group
+}
+
+/// Keeps the leader applying without a pause, if it lets that be. Returns how many entries passed.
+fn keep_leader_busy(group: &mut Group, millis: u64) -> u64 {
+    let before = group.replica(0).last_index();
+    for _ in 0..millis {
+        while group.replica(0).unapplied(0).count() < 16
+            && group.replica_mut(0).propose_work(1 << 20, Bytes::from("wide")).is_ok()
+        {}
+        group.run(1);
+    }
+    group.replica(0).last_index() - before
+}
+
+fn gap(group: &Group, server: usize) -> u64 {
+    group.replica(0).applied() - group.replica(server).applied()
+}
+
+#[test]
+fn a_paused_follower_catches_up_with_a_leader_that_works_flat_out() {
+    let mut group = group_of_slow_appliers();
+    let usual = keep_leader_busy(&mut group, 1000);
+    group.servers[2].paused = true;
+    keep_leader_busy(&mut group, 3000);
+    group.servers[2].paused = false;
+
+    let passed: Vec<_> = (0..8).map(|_| keep_leader_busy(&mut group, 1000)).collect();
+    assert!(gap(&group, 2) < 200, "it is {} entries behind", gap(&group, 2));
+    assert!(passed.iter().all(|count| count * 3 > usual), "{usual}, and then {passed:?}");
+    assert!(passed[7] * 10 > usual * 9, "the throttle stayed: {passed:?}");
+}
+
+#[test]
+fn a_follower_that_applies_nothing_slows_nobody_for_long() {
+    let mut group = group_of_slow_appliers();
+    let usual = keep_leader_busy(&mut group, 1000);
+    group.servers[2].paused = true;
+    keep_leader_busy(&mut group, 3000);
+    group.servers[2].paused = false;
+    keep_leader_busy(&mut group, 2000);
+    group.servers[2].applies_max = 0;
+
+    let passed: Vec<_> = (0..6).map(|_| keep_leader_busy(&mut group, 1000)).collect();
+    assert!(passed.iter().all(|count| *count > 0), "{passed:?}");
+    assert!(passed[4..].iter().all(|count| count * 10 > usual * 9), "{usual}, and then {passed:?}");
+}
+
+#[test]
+fn a_rebuild_ends_beside_short_commands_that_change_large_values() {
+    let mut group = Group::started();
+    let change_for = |group: &mut Group, millis| {
+        for _ in 0..millis / 10 {
+            let _ = group.replica_mut(0).propose_work(LARGE_VALUE_BYTES, LARGE_CHANGE.into());
+            group.run(10);
+        }
+    };
+    change_for(&mut group, 10_000);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    change_for(&mut group, 60_000);
+    assert!(group.joined(2));
+    group.settle();
+}
+
+#[test]
+fn a_leader_that_heavy_writes_keep_busy_takes_breaks_from_them_during_a_transfer() {
+    let mut group = Group::started();
+    group.write(500);
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    let is_break = |group: &Group| group.replica(0).is_too_busy_for(LARGE_VALUE_BYTES);
+    let mut was_break = false;
+    for _ in 0..100 {
+        let now = group.servers[0].now;
+        group.replica_mut(0).set_backed_up(now, true);
+        let _ = group.replica_mut(0).propose_work(LARGE_VALUE_BYTES, "short".into());
+        was_break |= is_break(&group);
+        assert!(!group.replica(0).is_too_busy_for(1), "small writes were held back");
+        group.run(10);
+    }
+    assert!(was_break && !group.joined(2));
+    let now = group.servers[0].now;
+    group.replica_mut(0).set_backed_up(now, false);
+    group.run(800);
+    assert!(!is_break(&group));
+    group.settle();
+}
+
+#[test]
+fn a_follower_with_a_slow_link_is_never_long_without_a_lease_in_a_flood() {
+    let mut group = group_of_slow_appliers();
+    let (command, mut leased_at) = (Bytes::from(vec![7; 200_000]), 0);
+    for millis in 0..10_000 {
+        group.servers[2].reads_max = usize::from(millis % 10 == 0);
+        if millis % 15 == 0 {
+            let _ = group.replica_mut(0).propose(command.clone());
+        }
+        group.run(1);
+        leased_at = if group.may_read(2) { millis } else { leased_at };
+        assert!(millis - leased_at < 3000, "it has had no lease since {leased_at} ms");
+    }
+}
