@@ -109,3 +109,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
 | [103](103-override-outlasts-its-use.md) | The override stays in force on a server that is cut off before its cell serves | fixed |
+| [104](104-old-time-of-day-after-a-freeze.md) | The first write after a freeze gets the time of day from before it | fixed |

@@ -227,6 +227,7 @@ impl RequestHandler for Server {
 
     fn answer(&mut self, connection: ConnectionId, request: Request, _: usize) {
         let is_read = matches!(request.body, RequestBody::Read(_));
+        self.node.set_wall_clock(clock::wall_clock());
         self.node.handle_request(clock::now(), connection, request);
         self.queue_outputs();
         if !is_read || self.node.cell().is_some_and(|cell| cell.have_reads_left_work()) {
@@ -235,6 +236,7 @@ impl RequestHandler for Server {
     }
 
     fn answer_old(&mut self, connection: ConnectionId, request: Request, _: usize) {
+        self.node.set_wall_clock(clock::wall_clock());
         self.node.handle_old_request(clock::now(), connection, request);
         self.after_input();
     }

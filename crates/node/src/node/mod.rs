@@ -108,10 +108,11 @@ impl Node {
         node
     }
 
-    /// Says what the time of day is, from the next [`Node::advance`] on. Only expiries depend on
-    /// it.
+    /// Says what the time of day is, from now on. Only expiries depend on it. Say so before each
+    /// request too: a machine that was frozen wakes with another offset between its two clocks.
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
         self.wall_clock = wall_clock;
+        self.cell_mut().into_iter().for_each(|cell| cell.set_wall_clock(wall_clock));
     }
 
     /// Takes a reading of the process's CPU clocks. Give one several times a second. A cluster that
