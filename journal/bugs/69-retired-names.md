@@ -1,13 +1,13 @@
 # 69. Names of retired servers and a silent name server stop a cell's writes
 
-**Open.**
+**Fixed.**
 
-**How it showed.** Writes stopped for 10 to 26 s, with no server at fault.
+**How it showed.** `names_of_retired_servers_stop_writes`: writes stopped for 10 to 26 s, with no server at fault.
 
-**Cause.** The coordinator dials each silent server every second, and names are resolved on the threads that also fetch from the table.
+**Cause.** The coordinator dials each silent server every second, and names were resolved on the threads that also fetch from the table. A look-up that had timed out kept its thread.
 
-**Fix.** None yet. An idea: resolve on threads of their own, once at a time for each name.
+**Fix.** Servers, gateways and the library look names up on threads of their own, one at a time for each name (`crates/net/src/names.rs`). A call joins the look-up that is running.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `names_of_retired_servers_stop_writes`. It passed in one run after bug 58's fix, perhaps because the leader now hands over. The cause is still there.
+**Test.** `a_call_by_name_takes_none_of_the_threads_that_wait_for_the_disk`, in `crates/net/tests/connections.rs`, and the one in `names.rs`.
 
-**Cost.** None so far.
+**Cost.** A thread is started for each look-up. At most 256 run at once: while more names than that get no answer, other names wait in line with them. Addresses never wait.

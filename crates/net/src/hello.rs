@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::{timeout, timeout_at};
 
 use crate::sockets::tune;
-use crate::{Call, Connection, Error, FrameReader, Security, Stream};
+use crate::{Call, Connection, Error, FrameReader, Security, Stream, names};
 
 /// How long the other machine may take to answer. Short, because TCP's own retries grow further and
 /// further apart. Guessed.
@@ -102,8 +102,8 @@ pub async fn connect(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome), Error> {
-    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
-    let socket = socket.map_err(io::Error::from)??;
+    let call = async { TcpStream::connect(&*names::resolve(address).await?).await };
+    let socket = timeout(CONNECT_TIMEOUT, call).await.map_err(io::Error::from)??;
     let handshake = async {
         let descriptor = socket.as_raw_fd();
         let mut connection = security.connect(socket).await?;

@@ -24,6 +24,7 @@ mod hello;
 #[cfg(feature = "http")]
 pub mod http;
 mod listener;
+mod names;
 mod password;
 mod security;
 mod sockets;

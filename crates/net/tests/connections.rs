@@ -1,5 +1,6 @@
 //! Handshakes and frames, over real sockets and over pipes that deliver a few bytes at a time.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use huddle_net::{
@@ -133,4 +134,15 @@ async fn a_declared_length_costs_little_until_its_bytes_arrive() {
         assert_eq!(refused, declared > FRAME_BYTES_MAX);
         assert!(reader.held_bytes() < 1 << 20);
     }
+}
+
+#[test]
+fn a_call_by_name_takes_none_of_the_threads_that_wait_for_the_disk() {
+    static HAS_POOL: AtomicBool = AtomicBool::new(false);
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().on_thread_start(|| HAS_POOL.store(true, Ordering::SeqCst));
+    let hello = Hello::from_router(Port::Peer);
+    let call = huddle_net::connect("localhost:1", &Security::Plain, &hello);
+    drop(runtime.build().unwrap().block_on(call));
+    assert!(!HAS_POOL.load(Ordering::SeqCst), "the name was looked up on the runtime's pool");
 }
