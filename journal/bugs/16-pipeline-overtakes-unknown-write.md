@@ -11,15 +11,23 @@ Commands on a whole database are refused while any key is in doubt, and a flush 
 reads what the sockets still hold, which fixes where in its input the doubt ends. So a connection that never falls idle gets its key back.
 On a slow link the doubt stays open for as long as the input mostly stands inside a command, up to a minute.
 
-What is left: a command that the network holds back whole, for a deadline and 20 ms (250 ms in a long pipeline), arrives just as an answer to the error would, and is run.
-So is what arrives after that minute. Only closing the connection, or refusing the key on it for good, would cover those.
+A command that the network holds back for longer arrives just as an answer to the error would. So the write is also *fenced* (`crates/router/src/doubts.rs`, `crates/cell/src/fences.rs`).
+Each write names its router, and the last term in which it may be proposed. A router whose write has ended as unknown asks that cell's leader to propose none of its writes up to that one.
+The leader answers once an empty entry is applied. By then the write has been applied, or never will be: that leader remembers the fence, and a later one sends the write back for its term.
+Until then, every later command of that connection holds that key back, as if its cell were down. Scans and flushes wait for all such fences. The library has `Client::after_writes` for the same.
+A script can be called `UNKNOWN` while its router is still at the write. Its connection's doubts then last until the router has ended it.
+
+What is left: a write that was sent before an upgrade to 0.5 was complete can't be fenced, since servers of 0.4 propose whatever reaches them. Only the first rule covers it.
+Closing the connection would cover it too, and isn't built.
 
 The library's `write` had a sibling: a key of which only the first changes were made was listed as `not_applied`, "can be sent again". It is now listed as `in_part`.
 
-**Test.** `huddle/tests/cluster/setbacks.rs`, those of `crates/gateway/src/connection/horizon.rs` (the last shows what is left, and is expected to fail), and `a_key_that_had_some_of_its_changes_saved_is_not_called_unwritten`.
+**Test.** `huddle/tests/cluster/setbacks.rs`, `huddle/tests/cluster/fences.rs`, those of `crates/gateway/src/connection/horizon.rs` and of `crates/node/tests/cluster/fences.rs` (the last shows what is left, and is expected to fail), and `a_key_that_had_some_of_its_changes_saved_is_not_called_unwritten`.
 
 **Cost.** An `UNKNOWN` comes 20 ms later, or up to 0.5 s later to a client that keeps sending. Commands behind it fail that used to succeed, reads included. `Unsaved` has a new field.
 While a doubt stays open, replies come every 250 ms.
+Version 7 has two more requests. A write is about 12 bytes longer, and is sent twice if its router hadn't heard of the leader's term. Unknown writes cost an empty log entry.
+After an `UNKNOWN`, that connection's reads of the key need a leader that can commit, even if a follower or a copy could have answered.
 
 **Review.** A review sent 3 MB in one call over a link of 8 Mbit/s. The doubt ended after 250 ms of reading, and the last `SET` got `OK`. That is mended.
 A connection that never pauses had its key back within a second of the error. Reading the paths of scripts, watches, flushes and databases showed no hole.

@@ -1,13 +1,15 @@
 # 74. A leader that loses large packets stops writes for up to 3.5 s
 
-**Open.**
+**Fixed.**
 
-**How it showed.** Writes of 2 KB stopped for 2.5 s through every gateway, against a promise of 2 s.
+**How it showed.** `leader_that_gets_no_large_packets`: writes of 2 KB stopped for 2.5 s through every gateway, against a promise of 2 s.
 
-**Cause.** Any request at all counts as a sign that routers reach it, so it waits 2 s before it hands over (`cell/src/reachability.rs`).
+**Cause.** Any request at all counts as a sign that routers reach it, so it waited 2 s before it handed over (`crates/cell/src/reachability.rs`). A shorter wait would change leaders on busy machines.
 
-**Fix.** None yet. An idea: hand over sooner when two routers complain.
+**Fix.** A router asks the kernel why a leader is silent. If TCP has timed out twice in a row on one packet, and the silence has lasted 0.8 s, it reports lost packets.
+The leader then hands over at once, even if its entries are slow. A process that is only busy loses no packets, so load alone still needs the 2 s.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `leader_that_gets_no_large_packets`.
+**Test.** `a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it`, in `crates/node/tests/cluster/stalls.rs`.
 
-**Cost.** None so far.
+**Cost.** Version 7 has two more messages. A gateway whose own link fails for 0.8 s can change a leader, where it took 2 s; a server still hands over for that at most every 30 s.
+Only a router on Linux can tell, and only once an upgrade is complete. Otherwise the wait is as before.

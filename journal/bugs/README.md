@@ -74,12 +74,12 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [66](66-pipeline-to-a-dead-cell.md) | A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys | fixed |
 | [67](67-dead-cell-crowds-out-queries.md) | A dead cell makes queries fail that don't need it | fixed |
 | [68](68-quick-scripts-starve.md) | Quick scripts starve together, and one takes two deadlines | fixed |
-| [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | **open** |
+| [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | fixed |
 | [70](70-coordinators-in-another-order.md) | One start with `--coordinators` in another order costs the coordinator a host for good | fixed |
 | [71](71-much-evidence-and-no-leader-lasts.md) | With a large `--evidence-bytes`, no leader lasts | fixed |
 | [72](72-a-cell-that-no-gateway-can-reach.md) | `add-cell` gives keys to servers that no gateway can reach | **fixed in part** |
 | [73](73-pipelined-commands-fail-together.md) | Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal | fixed |
-| [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | **open** |
+| [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | fixed |
 | [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **open** |
 | [76](76-a-returned-spare-is-passed-over.md) | Two replicas share a rack beside a spare in the right one | fixed |
 | [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | fixed |

@@ -10,6 +10,7 @@ use huddle_wire::{ConnectionId, RequestId, ServerId, Time, probe};
 
 use crate::copies::Change;
 use crate::proposal::Requester;
+use crate::reachability::Complaint::{LosesPackets, SilentFor};
 use crate::reading::Question;
 use crate::{Cell, evidence, hints};
 
@@ -49,7 +50,11 @@ impl Cell {
             (CellMessage::Clear { mark }, Some(leader)) => leader.clear(mark),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
                 let me = context.config.me;
-                self.reachability.handle_complaint(now, context, from, me, silent_for);
+                self.reachability.handle_complaint(now, context, from, me, SilentFor(silent_for));
+            }
+            (CellMessage::LeaderLosesPackets, Some(_)) => {
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, from, me, LosesPackets);
             }
             (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now, from),
             (CellMessage::Move { .. }, _) | (_, None) => {}
@@ -58,7 +63,7 @@ impl Cell {
 
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
-        let requester = Requester { connection, id: request.id };
+        let requester = Requester::new(connection, request.id);
         self.requests += 1;
         self.reachability.note_request(now);
         match request.body {
@@ -67,6 +72,13 @@ impl Cell {
             }
             RequestBody::Read(read) => self.reading().read(now, requester, read),
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
+            RequestBody::WriteInTerm(writer, term, writes) => {
+                let requester = Requester { writer: Some(writer), ..requester };
+                self.writing().write_in_term(now, requester, term, writes)
+            }
+            RequestBody::Fence(writer, through) => {
+                self.writing().fence(now, requester, writer, through)
+            }
             // A follower may not have applied the entry that created a key.
             RequestBody::List(_) | RequestBody::WholeList(_) if !self.context.replica.leads() => {
                 self.context.refuse(requester, Refusal::NotLeader)
@@ -84,7 +96,7 @@ impl Cell {
     /// Refuses a request without looking at it, because the server is too far behind.
     pub fn turn_away(&mut self, connection: ConnectionId, id: RequestId) {
         probe::hit("cell: a read that had waited too long was refused");
-        self.context.refuse(Requester { connection, id }, Refusal::Overloaded);
+        self.context.refuse(Requester::new(connection, id), Refusal::Overloaded);
     }
 
     /// Takes a router's or an operator's message that concerns the cell.
@@ -102,7 +114,11 @@ impl Cell {
             (Control::Revoked { router, stamp }, _) => self.copies.confirm(now, router, stamp),
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
                 let me = context.config.me;
-                self.reachability.handle_complaint(now, context, me, leader, silent_for);
+                self.reachability.handle_complaint(now, context, me, leader, SilentFor(silent_for));
+            }
+            (Control::LeaderLosesPackets { leader }, _) => {
+                let me = context.config.me;
+                self.reachability.handle_complaint(now, context, me, leader, LosesPackets);
             }
             (Control::RenewCopies { router, asked_at }, Some(_)) => {
                 let renewal = Question::RenewCopies { connection, router, asked_at };
@@ -115,13 +131,13 @@ impl Cell {
                 context.notify(connection, Notice::ClusterPrices(leader.prices()));
             }
             (Control::Move { id, target, keys }, Some(leader)) => {
-                leader.order(now, context, Requester { connection, id }, target, keys);
+                leader.order(now, context, Requester::new(connection, id), target, keys);
             }
             (Control::Explain { id, key }, Some(leader)) => {
                 context.notify(connection, leader.explain(id, &key));
             }
             (Control::CountKeys { id }, Some(_)) => {
-                let count = Question::CountKeys(Requester { connection, id });
+                let count = Question::CountKeys(Requester::new(connection, id));
                 self.reading().answer_after_check(now, count);
             }
             (

@@ -90,6 +90,7 @@ mod copies;
 mod evidence;
 mod expiry;
 mod feed;
+mod fences;
 mod fetching;
 mod hints;
 mod inputs;

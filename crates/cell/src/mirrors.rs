@@ -18,7 +18,7 @@ impl Cell {
             });
             self.traffic.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);
         }
-        self.context.reply(Requester { connection, id }, body);
+        self.context.reply(Requester::new(connection, id), body);
     }
 
     /// The connections of those that may hold a copy of the item; none if this replica doesn't lead.

@@ -3,6 +3,7 @@
 //! These records are in memory only. After a restart nobody is answered, and requesters time out or
 //! ask again.
 
+use huddle_wire::data::Writer;
 use huddle_wire::{ConnectionId, RequestId};
 
 use crate::leader::RecoveryFollowUp;
@@ -12,6 +13,14 @@ use crate::leader::RecoveryFollowUp;
 pub(crate) struct Requester {
     pub connection: ConnectionId,
     pub id: RequestId,
+    /// Only for a write that can be fenced.
+    pub writer: Option<Writer>,
+}
+
+impl Requester {
+    pub fn new(connection: ConnectionId, id: RequestId) -> Self {
+        Self { connection, id, writer: None }
+    }
 }
 
 /// Why this replica proposed an entry.

@@ -3,7 +3,8 @@
 //! Raft sees only the links between replicas, so such a leader would stay for ever. A router that
 //! gets no answer tells any replica, which passes that on to the leader. The router may be the one
 //! at fault, and a new leader starts with an empty ledger, so the leader asks for more evidence
-//! while other routers still reach it. It also limits how often it hands over.
+//! while other routers still reach it. Lost packets are such evidence, since being busy loses none.
+//! It also limits how often it hands over.
 //!
 //! No answer depends on this module: a wrong decision costs one change of leader.
 
@@ -28,6 +29,13 @@ const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
 /// An entry that takes this long to be applied explains a router's wait. Derived: a little less than
 /// a router waits before it complains.
 const SLOW_ENTRY: Duration = ISOLATED_AFTER;
+
+/// What a router says of a leader.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Complaint {
+    SilentFor(Duration),
+    LosesPackets,
+}
 
 #[derive(Default)]
 pub(crate) struct Reachability {
@@ -63,13 +71,14 @@ impl Reachability {
         }
     }
 
-    fn should_hand_over(&self, now: Time, silent_for: Duration) -> bool {
+    fn should_hand_over(&self, now: Time, complaint: Complaint) -> bool {
+        let is_brief = matches!(complaint, Complaint::SilentFor(it) if it < ONE_ROUTER_SILENCE);
         let interval = match now - self.request_at >= ISOLATED_AFTER {
-            _ if now < self.slow_until => return false,
-            _ if now < self.waiting_until && silent_for < ONE_ROUTER_SILENCE => return false,
+            _ if now < self.slow_until && complaint != Complaint::LosesPackets => return false,
+            _ if now < self.waiting_until && is_brief => return false,
             true => ISOLATED_INTERVAL,
-            false if silent_for >= ONE_ROUTER_SILENCE => ONE_ROUTER_INTERVAL,
-            false => return false,
+            false if is_brief => return false,
+            false => ONE_ROUTER_INTERVAL,
         };
         self.handed_over_at.is_none_or(|at| now - at >= interval)
     }
@@ -81,15 +90,19 @@ impl Reachability {
         context: &mut Context,
         recipient: ServerId,
         leader: ServerId,
-        silent_for: Duration,
+        complaint: Complaint,
     ) {
         if context.replica.leader() != Some(leader) {
             return;
         }
         if leader != context.config.me {
-            return context.send(leader, CellMessage::LeaderUnreachable { silent_for });
+            let message = match complaint {
+                Complaint::SilentFor(silent_for) => CellMessage::LeaderUnreachable { silent_for },
+                Complaint::LosesPackets => CellMessage::LeaderLosesPackets,
+            };
+            return context.send(leader, message);
         }
-        if self.should_hand_over(now, silent_for) {
+        if self.should_hand_over(now, complaint) {
             probe::hit("cell: a leader that a router can't reach hands over");
             self.handed_over_at = Some(now);
             context.replica.transfer_leadership(now, recipient);
@@ -105,8 +118,8 @@ mod tests {
     fn writes_that_wait_for_copies_excuse_only_a_short_silence() {
         let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
         reachability.note_waiting_write(now);
-        assert!(!reachability.should_hand_over(now, ONE_ROUTER_SILENCE / 2));
+        assert!(!reachability.should_hand_over(now, Complaint::SilentFor(ONE_ROUTER_SILENCE / 2)));
         reachability.note_request(now);
-        assert!(reachability.should_hand_over(now, ONE_ROUTER_SILENCE));
+        assert!(reachability.should_hand_over(now, Complaint::SilentFor(ONE_ROUTER_SILENCE)));
     }
 }

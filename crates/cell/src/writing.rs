@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
-use huddle_wire::data::{Refusal, Write};
+use huddle_wire::data::{Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
-use huddle_wire::{KeyHash, Time, WallClock, probe};
+use huddle_wire::{KeyHash, RequestId, Time, WallClock, probe};
 
 use crate::backlog::{Backlog, Weighed};
 use crate::context::Context;
@@ -41,6 +41,41 @@ impl Writing<'_> {
             Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),
             Err(refusal) => self.context.refuse(requester, refusal),
         }
+    }
+
+    /// The same, unless the request is from before this term, whose leader knows no earlier fence.
+    pub fn write_in_term(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        term: u64,
+        writes: Vec<Write>,
+    ) {
+        if self.context.replica.leads() && term < self.context.replica.term() {
+            probe::hit("cell: a write was from an earlier term");
+            return self.send_back(requester, &writes);
+        }
+        self.write(now, requester, writes);
+    }
+
+    /// Stops `writer`'s writes up to `through`. Those that are in the log already come before the
+    /// empty entry whose outcome is the reply.
+    pub fn fence(&mut self, now: Time, requester: Requester, writer: Writer, through: RequestId) {
+        if let Err(refusal) = self.admit_writes(now, &[], &[]) {
+            return self.context.refuse(requester, refusal);
+        }
+        if self.leader.as_mut().is_some_and(|leader| leader.fences.add(writer, through)) {
+            return self.propose_change(now, Change::Writes(requester, Vec::new()));
+        }
+        let (me, seats) = (self.context.config.me, self.context.replica.seats());
+        if let Some(peer) = seats.servers.into_iter().find(|&it| it != me) {
+            self.context.replica.transfer_leadership(now, peer);
+        }
+        self.context.refuse(requester, Refusal::NotLeader);
+    }
+
+    fn send_back(&mut self, requester: Requester, writes: &[Write]) {
+        self.context.reply(requester, ReplyBody::Write(vec![Outcome::Again; writes.len()]));
     }
 
     fn admit_writes(
@@ -136,6 +171,13 @@ impl Writing<'_> {
 
     fn propose_writes(&mut self, now: Time, mut request: Weighed) {
         let (requester, writes) = (request.requester, std::mem::take(&mut request.writes));
+        // Judged only here, since a fence may have come while the write waited.
+        if let Some((leader, writer)) = self.leader.as_ref().zip(requester.writer)
+            && leader.fences.stops(writer, requester.id)
+        {
+            probe::hit("cell: a write had been fenced");
+            return self.send_back(requester, &writes);
+        }
         let room_bytes = match self.context.may_grow(now) {
             true => room_bytes(self.context.capacity_bytes(), None),
             false => 0,

@@ -37,6 +37,9 @@ const CONTROL_BYTES_MAX: usize = 1 << 20;
 /// A connection that has owed a reply for less than this isn't asked whether it is stuck, which spares
 /// most requests a system call. Guessed: above a usual round trip.
 const SILENCE_MIN: Duration = Duration::from_millis(2);
+/// One that has owed a reply for this long is asked, this often, whether it loses packets. Derived: as
+/// often as the router reports a silence.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 type Endpoint = (ServerId, Port);
 type Opening = Pin<Box<dyn Future<Output = Result<Connection, huddle_net::Error>> + Send>>;
@@ -168,12 +171,21 @@ pub(crate) struct Connections {
     waiting: VecDeque<Endpoint>,
     unflushed: Vec<Endpoint>,
     unsent: Vec<RequestId>,
+    losses_checked_at: Time,
 }
 
 impl Connections {
     pub fn new(dialer: Dialer) -> Self {
         let (connections, woken, waiting, unflushed, unsent) = Default::default();
-        Self { dialer, connections, woken, waiting, unflushed, unsent }
+        Self {
+            dialer,
+            connections,
+            woken,
+            waiting,
+            unflushed,
+            unsent,
+            losses_checked_at: Time::ZERO,
+        }
     }
 
     pub fn open(&mut self, endpoint: Endpoint, router: &Router) {
@@ -232,6 +244,23 @@ impl Connections {
         self.unsent.drain(..).for_each(|id| router.handle_unsent(now, id));
         self.unflushed.drain(..).for_each(|(server, port)| router.handle_closed(now, server, port));
         failed
+    }
+
+    /// Tells the router which of the silent servers its packets don't reach.
+    pub fn check_losses(&mut self, now: Time, router: &mut Router) {
+        if now - self.losses_checked_at < LOSS_CHECK_INTERVAL {
+            return;
+        }
+        self.losses_checked_at = now;
+        for (&(server, _), link) in &self.connections {
+            if let State::Open(Connection { writer, .. }) = &link.state
+                && link.awaited > 0
+                && now - link.silent_since >= LOSS_CHECK_INTERVAL
+                && writer.is_losing_packets()
+            {
+                router.handle_lost_packets(now, server);
+            }
+        }
     }
 
     /// Serves woken connections, for one turn. `task` is woken for the next.

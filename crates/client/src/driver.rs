@@ -49,6 +49,8 @@ pub(crate) struct Patience {
     pub is_hasty: bool,
     /// As in [`Router::end_by`].
     pub ends_by: Option<Time>,
+    /// As in [`Router::follow_writes`].
+    pub follows: Option<Time>,
 }
 
 type Queued = (Call, Patience);
@@ -131,6 +133,7 @@ impl Driver {
         // Read after the calls were taken, so that no copy is used past its lease.
         let now = clock::now();
         self.connections.poll(now, context.waker(), &mut self.router);
+        self.connections.check_losses(now, &mut self.router);
         self.rediscovery.poll(now, context, &mut self.router);
         self.begin_calls(now);
         loop {
@@ -146,7 +149,8 @@ impl Driver {
     }
 
     fn begin_calls(&mut self, now: Time) {
-        for (call, Patience { is_hasty, ends_by }) in self.taken.drain(..) {
+        for (call, Patience { is_hasty, ends_by, follows }) in self.taken.drain(..) {
+            self.router.follow_writes(follows);
             let ticket = match call {
                 Call::Read(keys, want, bytes_max, caller) => {
                     let begun = self.router.read(now, keys, want);

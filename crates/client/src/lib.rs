@@ -36,6 +36,7 @@ pub use huddle_router::{
     Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Shedding,
     Waits, Written,
 };
+pub use huddle_wire::Time;
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
 pub use huddle_wire::founding::ClusterId;
@@ -133,6 +134,13 @@ impl Client {
     pub fn within(self, left: Duration) -> Self {
         let ends_by = Some(clock::now() + left.min(FOR_EVER));
         Self { patience: Patience { ends_by, ..self.patience }, ..self }
+    }
+
+    /// A handle whose calls aren't overtaken by any write, of this client or a sibling, that had ended
+    /// as unknown by this time of [`huddle_net::clock`]. They wait until it has been applied, or never will be.
+    #[must_use]
+    pub fn after_writes(self, ended_by: Option<Time>) -> Self {
+        Self { patience: Patience { follows: ended_by, ..self.patience }, ..self }
     }
 
     /// The latest value of each key; none where it is known to be absent. A key that holds

@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
+use huddle_wire::Time;
 use huddle_wire::guard::Snapshot;
 use tokio::time::Instant;
 
@@ -23,6 +24,8 @@ pub struct Key {
 pub struct Patience {
     /// Whether its pipeline is [late](crate::setbacks).
     pub is_hasty: bool,
+    /// As in [`Setbacks::unknown_at`].
+    pub unknown_at: Option<Time>,
     /// All its turns with the cluster share this.
     pub deadline: Instant,
 }
@@ -97,6 +100,7 @@ impl Key {
             return Err(Trouble::unavailable(Rejected::NeedsUpgrade));
         }
         let left = patience.deadline.saturating_duration_since(Instant::now());
-        Ok(client.database(self.database).hasty(patience.is_hasty).within(left))
+        let client = client.database(self.database).after_writes(patience.unknown_at);
+        Ok(client.hasty(patience.is_hasty).within(left))
     }
 }

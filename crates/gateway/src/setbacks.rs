@@ -1,8 +1,8 @@
 //! What has gone wrong on one connection, and still concerns the commands that its client had sent.
 //!
 //! A write that ends as unknown may be applied later. Its key is then *in doubt*: a command on it that
-//! the client had already sent could overtake that write, and is refused. Commands that the client
-//! sends once it can have seen the error are its own choice.
+//! the client had already sent could overtake that write, and is refused. One that arrives later
+//! may have been sent as early, so it waits until the router has fenced the write.
 //!
 //! A command that waits out its deadline makes the pipeline *late*. The rest of it then doesn't wait
 //! for the same cells again.
@@ -12,10 +12,12 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use huddle_client::Database;
+use huddle_client::{Client, Database};
+use huddle_net::clock;
+use huddle_wire::Time;
 
 /// The reason in the error of a command that is refused for a doubt.
 pub const IN_DOUBT: &str = "an earlier write of this pipeline may yet be applied";
@@ -46,6 +48,10 @@ struct State {
     /// The nearest horizon that isn't open.
     nearest: Option<u64>,
     has_open: bool,
+    /// When a write last ended as unknown.
+    unknown_at: Option<Time>,
+    /// Writes that were called unknown, though the router is still at them.
+    unfinished_writes: usize,
 }
 
 impl Setbacks {
@@ -57,13 +63,30 @@ impl Setbacks {
         } else {
             state.all_keys = Some(OPEN);
         }
-        state.has_open = true;
+        (state.has_open, state.unknown_at) = (true, Some(clock::now()));
     }
 
     /// So has a write to keys that can't be named, such as a flush.
     pub fn doubt_all(&self) {
         let state = &mut *self.lock();
         (state.all_keys, state.has_open) = (Some(OPEN), true);
+        state.unknown_at = Some(clock::now());
+    }
+
+    /// A write is to be called unknown before the router has ended it. No doubt ends until the
+    /// result is dropped, since there is no fence to wait for yet.
+    pub fn note_unfinished_write(self: &Arc<Self>) -> UnfinishedWrite {
+        self.lock().unfinished_writes += 1;
+        UnfinishedWrite(self.clone())
+    }
+
+    pub fn unknown_at(&self) -> Option<Time> {
+        self.lock().unknown_at
+    }
+
+    /// Makes `client` heed them.
+    pub fn apply_to(&self, client: Client) -> Client {
+        client.hasty(self.is_late()).after_writes(self.unknown_at())
     }
 
     /// Some commands have run for `took`. Says whether that made the pipeline late.
@@ -119,8 +142,9 @@ impl Setbacks {
 
     /// Every command that begins before `position` has been answered.
     pub fn pass(&self, position: u64) {
-        let State { keys, all_keys, late, has_failed_errand, nearest, .. } = &mut *self.lock();
-        if nearest.is_some_and(|horizon| horizon <= position) {
+        let State { keys, all_keys, late, has_failed_errand, nearest, unfinished_writes, .. } =
+            &mut *self.lock();
+        if *unfinished_writes == 0 && nearest.is_some_and(|horizon| horizon <= position) {
             keys.retain(|_, horizon| position < *horizon);
             keys.shrink_to_fit();
             all_keys.take_if(|horizon| *horizon <= position);
@@ -146,9 +170,33 @@ impl Setbacks {
     }
 }
 
+/// See [`Setbacks::note_unfinished_write`].
+pub struct UnfinishedWrite(Arc<Setbacks>);
+
+impl Drop for UnfinishedWrite {
+    fn drop(&mut self) {
+        let state = &mut *self.0.lock();
+        state.unfinished_writes -= 1;
+        state.unknown_at = Some(clock::now());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_doubt_outlasts_its_horizon_while_the_router_is_still_at_the_write() {
+        let setbacks = Arc::new(Setbacks::default());
+        let write = setbacks.note_unfinished_write();
+        setbacks.doubt(Database::default(), b"k");
+        setbacks.close(100);
+        setbacks.pass(200);
+        assert!(setbacks.has_doubts());
+        drop(write);
+        setbacks.pass(200);
+        assert!(!setbacks.has_doubts());
+    }
 
     #[test]
     fn each_doubt_lasts_to_its_own_horizon() {

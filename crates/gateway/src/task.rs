@@ -60,7 +60,7 @@ async fn reply_to(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
 }
 
 async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
-    let client = &chunk.worker.client().await?.database(database).hasty(chunk.setbacks.is_late());
+    let client = &chunk.setbacks.apply_to(chunk.worker.client().await?.database(database));
     let json = |value: Value| Reply::bulk(value.to_string());
     Ok(match task {
         Task::Scan { cursor, options } => {

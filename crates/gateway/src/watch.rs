@@ -106,7 +106,8 @@ impl Watch {
         self.key.check_doubt(chunk.setbacks)?;
         let deadline =
             Instant::now() + chunk.worker.gateway.deadline().saturating_sub(chunk.waited);
-        let patience = Patience { is_hasty: chunk.setbacks.is_late(), deadline };
+        let (is_hasty, unknown_at) = (chunk.setbacks.is_late(), chunk.setbacks.unknown_at());
+        let patience = Patience { is_hasty, unknown_at, deadline };
         self.key.write(chunk.worker, edit, patience).await
     }
 }

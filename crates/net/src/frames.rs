@@ -226,6 +226,11 @@ impl FrameWriter {
         self.socket.is_some_and(tcp_state::is_stuck)
     }
 
+    /// Whether the network, and not the other process, is why nothing arrives. The same limits hold.
+    pub fn is_losing_packets(&self) -> bool {
+        self.socket.is_some_and(tcp_state::is_losing_packets)
+    }
+
     /// Copies the values that are still queued, and lets go of the originals.
     pub fn unshare(&mut self) {
         self.outbox.unshare(usize::MAX);

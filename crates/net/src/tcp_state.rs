@@ -1,4 +1,4 @@
-//! Whether TCP would send new bytes now, or hold them back.
+//! Whether TCP would send new bytes now, or hold them back, and whether it is losing them.
 //!
 //! A socket takes bytes that it can't send: behind a lost packet, or while its peer reads nothing.
 //! They leave late, or never. Only Linux is asked; elsewhere no connection counts as stuck.
@@ -10,7 +10,11 @@ use std::os::fd::RawFd;
 /// the kernel's clock.
 const MOVING_MILLIS_MAX: u32 = 5;
 
+/// A busy process loses no packet, and a busy link seldom loses the same one so often. Guessed.
+const TIMEOUTS_IN_A_ROW_MIN: u8 = 2;
+
 /// Positions in Linux's `struct tcp_info`, in words of four bytes. It only ever grows at its end.
+const STATES: usize = 0;
 const UNACKNOWLEDGED: usize = 6;
 const SELECTIVELY_ACKNOWLEDGED: usize = 7;
 const LOST: usize = 8;
@@ -24,6 +28,16 @@ type Info = [u32; UNSENT_BYTES + 1];
 /// Whether more bytes would wait in the socket, for a peer that has fallen silent.
 pub(crate) fn is_stuck(socket: RawFd) -> bool {
     info_of(socket).is_some_and(|info| shows_stuck(&info))
+}
+
+/// Whether the other machine has acknowledged none of several tries at one packet.
+pub(crate) fn is_losing_packets(socket: RawFd) -> bool {
+    info_of(socket).is_some_and(|info| shows_losses(&info))
+}
+
+fn shows_losses(info: &Info) -> bool {
+    let [_, _, timeouts_in_a_row, _probes_of_a_full_window] = info[STATES].to_ne_bytes();
+    timeouts_in_a_row >= TIMEOUTS_IN_A_ROW_MIN
 }
 
 fn shows_stuck(info: &Info) -> bool {

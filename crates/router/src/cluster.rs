@@ -41,6 +41,8 @@ const MIRROR_CHOICES: usize = 3;
 pub(crate) struct Leadership {
     term: u64,
     leader: Option<ServerId>,
+    /// The last term that is known to have had a leader, so that no earlier one can commit a fence.
+    led_term: u64,
 }
 
 pub(crate) struct Cluster {
@@ -160,6 +162,11 @@ impl Cluster {
         self.seats(cell)?.contains(&leader).then_some(leader)
     }
 
+    /// The last term in which a write that is sent now may be proposed.
+    pub fn term_for_writes(&self, cell: CellId) -> u64 {
+        self.common.leaderships.read().get(usize::from(cell.0)).map_or(0, |it| it.led_term)
+    }
+
     pub fn close_relay(&mut self) {
         self.outputs.extend(self.relay.take().map(|relay| Output::Close(relay, Port::Peer)));
     }
@@ -183,7 +190,9 @@ impl Cluster {
             let credible = term > known.term
                 || (term == known.term && leader.is_some())
                 || known.leader == Some(speaker);
-            if credible { Leadership { term: known.term.max(term), leader } } else { known }
+            let led_term = known.led_term.max(if leader.is_some() { term } else { 0 });
+            let leader = if credible { leader } else { known.leader };
+            Leadership { term: known.term.max(term), leader, led_term }
         })
     }
 

@@ -28,6 +28,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
 use crate::copies::{Copies, Held};
+use crate::doubts::Doubts;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
@@ -41,6 +42,7 @@ pub struct Common {
     pub(crate) options: Options,
     pub(crate) hints: Lock<Hints>,
     pub(crate) proofs: Lock<Proofs>,
+    pub(crate) doubts: Lock<Doubts>,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
@@ -84,6 +86,7 @@ impl Common {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             proofs: Lock::default(),
+            doubts: Lock::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
             write_windows: Lock::default(),

@@ -46,6 +46,7 @@ pub(crate) enum Purpose {
     /// Asks a mirror.
     Mirror,
     Write,
+    Fence,
     /// Asks for a page of a scan.
     List,
     /// Asks a second replica whether that page counts.
@@ -63,14 +64,14 @@ pub(crate) struct UnconfirmedRead {
 impl SentRequest {
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
-        !matches!(self.purpose, Purpose::Write | Purpose::List)
+        !matches!(self.purpose, Purpose::Write | Purpose::Fence | Purpose::List)
     }
 
     /// What an answer to it shows its cell to offer.
     pub fn service(&self) -> Option<Service> {
         match self.purpose {
             Purpose::Read { .. } => Some(Service::Reads),
-            Purpose::Write | Purpose::List => Some(Service::Writes),
+            Purpose::Write | Purpose::Fence | Purpose::List => Some(Service::Writes),
             Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => None,
         }
     }
@@ -136,7 +137,7 @@ impl InFlight {
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
-            Purpose::Write | Purpose::List => LATE_AFTER_MAX,
+            Purpose::Write | Purpose::Fence | Purpose::List => LATE_AFTER_MAX,
             Purpose::Read { .. } | Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => {
                 read_timeout
             }

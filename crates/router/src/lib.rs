@@ -94,6 +94,7 @@ mod background;
 mod cluster;
 mod common;
 mod copies;
+mod doubts;
 mod hints;
 mod in_flight;
 mod mirror;

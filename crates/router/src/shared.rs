@@ -1,12 +1,14 @@
 //! The state that all of a router's queries and writes use. It is apart from the table of
 //! operations so that one operation can borrow all of it. What other routers use too is in `common`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_placement::{MirrorChooser, Planner};
+use huddle_wire::data::Writer;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
-use huddle_wire::{CellId, KeyHash, RouterId, Time};
+use huddle_wire::{CellId, KeyHash, RequestId, RouterId, Time};
 
 use crate::cluster::Cluster;
 use crate::common::{Common, Signal};
@@ -14,11 +16,13 @@ use crate::copies::{Copies, Uncounted};
 use crate::in_flight::InFlight;
 use crate::outages::Outages;
 use crate::overload::Budget;
+use crate::router::Fencing;
 use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
 
 pub(crate) struct Shared {
     pub id: RouterId,
+    pub writer: Writer,
     pub options: Options,
     pub common: Arc<Common>,
     /// How its siblings wake this router.
@@ -27,6 +31,8 @@ pub(crate) struct Shared {
     pub in_flight: InFlight,
     pub outages: Outages,
     pub write_windows: WriteWindows,
+    /// The cells in which its own writes are in doubt.
+    pub fencing: BTreeMap<CellId, Fencing>,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -89,6 +95,8 @@ impl Shared {
         let cluster = Cluster::new(Arc::clone(&common), seed);
         Self {
             id: common.id,
+            writer: Writer(common.id, number),
+            fencing: BTreeMap::new(),
             options: common.options.clone(),
             in_flight: InFlight::new(),
             outages: Outages::new(common.options.deadline),
@@ -107,6 +115,12 @@ impl Shared {
             common,
             signal,
         }
+    }
+
+    /// The request `id`, which writes `key`, will never be answered, and is to be fenced.
+    pub fn doubt(&mut self, now: Time, cell: CellId, id: RequestId, key: KeyHash) {
+        self.common.doubts.write().add(now, self.writer, cell, id, key);
+        self.fencing.entry(cell).or_insert_with(|| Fencing::new(now));
     }
 
     /// Corrects the hints by the sightings so far.

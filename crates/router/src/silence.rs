@@ -13,6 +13,9 @@ use rustc_hash::FxHashMap;
 /// A silence this long is reported. Derived: with the 0.6 s that a leader needs to hand over, and
 /// the search for a follower to tell, writes resume within 2 s.
 pub(crate) const REPORTED_SILENCE: Duration = Duration::from_millis(500);
+/// One this long, in which TCP loses packets, is reported as that. Derived: TCP's second repeat has had
+/// time to arrive, and writes still resume within 2 s.
+const LOSSY_SILENCE: Duration = Duration::from_millis(800);
 /// Reports may be lost, so they are repeated this often. Derived: as often as a leader pings.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// A silence has ended if the leader wasn't missed for this long. Derived: above a retry's pause.
@@ -23,6 +26,7 @@ struct Silence {
     since: Time,
     missed_at: Time,
     report_at: Time,
+    is_lossy_until: Time,
 }
 
 /// At most one silence for each cell.
@@ -35,7 +39,13 @@ pub(crate) struct Silences {
 impl Silences {
     /// Nothing has come from `leader` since `since`, although something was due.
     pub fn miss(&mut self, now: Time, cell: CellId, leader: ServerId, since: Time) {
-        let fresh = || Silence { leader, since, missed_at: now, report_at: now };
+        let fresh = || Silence {
+            leader,
+            since,
+            missed_at: now,
+            report_at: now,
+            is_lossy_until: Time::ZERO,
+        };
         let silence = self.by_cell.entry(cell).or_insert_with(fresh);
         if silence.leader != leader || now - silence.missed_at > SILENCE_GAP_MAX {
             *silence = fresh();
@@ -44,7 +54,11 @@ impl Silences {
         let silent_for = now - silence.since;
         if silent_for >= REPORTED_SILENCE && now >= silence.report_at {
             silence.report_at = now + REPORT_INTERVAL;
-            self.reports.push((cell, Control::LeaderUnreachable { leader, silent_for }));
+            let report = match silent_for >= LOSSY_SILENCE && now < silence.is_lossy_until {
+                true => Control::LeaderLosesPackets { leader },
+                false => Control::LeaderUnreachable { leader, silent_for },
+            };
+            self.reports.push((cell, report));
         }
     }
 
@@ -56,6 +70,12 @@ impl Silences {
                 && now - silence.since >= REPORTED_SILENCE
                 && now - silence.missed_at <= SILENCE_GAP_MAX
         })
+    }
+
+    /// Packets to `server` are being lost. If it is a silent leader, the next reports say so.
+    pub fn blame_network(&mut self, now: Time, server: ServerId) {
+        let silences = self.by_cell.values_mut().filter(|silence| silence.leader == server);
+        silences.for_each(|silence| silence.is_lossy_until = now + SILENCE_GAP_MAX);
     }
 
     pub fn has_reports(&self) -> bool {

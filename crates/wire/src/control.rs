@@ -74,6 +74,8 @@ pub enum Control {
     GetNewcomers,
     /// Asks any server for its [`Notice::Waits`]. From 0.5.
     GetWaits { id: RequestId },
+    /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost. From 0.5.
+    LeaderLosesPackets { leader: ServerId },
 }
 
 /// Which of a cell's displaced items a router wants hints for.

@@ -37,7 +37,17 @@ pub enum RequestBody {
     Mirror(MirrorRead),
     /// A page of a scan. Only the leader makes one. From 0.5.
     List(List),
+    /// Writes that can be fenced. If they were, or if the leader's term is later than this one, the
+    /// outcome of each is [`Outcome::Again`]. From 0.5.
+    WriteInTerm(Writer, u64, Vec<Write>),
+    /// None of this writer's writes up to this id may be applied after the reply, which has no
+    /// outcomes. Only the leader takes it. From 0.5.
+    Fence(Writer, RequestId),
 }
+
+/// Whoever numbers a series of requests: a router, and its place among its siblings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Writer(pub RouterId, pub u64);
 
 /// One cell's share of a query.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -99,6 +99,8 @@ pub enum CellMessage {
     ShortOfSpace,
     /// From the coordinator: the disk of that override has forgotten no move away. From 0.5.
     Clear { mark: u64 },
+    /// A follower passes on that a router's packets to the leader are lost. From 0.5.
+    LeaderLosesPackets,
 }
 
 /// Something for the shell to send.

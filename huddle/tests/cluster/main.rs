@@ -10,6 +10,7 @@ mod commands;
 mod disks;
 mod domains;
 mod failing_disks;
+mod fences;
 mod fixtures;
 mod floods;
 mod founding;

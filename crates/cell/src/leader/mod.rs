@@ -27,6 +27,7 @@ use huddle_wire::recovery::Reconciliation;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
 
 use crate::context::Context;
+use crate::fences::Fences;
 use crate::state::Applied;
 use backpressure::Backpressure;
 use homing::Homing;
@@ -45,6 +46,7 @@ const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Leader {
     pub term: u64,
+    pub fences: Fences,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
     /// The most items that one turn of spending may start for each purpose.
@@ -70,6 +72,7 @@ impl Leader {
     pub fn new(now: Time, term: u64, context: &Context) -> Self {
         Self {
             term,
+            fences: Fences::default(),
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),
             turn_items_max: 0,

@@ -173,7 +173,7 @@ impl Reading<'_> {
             Question::WholeList(requester, list) => {
                 listing::list_whole(self.context, requester, list)
             }
-            Question::CountKeys(Requester { connection, id }) => {
+            Question::CountKeys(Requester { connection, id, .. }) => {
                 let counts = Box::new(self.context.state.totals.key_counts);
                 self.context.notify(connection, Notice::KeyCounts { id, counts });
             }
@@ -191,7 +191,7 @@ impl Reading<'_> {
             | Question::WholeList(requester, _) => {
                 self.context.refuse(requester, refusal);
             }
-            Question::CountKeys(Requester { connection, id }) => {
+            Question::CountKeys(Requester { connection, id, .. }) => {
                 self.context.notify_not_leader(connection, Some(id));
             }
             // The holder asks again by itself.

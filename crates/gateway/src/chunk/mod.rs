@@ -195,7 +195,7 @@ impl Chunk<'_> {
             if !results.phases.is_empty() {
                 self.setbacks.note_time(std::mem::take(&mut spent), self.worker.gateway.deadline());
             }
-            client = client.map(|client| client.hasty(self.setbacks.is_late()));
+            client = client.map(|client| self.setbacks.apply_to(client));
             let reader = self.after_spending(spent, &client);
             let read = async |query| {
                 let mut answers =

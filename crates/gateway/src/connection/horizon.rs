@@ -140,12 +140,4 @@ mod tests {
         assert!(!is_refused(100, PING.len(), pause).await, "it sends whole commands");
         assert!(!is_refused(13_000, PING.len() - 1, pause).await, "its link is never idle");
     }
-
-    // Expected to fail: bug 16.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a write that the network had held back was let through")]
-    async fn and_past_a_long_pause_of_the_network_between_two_commands() {
-        let is_refused = is_refused(1, PING.len(), Duration::from_secs(1)).await;
-        assert!(is_refused, "a write that the network had held back was let through");
-    }
 }

@@ -132,7 +132,8 @@ impl Drain {
     async fn settle(&mut self, mut batch: Vec<Job>) {
         let deadline = batch.iter().map(|job| job.deadline).max().expect("a batch has a script");
         let is_hasty = batch.iter().all(|job| job.setbacks.is_late());
-        let patience = Patience { is_hasty, deadline };
+        let unknown_at = batch.iter().filter_map(|job| job.setbacks.unknown_at()).max();
+        let patience = Patience { is_hasty, unknown_at, deadline };
         let read = timeout_at(deadline, self.key.snapshot(&self.worker, patience));
         let unread = |job| self.fail(job, &Trouble(Failure::Unavailable, None));
         let read = answering_the_late(read, &mut batch, |job| job.deadline, unread).await;
@@ -158,9 +159,14 @@ impl Drain {
             let last = tentative.iter().map(|it| it.job.deadline).max();
             let deadline = last.expect("some script has written");
             let write = self.key.write(&self.worker, swap, Patience { deadline, ..patience });
-            let unsaved = |late| self.fail_unsaved(vec![late], &Trouble(Failure::Unknown, None));
+            let mut unfinished = Vec::new();
+            let unsaved = |late: Tentative| {
+                unfinished.push(late.job.setbacks.note_unfinished_write());
+                self.fail_unsaved(vec![late], &Trouble(Failure::Unknown, None));
+            };
             let written =
                 answering_the_late(write, &mut tentative, |it| it.job.deadline, unsaved).await;
+            drop(unfinished);
             snapshot = match &written {
                 Ok(Written::Applied { .. }) => {
                     return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
@@ -254,13 +260,13 @@ async fn answering_the_late<T, Waiting>(
     call: impl Future<Output = T>,
     waiting: &mut Vec<Waiting>,
     deadline_of: impl Fn(&Waiting) -> Instant,
-    answer: impl Fn(Waiting),
+    mut answer: impl FnMut(Waiting),
 ) -> T {
     let (mut call, last) = (pin!(call), waiting.iter().map(&deadline_of).max());
     while let Some(next) = waiting.iter().map(&deadline_of).min().filter(|&it| Some(it) < last) {
         match timeout_at(next, &mut call).await {
             Ok(result) => return result,
-            Err(_) => waiting.extract_if(.., |it| deadline_of(it) <= next).for_each(&answer),
+            Err(_) => waiting.extract_if(.., |it| deadline_of(it) <= next).for_each(&mut answer),
         }
     }
     call.await

@@ -5,7 +5,8 @@ use std::time::Duration;
 use huddle_router::{Change, Port, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellId, Group, ServerId};
+use huddle_wire::data::{Read, Request, RequestBody};
+use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -51,6 +52,25 @@ fn a_leader_that_routers_cannot_reach_hands_over() {
             shop.read(ITEMS);
         }
     }
+}
+
+#[test]
+fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, key) = (shop.leader_of(CELL).unwrap(), key(shop.native_of(CELL)));
+    cut_from_router(&mut shop, leader, &[Port::Data]);
+    let (began, write) = (shop.now, vec![Change::set(key, "write 1")]);
+    shop.router().write(began, write).unwrap();
+    while shop.leader_of(CELL).is_none_or(|it| it == leader) {
+        let (now, body) = (shop.now, RequestBody::Read(Read::witness(RouterId(0))));
+        let other_routers = Request { id: RequestId(1), cell: CELL, body };
+        shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
+        shop.router().handle_lost_packets(now, ServerId(leader));
+        shop.step();
+        assert!(now - began < seconds(2), "it still leads");
+    }
+    stall(&mut shop);
+    assert!(shop.now - began < seconds(2), "{:?}", shop.now - began);
 }
 
 #[test]

@@ -59,13 +59,22 @@ pub(crate) struct Batch {
     longest_refusal: Duration,
     /// Until then, only a reply or its turn in a window gives it anything to do.
     idle_until: Time,
+    /// Whether its cells know of fences.
+    can_be_fenced: bool,
 }
 
 impl Batch {
-    pub fn new(now: Time, ticket: Ticket, changes: Vec<Change>, shared: &mut Shared) -> Self {
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        changes: Vec<Change>,
+        follows: Option<Time>,
+        shared: &mut Shared,
+    ) -> Self {
         let count = changes.len();
         let mut search = Search::new(now, ticket, count, |position| &changes[position].key, shared);
         search.consult_hints(shared);
+        search.follow_writes(follows, shared);
         let mut successors = vec![None; count];
         for (position, key_search) in (0..).zip(&search.per_key) {
             if let Stage::DuplicateOf(earlier) = key_search.stage {
@@ -86,6 +95,7 @@ impl Batch {
             longest_entry: Duration::ZERO,
             longest_refusal: Duration::ZERO,
             idle_until: Time::ZERO,
+            can_be_fenced: shared.format_version().is_at_least_0_5(),
         }
     }
 
@@ -118,6 +128,7 @@ impl Batch {
         if self.room_bytes == 0 {
             return probe::hit("router: a batch's results filled its room");
         }
+        self.search.release_fenced(shared);
         for position in self.search.give_up(now, Service::Writes, shared) {
             self.fail(position, Written::NotApplied);
         }
@@ -146,7 +157,11 @@ impl Batch {
                 let positions: Vec<u32> = request.iter().map(|&(_, position)| position).collect();
                 let writes = positions.iter().map(|&position| self.write(position)).collect();
                 let part = SubRequest { cell, server, positions };
-                let body = RequestBody::Write(writes);
+                let term = shared.cluster.term_for_writes(cell);
+                let body = match self.can_be_fenced {
+                    true => RequestBody::WriteInTerm(shared.writer, term, writes),
+                    false => RequestBody::Write(writes),
+                };
                 let id = self.search.send(now, part, Purpose::Write, body, shared);
                 if is_large {
                     shared.write_windows.note_sent(cell, id, bytes);
@@ -196,7 +211,7 @@ impl Batch {
         self.wake();
         let outcomes = match reply.body {
             ReplyBody::Write(outcomes) if outcomes.len() == sent.positions.len() => outcomes,
-            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
+            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost, shared),
         };
         for (&position, outcome) in sent.positions.iter().zip(outcomes) {
             let position = position as usize;
@@ -256,6 +271,7 @@ impl Batch {
         id: RequestId,
         sent: &SentRequest,
         failure: Failure,
+        shared: &mut Shared,
     ) {
         self.wake();
         if failure == Failure::Refused {
@@ -274,9 +290,20 @@ impl Batch {
             Failure::Lost => {
                 probe::hit("router: a write's outcome is unknown");
                 for &position in &sent.positions {
+                    self.doubt(now, position as usize, shared);
                     self.fail(position as usize, Written::Unknown);
                 }
             }
+        }
+    }
+
+    /// Has the change fenced, if it is in a request.
+    fn doubt(&self, now: Time, position: usize, shared: &mut Shared) {
+        let KeySearch { stage, cell, hash, .. } = self.search.per_key[position];
+        if let Stage::Sent(id) = stage
+            && self.can_be_fenced
+        {
+            shared.doubt(now, cell, id, hash);
         }
     }
 
@@ -299,6 +326,7 @@ impl Batch {
         shared.write_windows.leave(self.search.ticket);
         self.search.note_misses(now, Service::Writes, shared);
         shared.result_bytes -= self.result_bytes;
+        (0..self.len()).for_each(|position| self.doubt(now, position, shared));
         for (key_search, written) in self.search.per_key.iter().zip(&mut self.written) {
             if matches!(key_search.stage, Stage::Sent(_)) {
                 *written = Written::Unknown;

@@ -20,6 +20,8 @@ pub(crate) struct Listing {
     pub(super) search: Search,
     list: List,
     page: Option<Page>,
+    /// It waits until the writes that had ended by then are fenced, whatever their keys.
+    follows: Option<Time>,
     unconfirmed: Option<UnconfirmedPage>,
 }
 
@@ -32,7 +34,13 @@ struct UnconfirmedPage {
 }
 
 impl Listing {
-    pub fn new(now: Time, ticket: Ticket, list: List, shared: &Shared) -> Self {
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        list: List,
+        follows: Option<Time>,
+        shared: &Shared,
+    ) -> Self {
         let hash = list.from.first_hash();
         let page =
             hash.is_none().then(|| Page { keys: Vec::new(), next: Cursor::END, after: None });
@@ -42,6 +50,7 @@ impl Listing {
             search: Search::from_key_searches(now, ticket, per_key, shared),
             list,
             page,
+            follows,
             unconfirmed: None,
         }
     }
@@ -54,6 +63,13 @@ impl Listing {
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.search.give_up(now, Service::Writes, shared);
+        if self.follows.is_some_and(|ended_by| shared.common.doubts.read().concern(ended_by, None))
+        {
+            if self.search.is_hasty {
+                self.search.per_key[0].stage = Stage::Done;
+            }
+            return;
+        }
         for (cell, position) in self.search.ready(now, shared) {
             self.unconfirmed.take_if(|it| it.cell != cell);
             let leader = self.unconfirmed.as_ref().map(|it| it.leader);

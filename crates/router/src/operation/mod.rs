@@ -102,16 +102,26 @@ impl Operation {
         }
     }
 
+    /// A write is never sent twice, so a batch just waits.
+    pub fn handle_late(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
+        match self {
+            Self::Query(query) => query.handle_failure(now, id, sent, Failure::Late),
+            Self::Batch(_) => {}
+            Self::Listing(listing) => listing.handle_failure(now, id, sent),
+        }
+    }
+
     pub fn handle_failure(
         &mut self,
         now: Time,
         id: RequestId,
         sent: &SentRequest,
         failure: Failure,
+        shared: &mut Shared,
     ) {
         match self {
             Self::Query(query) => query.handle_failure(now, id, sent, failure),
-            Self::Batch(batch) => batch.handle_failure(now, id, sent, failure),
+            Self::Batch(batch) => batch.handle_failure(now, id, sent, failure, shared),
             Self::Listing(listing) => listing.handle_failure(now, id, sent),
         }
     }

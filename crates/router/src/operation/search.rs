@@ -40,6 +40,8 @@ pub(super) struct Search {
     pub is_hasty: bool,
     /// The keys whose values are still views of the replies that they came in.
     pub sharing: Vec<u32>,
+    /// While keys are in doubt: when the writes that they must follow had ended.
+    follows: Option<Time>,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -84,6 +86,7 @@ impl Search {
             deadline,
             is_hasty,
             sharing: Vec::new(),
+            follows: None,
             fall_back_at,
             contacted,
         }
@@ -112,6 +115,31 @@ impl Search {
         {
             if let Some(cell) = hints.get(key_search.hash) {
                 key_search.direct_to(cell, Reason::Hint);
+            }
+        }
+    }
+
+    /// Holds back the keys that a write which had ended by then may yet change.
+    pub fn follow_writes(&mut self, ended_by: Option<Time>, shared: &Shared) {
+        let Some(ended_by) = ended_by else { return };
+        let doubts = shared.common.doubts.read();
+        for key_search in self.per_key.iter_mut().filter(|it| it.stage == Stage::NOW) {
+            if doubts.concern(ended_by, Some(key_search.hash)) {
+                probe::hit("router: a key waits for a fence");
+                (key_search.stage, self.follows) = (Stage::InDoubt, Some(ended_by));
+            }
+        }
+    }
+
+    /// Lets those go whose writes have been fenced since.
+    pub fn release_fenced(&mut self, shared: &Shared) {
+        if let Some(ended_by) = self.follows.take() {
+            let doubts = shared.common.doubts.read();
+            for key_search in self.per_key.iter_mut().filter(|it| it.stage == Stage::InDoubt) {
+                match doubts.concern(ended_by, Some(key_search.hash)) {
+                    true => self.follows = Some(ended_by),
+                    false => key_search.stage = Stage::NOW,
+                }
             }
         }
     }
@@ -159,7 +187,7 @@ impl Search {
         for (position, key_search) in self.per_key.iter_mut().enumerate() {
             let may_end = match key_search.stage {
                 _ if key_search.reason == Reason::Guess => false,
-                Stage::Ready(_) => true,
+                Stage::InDoubt | Stage::Ready(_) => true,
                 Stage::Sent(_) => service == Service::Reads,
                 _ => false,
             };
@@ -174,7 +202,8 @@ impl Search {
     /// If its time has run out, notes the cells that it was waiting for.
     pub fn note_misses(&self, now: Time, service: Service, shared: &mut Shared) {
         if self.deadline <= now {
-            let waiting = self.per_key.iter().filter(|it| it.is_under_way());
+            let waiting =
+                self.per_key.iter().filter(|it| it.is_under_way() || it.stage == Stage::InDoubt);
             waiting.for_each(|it| shared.outages.note_miss(now, it.cell, service));
         }
     }

@@ -47,6 +47,7 @@ pub(crate) struct WaitingQuery {
     pub projections: Option<Vec<Projection>>,
     pub value_bytes_max: usize,
     pub is_hasty: bool,
+    pub follows: Option<Time>,
     /// Its caller's own deadline, if that is sooner than the usual one.
     pub ends_by: Time,
 }

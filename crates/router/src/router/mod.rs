@@ -4,6 +4,7 @@
 //! no timers of their own. While any is unfinished, one `sweep` every few milliseconds serves for
 //! all deadlines, pauses and hedges.
 
+mod fencing;
 mod replies;
 mod requests;
 mod sweep;
@@ -22,6 +23,7 @@ use crate::operation::Operation;
 use crate::overload::Admission;
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
+pub(crate) use fencing::Fencing;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -39,6 +41,8 @@ pub struct Router {
     to_advance: Vec<Ticket>,
     last_ticket: Ticket,
     keys_in_flight: usize,
+    /// As [`Self::follow_writes`] last said.
+    follows: Option<Time>,
     sweep_at: Time,
     /// Whether the last sweep ran late, and so left hedging to the next one.
     woke_late: bool,
@@ -80,6 +84,7 @@ impl Router {
             to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
+            follows: None,
             sweep_at: Time::NEVER,
             woke_late: false,
         }
@@ -138,9 +143,12 @@ impl Router {
                 break;
             }
         }
+        self.send_fences(now);
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
-            let idle = self.operations.is_empty() && !self.shared.write_windows.has_sent();
+            let idle = self.operations.is_empty()
+                && !self.shared.write_windows.has_sent()
+                && self.shared.fencing.is_empty();
             self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
         }
         let has_errands = self.shared.leave_errands();

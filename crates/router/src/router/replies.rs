@@ -7,7 +7,7 @@ use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::{RequestId, ServerId, Time, probe};
 
 use super::Router;
-use crate::in_flight::SentRequest;
+use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Failure, Operation};
 use crate::shared::Shared;
 use crate::{Port, Ticket};
@@ -44,6 +44,13 @@ impl Router {
         self.fail(now, id, Failure::Unsent);
     }
 
+    /// The data connection to `server` has lost one packet several times over.
+    pub fn handle_lost_packets(&mut self, now: Time, server: ServerId) {
+        if self.shared.format_version().is_at_least_0_5() {
+            self.shared.cluster.silences.blame_network(now, server);
+        }
+    }
+
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
         let Shared { cluster, in_flight, .. } = &mut self.shared;
@@ -73,6 +80,9 @@ impl Router {
             return self.fail(now, reply.id, Failure::Refused);
         }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
+        if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
+            self.handle_fenced(now, sent.cell, reply.id);
+        }
         if let Some(service) = sent.service() {
             self.shared.outages.note_answer(now, sent.cell, service);
         }
@@ -133,7 +143,7 @@ impl Router {
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);
-            operation.handle_failure(now, id, &sent, failure);
+            operation.handle_failure(now, id, &sent, failure, &mut self.shared);
         }
     }
 }

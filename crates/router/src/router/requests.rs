@@ -73,10 +73,17 @@ impl Router {
         }
     }
 
+    /// Operations that are begun from now on aren't overtaken by a write that had ended as unknown
+    /// by `ended_by`, here or in a sibling: they hold its keys back until it is fenced. That can't be done for a
+    /// write from before an upgrade to 0.5 was complete. With none, operations don't wait.
+    pub fn follow_writes(&mut self, ended_by: Option<Time>) {
+        self.follows = ended_by;
+    }
+
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].iter())?;
-        let listing = Listing::new(now, ticket, list, &self.shared);
+        let listing = Listing::new(now, ticket, list, self.follows, &self.shared);
         Ok(self.begin(now, ticket, Operation::Listing(listing)))
     }
 
@@ -98,6 +105,7 @@ impl Router {
             value_bytes_max,
             is_hasty,
             ends_by: Time::NEVER,
+            follows: self.follows,
         };
         self.admission.push(query);
         self.begin_waiting_queries(now);
@@ -113,9 +121,9 @@ impl Router {
             self.shared.cluster.outputs.push_back(Output::Refused(query.ticket));
         }
         while let Some(waiting) = self.admission.pop_admitted(now) {
-            let WaitingQuery { ticket, keys, want, projections, .. } = waiting;
+            let WaitingQuery { ticket, keys, want, projections, follows, .. } = waiting;
             let shared = &mut self.shared;
-            let mut query = Query::new(now, ticket, keys, want, projections, shared);
+            let mut query = Query::new(now, ticket, keys, want, projections, follows, shared);
             query.backdate(waiting.arrived_at, shared);
             query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
@@ -139,7 +147,7 @@ impl Router {
             return Err(Rejected::ValueTooLong);
         }
         let ticket = self.admit(changes.iter().map(|change| &change.key))?;
-        let batch = Batch::new(now, ticket, changes, &mut self.shared);
+        let batch = Batch::new(now, ticket, changes, self.follows, &mut self.shared);
         Ok(self.begin(now, ticket, Operation::Batch(batch)))
     }
 

@@ -32,7 +32,7 @@ impl Router {
                     probe::hit("router: a hedge waits for the budget");
                     break;
                 }
-                operation.handle_failure(now, id, sent, Failure::Late);
+                operation.handle_late(now, id, sent);
             }
             self.unhedged.pop_front();
         }
@@ -55,7 +55,7 @@ impl Router {
                 }
             }
             // A write is never sent twice.
-            if !matches!(sent.purpose, Purpose::Write) {
+            if !matches!(sent.purpose, Purpose::Write | Purpose::Fence) {
                 self.unhedged.push_back(id);
             }
         }

@@ -42,6 +42,7 @@ fn a_write_lost_with_its_connection_is_unknown_and_never_sent_again() {
     cluster.elect(CELL, Some(ServerId(0)));
     assert_eq!(cluster.end_write(ticket), [Written::Unknown, Written::NotApplied]);
     cluster.wait(millis(5000));
+    cluster.requests.retain(|(_, it)| !matches!(it.body, RequestBody::Fence(..)));
     assert_eq!(cluster.requests.len(), 1);
 }
 
@@ -134,7 +135,7 @@ fn large_writes_go_a_few_at_a_time_and_oldest_first_while_small_ones_pass() {
     assert_eq!(cluster.end_write(small), [CREATED]);
 
     let later = cluster.requests[1..].iter().map(|(_, request)| match &request.body {
-        RequestBody::Write(writes) => &writes[0].key,
+        RequestBody::WriteInTerm(_, _, writes) => &writes[0].key,
         _ => unreachable!(),
     });
     assert!(later.eq(&keys[8..]));

@@ -82,6 +82,7 @@ impl Query {
         keys: Vec<Bytes>,
         want: Want,
         projections: Option<Vec<Projection>>,
+        follows: Option<Time>,
         shared: &mut Shared,
     ) -> Self {
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
@@ -91,6 +92,7 @@ impl Query {
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
         search.attach_proofs(&keys, shared);
+        search.follow_writes(follows, shared);
         let (summarized_to, slow, unwitnessed) = Default::default();
         let mut query = Self {
             search,
@@ -118,7 +120,8 @@ impl Query {
             unwitnessed,
         };
         query.read_copies(now, shared);
-        query.unanswered = query.search.per_key.iter().filter(|it| it.is_under_way()).count();
+        let is_open = |it: &&KeySearch| it.is_under_way() || it.stage == Stage::InDoubt;
+        query.unanswered = query.search.per_key.iter().filter(is_open).count();
         query.choose_mirrored(now, shared);
         if shared.common.hints_are_lacking.load(Relaxed) {
             query.sampling = Sampling::begin(&mut query.search.per_key);

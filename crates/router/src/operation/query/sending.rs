@@ -31,6 +31,7 @@ impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.unshare(now);
+        self.search.release_fenced(shared);
         self.read_awaited_copies(now, shared);
         self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);

@@ -47,11 +47,10 @@ impl FakeCluster {
             RequestBody::List(_) | RequestBody::WholeList(_) => {
                 ReplyBody::Refused(Refusal::Invalid)
             }
-            RequestBody::Write(_) if !leads => ReplyBody::Refused(Refusal::NotLeader),
-            RequestBody::Write(_) if self.busy.contains(&server) => {
-                ReplyBody::Refused(Refusal::Overloaded)
-            }
-            RequestBody::Write(writes) => {
+            _ if !leads => ReplyBody::Refused(Refusal::NotLeader),
+            _ if self.busy.contains(&server) => ReplyBody::Refused(Refusal::Overloaded),
+            RequestBody::Fence(..) => ReplyBody::Write(Vec::new()),
+            RequestBody::Write(writes) | RequestBody::WriteInTerm(_, _, writes) => {
                 let apply = |(position, write)| match position < self.entry_changes {
                     true => self.apply(cell, write),
                     false => Outcome::Again,

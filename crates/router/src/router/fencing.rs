@@ -1,0 +1,73 @@
+//! Asking cells to fence the writes that ended as unknown, until each has. `doubts` says why.
+
+use std::time::Duration;
+
+use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::{CellId, CellStage, RequestId, Time, probe};
+
+use super::Router;
+use crate::in_flight::{Purpose, SentRequest};
+use crate::server::Need;
+use crate::shared::Shared;
+use crate::{Output, Ticket};
+
+/// The pause between tries is one part in this many of the time that they have taken. Guessed.
+const PAUSE_DIVISOR: u32 = 50;
+/// The longest pause. Guessed: a cell that stays down then costs little.
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+
+/// The tries for one cell.
+pub(crate) struct Fencing {
+    began_at: Time,
+    next_at: Time,
+    sent: Option<RequestId>,
+}
+
+impl Fencing {
+    pub fn new(now: Time) -> Self {
+        Self { began_at: now, next_at: now, sent: None }
+    }
+}
+
+impl Router {
+    pub(super) fn send_fences(&mut self, now: Time) {
+        let Shared { fencing, cluster, in_flight, common, writer, .. } = &mut self.shared;
+        fencing.retain(|&cell, fencing| {
+            let leader = cluster.leader(cell);
+            let awaited = fencing.sent.and_then(|id| in_flight.get(id));
+            let is_awaited = awaited.is_some_and(|it| leader.is_none_or(|id| id == it.server));
+            if is_awaited || now < fencing.next_at {
+                return true;
+            }
+            let Some(through) = common.doubts.write().begin_fence(*writer, cell) else {
+                return false;
+            };
+            // It will never own an item again.
+            if cluster.map().cell(cell).is_some_and(|it| it.stage == CellStage::Removed) {
+                common.doubts.write().end_fence(*writer, cell);
+                return true;
+            }
+            fencing.next_at = now + PAUSE_MAX.min((now - fencing.began_at) / PAUSE_DIVISOR);
+            let Some(server) = cluster.pick(now, cell, Need::Leader, None) else { return true };
+            // No operation has this ticket.
+            let (ticket, positions, purpose) = (Ticket(0), Vec::new(), Purpose::Fence);
+            let sent =
+                SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+            *cluster.server(server).awaited(sent.is_read()) += 1;
+            let (id, body) = (in_flight.add(sent).0, RequestBody::Fence(*writer, through));
+            cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+            fencing.sent = Some(id);
+            true
+        });
+    }
+
+    /// `cell` has carried out the fence that was asked for as `id`.
+    pub(super) fn handle_fenced(&mut self, now: Time, cell: CellId, id: RequestId) {
+        // The reply to an earlier try says nothing of a later doubt.
+        if let Some(fencing) = self.shared.fencing.get_mut(&cell).filter(|it| it.sent == Some(id)) {
+            probe::hit("router: a write of unknown outcome was fenced");
+            self.shared.common.doubts.write().end_fence(self.shared.writer, cell);
+            (*fencing, self.sweep_at) = (Fencing::new(now), now);
+        }
+    }
+}
