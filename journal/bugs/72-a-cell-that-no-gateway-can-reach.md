@@ -1,19 +1,21 @@
 # 72. `add-cell` gives keys to servers that no gateway can reach
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** Three new servers had a copied `--advertise`. After `add-cell`, half of the keys were unavailable, and both cells were
 called healthy: `a_cell_that_no_gateway_can_reach`.
 
-**Cause.** Health and the choice of spares go by peer ports alone.
+**Cause.** Health and the choice of spares went by peer ports alone.
 
-**Fix.** A server whose data address is that of another running server is no spare (`crates/coordinator/src/seat_assignment.rs`). That covers a
-copied file, and several machines that were left at the default. Still open: a wrong address that no other server gives, and founders.
-Those need somebody to call the data port.
+**Fix.** The coordinator's leader calls the data port of each server without a seat, as a router would (`crates/coordinator/src/data_ports.rs`). One that hasn't answered as itself is no spare,
+nor is one whose data address another running server gives. `add-cell` and `replace` then name it, and say why. `init` waits for such a founder, and the leader's log names it.
+Only the timer that replaces a dead server takes such a spare, if there is no other: a third disk is worth having.
+The call shows what the leader can reach. It can't show a firewall that stops only gateways, an address that a server changes once it has its seat, or that the leader's own is wrong.
+The last is one server of a cell, which then serves from the other two.
 
-**Test.** `membership::a_server_with_the_data_address_of_another_gets_no_seat`. For what is open,
-`membership::a_server_with_a_data_address_that_nobody_can_reach_gets_no_seat` is expected to fail.
+**Test.** Four in `crates/coordinator/tests/scenarios/membership.rs`, from `a_server_with_the_data_address_of_another_gets_no_seat` on, and
+`add_cell_names_a_spare_that_does_not_answer_at_its_data_address` in `huddle/tests/cluster/addresses.rs`.
 
-**Cost.** The order says only that there are too few spares, and not why.
+**Cost.** **Servers must now reach each other's data ports,** or `init`, `add-cell` and `replace` don't succeed. A spare gets one call from each leader, or one a second while that fails.
 
-**Review.** The case passes. By reading, a copied address is noticed only while its rightful holder runs, which is part of what is open.
+**What failed.** At first the leader called itself too. Where its machine can't reach its own address, no cluster was founded.

@@ -77,7 +77,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [69](69-retired-names.md) | Names of retired servers and a silent name server stop a cell's writes | fixed |
 | [70](70-coordinators-in-another-order.md) | One start with `--coordinators` in another order costs the coordinator a host for good | fixed |
 | [71](71-much-evidence-and-no-leader-lasts.md) | With a large `--evidence-bytes`, no leader lasts | fixed |
-| [72](72-a-cell-that-no-gateway-can-reach.md) | `add-cell` gives keys to servers that no gateway can reach | **fixed in part** |
+| [72](72-a-cell-that-no-gateway-can-reach.md) | `add-cell` gives keys to servers that no gateway can reach | fixed |
 | [73](73-pipelined-commands-fail-together.md) | Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal | fixed |
 | [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | fixed |
 | [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **open** |

@@ -44,6 +44,7 @@
 
 mod accounting;
 mod bids;
+mod data_ports;
 mod draining;
 mod homes;
 mod layout;
@@ -72,7 +73,7 @@ use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerId, Settings, Time};
+use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings, Time};
 
 use crate::leader::{Context, Leader};
 pub use crate::rebuilding::write_rebuilt_state;
@@ -96,6 +97,8 @@ pub struct Config {
     pub settings: Settings,
     /// A server that stays silent this long loses its seats; none never replaces one.
     pub replace_after: Option<Duration>,
+    /// Whether the caller makes the calls of [`Coordinator::poll_data_port_call`]. If not, data addresses are trusted.
+    pub calls_data_ports: bool,
 }
 
 /// One replica of the coordinator.
@@ -197,7 +200,8 @@ impl Coordinator {
         }
         self.unconfirmed.advance(now, &mut self.replica, &mut self.outputs);
         if self.leader.is_none() && self.replica.leads() {
-            let leader = Leader::new(now, self.replica.term(), &self.state, &mut self.outputs);
+            let leader =
+                Leader::new(now, self.replica.term(), &self.config, &self.state, &mut self.outputs);
             self.leader = Some(leader);
         }
         let Some((leader, mut context)) = self.leading(now) else { return };
@@ -217,6 +221,21 @@ impl Coordinator {
     /// The next thing to send. It may be addressed to this server itself.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+
+    /// The next server whose data port is to be called. Every call must get its result.
+    pub fn poll_data_port_call(&mut self) -> Option<ServerEntry> {
+        self.leader.as_mut()?.data_ports()?.poll_call()
+    }
+
+    /// Takes the result of such a call, and says whether it is news.
+    pub fn handle_data_port_call(
+        &mut self,
+        now: Time,
+        server: &ServerEntry,
+        result: Result<(), String>,
+    ) -> bool {
+        self.leader.as_mut().is_some_and(|it| it.handle_data_port_call(now, server, result))
     }
 
     /// When [`Coordinator::advance`] is next due.

@@ -11,6 +11,7 @@ use huddle_wire::coordination::Heartbeat;
 use huddle_wire::{CellId, Group, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::SILENCE;
+use crate::data_ports::DataPorts;
 
 /// Bounds the map, so that it always fits in a frame. Guessed.
 const SERVERS_MAX: usize = 16_384;
@@ -29,11 +30,14 @@ pub(crate) struct Liveness {
     heard: BTreeMap<ServerId, LastHeartbeat>,
     /// Servers whose latest entry may not be in the map.
     unlisted: BTreeSet<ServerId>,
+    /// None if nobody calls them.
+    pub data_ports: Option<DataPorts>,
 }
 
 impl Liveness {
-    pub fn new(now: Time) -> Self {
-        Self { listening_since: now, heard: BTreeMap::new(), unlisted: BTreeSet::new() }
+    pub fn new(now: Time, calls_data_ports: bool) -> Self {
+        let data_ports = calls_data_ports.then(DataPorts::default);
+        Self { listening_since: now, heard: BTreeMap::new(), unlisted: BTreeSet::new(), data_ports }
     }
 
     pub fn record(&mut self, now: Time, heartbeat: Heartbeat, map: Option<&Map>) {
@@ -50,8 +54,18 @@ impl Liveness {
             }
             self.unlisted.insert(server.id);
         }
+        if let Some(ports) = &mut self.data_ports
+            && map.is_none_or(|map| map.cell_of(server.id).is_none())
+        {
+            ports.watch(now, &heartbeat);
+        }
         let since = self.lately(now, server.id).map_or(now, |heard| heard.since);
         self.heard.insert(server.id, LastHeartbeat { heartbeat, at: now, since });
+    }
+
+    /// Why routers may be unable to reach a server that has no seat in a cell, if they may.
+    pub fn data_port_problem(&self, server: &ServerEntry) -> Option<String> {
+        self.data_ports.as_ref()?.problem(server)
     }
 
     pub fn has_unlisted(&self) -> bool {

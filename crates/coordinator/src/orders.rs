@@ -78,8 +78,12 @@ impl<'a> Observations<'a> {
         for server in self.liveness.silent(self.now, &draft.map, span) {
             for group in self.assigner(draft).groups_of(server) {
                 let assigner = self.assigner(draft);
+                // Nobody is there to be told, and a third disk is worth having even if routers can't reach it.
+                let lenient = SeatAssigner { needs_data_port: false, ..assigner };
                 if assigner.is_silent_alone(group, server, span)
-                    && let Ok(successor) = assigner.successor(group, server)
+                    && let Ok(successor) = assigner
+                        .successor(group, server)
+                        .or_else(|_| lenient.successor(group, server))
                 {
                     probe::hit("coordinator: replaced a silent server");
                     draft.to_mut().reseat(group, server, successor);
@@ -102,6 +106,7 @@ impl<'a> Observations<'a> {
             map: &layout.map,
             replaced: &layout.replaced,
             liveness,
+            needs_data_port: true,
         }
     }
 

@@ -15,6 +15,9 @@ use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
 use crate::draining;
 use crate::liveness::Liveness;
 
+/// The most servers that a refusal names. Guessed.
+const REASONS_MAX: usize = 6;
+
 /// Forms as many trios as it can from `servers`, which is sorted by id. Where domains leave a
 /// choice, they are taken in order.
 pub(crate) fn form_trios<'a>(
@@ -56,6 +59,8 @@ pub(crate) struct SeatAssigner<'a> {
     pub map: &'a Map,
     pub replaced: &'a BTreeSet<ServerId>,
     pub liveness: &'a Liveness,
+    /// Whether a spare must have answered at its data address.
+    pub needs_data_port: bool,
 }
 
 impl<'a> SeatAssigner<'a> {
@@ -66,9 +71,9 @@ impl<'a> SeatAssigner<'a> {
         cell.into_iter().chain(hosts.then_some(Group::Coordinator)).collect()
     }
 
-    /// The live servers without a seat in a cell, and with no cell's data but perhaps `wanted`'s:
-    /// a second cell's data could take a server past its capacity.
-    fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
+    /// The live servers without a seat in a cell, each with why it can't have one, if it can't.
+    /// One may have no cell's data but `wanted`'s: a second cell's could take it past its capacity.
+    fn unseated(self, wanted: Option<Group>) -> Vec<(&'a ServerEntry, Option<String>)> {
         let seated: BTreeSet<_> =
             self.map.live_cells().flat_map(|(_, cell)| cell.seats.servers).collect();
         let is_allowed = |&disk: &Group| disk == Group::Coordinator || Some(disk) == wanted;
@@ -79,13 +84,30 @@ impl<'a> SeatAssigner<'a> {
                 *claims.entry(&server.address).or_default() += 1;
             }
         }
-        let is_spare = |server: &&ServerEntry| {
-            let heartbeat = self.liveness.alive(self.now, server.id);
-            !seated.contains(&server.id)
-                && claims.get(&*server.address) == Some(&1)
-                && heartbeat.is_some_and(|it| it.disks.iter().all(is_allowed))
+        let judge = |server: &'a ServerEntry| {
+            let heartbeat = self.liveness.alive(self.now, server.id)?;
+            let obstacle = if claims[&*server.address] > 1 {
+                Some(format!("gives the data address {}, as another does", server.address))
+            } else if !heartbeat.disks.iter().all(is_allowed) {
+                Some("still has another cell's disk".to_owned())
+            } else {
+                self.liveness.data_port_problem(server).filter(|_| self.needs_data_port)
+            };
+            Some((server, obstacle))
         };
-        self.map.servers.iter().filter(is_spare).collect()
+        self.map.servers.iter().filter(|it| !seated.contains(&it.id)).filter_map(judge).collect()
+    }
+
+    fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
+        let fit = self.unseated(wanted).into_iter().filter(|(_, obstacle)| obstacle.is_none());
+        fit.map(|(server, _)| server).collect()
+    }
+
+    /// Adds to a `shortage` of spares why some servers were passed over.
+    fn explain(self, shortage: String, wanted: Option<Group>) -> String {
+        let reasons = self.unseated(wanted).into_iter();
+        let reasons = reasons.filter_map(|(it, why)| Some(format!("; server {} {}", it.id, why?)));
+        std::iter::once(shortage).chain(reasons.take(REASONS_MAX)).collect()
     }
 
     /// Three spares for a new cell, or why there are none.
@@ -99,8 +121,9 @@ impl<'a> SeatAssigner<'a> {
         };
         let firsts = trios.iter().filter_map(|trios| trios.first().copied());
         let count = spares.len();
-        (firsts.min_by_key(|trio| Reverse(domains(trio))))
-            .ok_or_else(|| format!("a cell needs 3 spare servers, and there are {count}"))
+        (firsts.min_by_key(|trio| Reverse(domains(trio)))).ok_or_else(|| {
+            self.explain(format!("a cell needs 3 spare servers, and there are {count}"), None)
+        })
     }
 
     /// Whether the group's other holders were heard all through `span` of a server's silence. If
@@ -157,7 +180,8 @@ impl<'a> SeatAssigner<'a> {
             Group::Cell(_) => (domain_conflicts(it), self.shutdown_risk(it.id).into()),
             Group::Coordinator => (self.shutdown_risk(it.id).into(), domain_conflicts(it)),
         });
-        best.map(|server| server.id).ok_or_else(|| "there is no spare server".to_owned())
+        let shortage = || self.explain("there is no spare server".to_owned(), Some(group));
+        best.map(|server| server.id).ok_or_else(shortage)
     }
 
     fn is_upgraded(self, server: ServerId) -> bool {

@@ -27,6 +27,8 @@ pub struct Config {
     pub trust_own_disk: bool,
     /// A server that stays silent this long loses its seats to spares; none never replaces one.
     pub replace_after: Option<Duration>,
+    /// Whether its shell calls the data ports that the coordinator asks it to.
+    pub calls_data_ports: bool,
     /// The timers of its replicas; the same on every server.
     pub timing: Timing,
     /// A leader that revokes copies more often than this does so in batches.
@@ -50,6 +52,7 @@ impl Config {
             settings: Settings::default(),
             trust_own_disk: false,
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
+            calls_data_ports: false,
             timing: Timing::default(),
             revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
             log_bytes_max: 16 << 20,

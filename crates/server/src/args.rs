@@ -197,6 +197,7 @@ impl Args {
             domain: self.domain.clone().unwrap_or_default(),
         };
         let mut config = Config::new(server, coordinators, self.founders as usize, seed);
+        config.calls_data_ports = true;
         config.settings = self.settings.settings();
         config.trust_own_disk = self.trust_own_disk;
         config.replace_after =

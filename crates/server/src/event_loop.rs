@@ -291,6 +291,25 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
     }
 }
 
+/// Makes the calls with which the coordinator tries servers' data addresses.
+fn try_data_ports(shared: &Shared) {
+    let mut server = shared.borrow_mut();
+    while let Some(called) = server.node.poll_data_port_call() {
+        let (call, shared) = (server.outbound.try_data_port(&called), shared.clone());
+        tokio::task::spawn_local(async move {
+            let result = call.await;
+            let mut server = shared.borrow_mut();
+            if server.node.handle_data_port_call(clock::now(), &called, result.clone())
+                && let Err(error) = result
+            {
+                let (id, address) = (called.id.0, called.address);
+                tracing::warn!(id, address, error, "a server doesn't answer at its data address");
+            }
+            server.wake.notify_one();
+        });
+    }
+}
+
 /// Advances the node after every batch of inputs, when a disk has made progress, and when its
 /// timeout is due. It never returns.
 pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
@@ -317,6 +336,7 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
             }
             server.node.poll_timeout().min(sweep_at)
         };
+        try_data_ports(&server);
         if due <= now {
             tokio::task::yield_now().await;
             continue;

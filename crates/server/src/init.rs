@@ -158,7 +158,8 @@ impl Init {
                 let orders = orders.into_iter().map(addressed).collect();
                 self.send(orders, &mut Answers::default()).await?;
                 "the coordinator to write the first map, which it won't while any server has a \
-                 cell's disk in a folder that has lost its identity"
+                 cell's disk in a folder that has lost its identity, or a founder doesn't answer at \
+                 its data address. Its leader's log names such a founder"
                     .to_owned()
             }
         };

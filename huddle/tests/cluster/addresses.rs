@@ -79,3 +79,19 @@ fn the_map_that_survives_a_power_loss_gets_the_hosts_new_addresses() {
         });
     }
 }
+
+#[test]
+fn add_cell_names_a_spare_that_does_not_answer_at_its_data_address() {
+    let mut cluster = TestCluster::start(3);
+    let spare = [(); 3].map(|()| cluster.add_server().unwrap())[2];
+    cluster.kill(Process::Server(spare));
+    cluster.manifest.servers[spare as usize].command.push("--advertise=127.0.0.1:1".into());
+    cluster.restart(Process::Server(spare)).unwrap();
+    wait_until("the map has it", || cluster.status().to_string().contains("127.0.0.1:1\""));
+    wait_until("it is named", || {
+        let output = cluster.command("admin add-cell");
+        assert!(!output.status.success(), "it got a seat");
+        let reason = "server 5 doesn't answer at its data address 127.0.0.1:1";
+        String::from_utf8_lossy(&output.stderr).contains(reason)
+    });
+}

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use huddle_wire::{MoveBudget, ServerId, probe};
+use huddle_wire::{MoveBudget, ServerEntry, ServerId, probe};
 
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
@@ -33,6 +33,13 @@ impl Leader {
         let founders = context.config.founders.max(3);
         let registered = |host: &ServerId| servers.iter().any(|server| server.id == *host);
         let complete = servers.len() >= founders && context.seats.servers.iter().all(registered);
+        let is_unreachable = |server: &ServerEntry| {
+            self.liveness.alive(context.now, server.id).is_some()
+                && self.liveness.data_port_problem(server).is_some()
+        };
+        if servers.iter().take(founders).any(is_unreachable) {
+            return None;
+        }
         let mut settings = context.config.settings.clone();
         // A coordinator of 0.3 would take `auto` for a budget without limit.
         if !self.liveness.heartbeats().all(|heartbeat| heartbeat.newest_version.is_at_least_0_4()) {

@@ -16,10 +16,12 @@ use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Repo
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::{
-    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerId, Time, probe,
+    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Time,
+    probe,
 };
 
 use crate::bids::{self, Bids};
+use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
@@ -83,7 +85,13 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(now: Time, term: u64, state: &State, outputs: &mut VecDeque<Output>) -> Self {
+    pub fn new(
+        now: Time,
+        term: u64,
+        config: &Config,
+        state: &State,
+        outputs: &mut VecDeque<Output>,
+    ) -> Self {
         let servers = state.map().into_iter().flat_map(|map| &map.servers);
         outputs
             .extend(servers.map(|server| Output::Peer(server.id, PeerMessage::CoordinatorLeads)));
@@ -91,7 +99,7 @@ impl Leader {
             term,
             elected_at: now,
             elected_clock: state.permits.clock(),
-            liveness: Liveness::new(now),
+            liveness: Liveness::new(now, config.calls_data_ports),
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
@@ -155,6 +163,23 @@ impl Leader {
         if self.liveness.has_unlisted() {
             self.schedule_cycle_soon();
         }
+    }
+
+    pub fn data_ports(&mut self) -> Option<&mut DataPorts> {
+        self.liveness.data_ports.as_mut()
+    }
+
+    pub fn handle_data_port_call(
+        &mut self,
+        now: Time,
+        server: &ServerEntry,
+        result: Result<(), String>,
+    ) -> bool {
+        let is_news = self.data_ports().is_some_and(|ports| ports.record(now, server, result));
+        if is_news {
+            self.schedule_cycle_soon();
+        }
+        is_news
     }
 
     pub fn handle_report(

@@ -183,10 +183,33 @@ fn a_server_with_the_data_address_of_another_gets_no_seat() {
     assert!(!adds_a_cell_with("host0:1"));
 }
 
-// Expected to fail: bug 72.
 #[test]
-#[should_panic(expected = "a server that only its own machine can reach got a seat")]
 fn a_server_with_a_data_address_that_nobody_can_reach_gets_no_seat() {
     let is_added = adds_a_cell_with("127.0.0.1:7400");
     assert!(!is_added, "a server that only its own machine can reach got a seat");
+}
+
+#[test]
+fn an_order_says_why_a_spare_was_passed_over_and_takes_it_once_that_is_mended() {
+    let mut world = World::founded(4, 3, 1000);
+    world.addresses.insert(3, "nowhere:1".to_owned());
+    world.run(seconds(5));
+    for order in [Order::AddCell, Order::Replace(ServerId(2))] {
+        let refusal = world.order(order).unwrap_err();
+        let reason = "server 3 doesn't answer at its data address nowhere:1 (connection refused)";
+        assert!(refusal.ends_with(reason), "{refusal}");
+    }
+    world.addresses.clear();
+    world.order(Order::Replace(ServerId(2))).unwrap();
+}
+
+#[test]
+fn no_cluster_is_founded_on_a_server_that_does_not_answer_at_its_data_address() {
+    let mut world = World::new(3, 3, 1000);
+    world.addresses.insert(2, "nowhere:1".to_owned());
+    world.run(seconds(10));
+    assert!(world.map.is_none());
+    world.addresses.clear();
+    world.run(seconds(5));
+    assert!(world.map.is_some());
 }

@@ -124,7 +124,13 @@ impl World {
         config.may_bootstrap = true;
         let replica = Replica::new(config, host.disk.open(), host.clock);
         let (founders, settings) = (self.founders, self.settings.clone());
-        let config = Config { me, founders, settings, replace_after: Some(REPLACE_AFTER) };
+        let config = Config {
+            me,
+            founders,
+            settings,
+            replace_after: Some(REPLACE_AFTER),
+            calls_data_ports: true,
+        };
         host.coordinator = Some(Coordinator::new(config, replica));
     }
 
@@ -284,6 +290,11 @@ impl World {
         let started = std::time::Instant::now();
         coordinator.advance(host.clock);
         self.busy += started.elapsed();
+        while let Some(server) = coordinator.poll_data_port_call() {
+            let is_own = server.address == format!("host{}:1", server.id);
+            let result = if is_own { Ok(()) } else { Err("connection refused".to_owned()) };
+            coordinator.handle_data_port_call(host.clock, &server, result);
+        }
         while let Some(output) = coordinator.poll_output() {
             match output {
                 Output::Peer(to, message) => network.push_back((HOSTS.servers[index], to, message)),

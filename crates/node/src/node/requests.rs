@@ -10,7 +10,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Map, RequestId, Time, probe};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry, Time, probe};
 use std::sync::Arc;
 
 impl Node {
@@ -73,6 +73,22 @@ impl Node {
     /// Work for a thread that may wait for the disk. Advance the node when it has been done.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
         self.cell_mut()?.poll_fetch()
+    }
+
+    /// The next server whose data port the coordinator wants called. Every call must get its result.
+    pub fn poll_data_port_call(&mut self) -> Option<ServerEntry> {
+        self.replicas.coordinator.as_mut()?.poll_data_port_call()
+    }
+
+    /// Takes the result of such a call, and says whether it is news.
+    pub fn handle_data_port_call(
+        &mut self,
+        now: Time,
+        server: &ServerEntry,
+        result: Result<(), String>,
+    ) -> bool {
+        let coordinator = self.replicas.coordinator.as_mut();
+        coordinator.is_some_and(|it| it.handle_data_port_call(now, server, result))
     }
 
     /// Takes a router's or an operator's message from the peer port.

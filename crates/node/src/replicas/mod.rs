@@ -265,6 +265,7 @@ impl Replicas {
             founders: self.config.founders,
             settings: self.config.settings.clone(),
             replace_after: self.config.replace_after,
+            calls_data_ports: self.config.calls_data_ports,
         }
     }
 

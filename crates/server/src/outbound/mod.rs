@@ -16,7 +16,7 @@ use std::rc::Rc;
 use huddle_net::{Caller, FrameWriter, Hello, Port, Security};
 use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
-use huddle_wire::{ConnectionId, KeyHash, ServerId};
+use huddle_wire::{ConnectionId, KeyHash, ServerEntry, ServerId};
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
 
@@ -117,6 +117,32 @@ impl Outbound {
         queue.frames.push(message);
         if let Some(task) = queue.task.take() {
             task.wake();
+        }
+    }
+
+    /// Calls `server`'s data port as a router would, only to see that it answers there.
+    pub fn try_data_port(
+        &self,
+        server: &ServerEntry,
+    ) -> impl Future<Output = Result<(), String>> + use<> {
+        // It names no cluster's id, or a server with an empty folder would refuse.
+        let (cluster, id) = (Some(self.cluster.clone()), Some(server.id));
+        let hello = Hello { cluster, server: id, ..Hello::from_router(Port::Data) };
+        let (address, security, ours) =
+            (server.address.clone(), self.security.clone(), self.me.cluster_id);
+        let is_me = server.id == self.me.server;
+        async move {
+            // A machine may be unable to reach its own address, and if it can, that shows nothing.
+            if is_me {
+                return Ok(());
+            }
+            let called = huddle_net::connect(&address, &security, &hello).await;
+            match called.map_err(|error| error.to_string())?.1.cluster_id.zip(ours) {
+                Some((theirs, ours)) if theirs != ours => {
+                    Err("another cluster's server is there".into())
+                }
+                _ => Ok(()),
+            }
         }
     }
 
