@@ -99,7 +99,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | fixed |
 | [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
-| [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | **fixed in part** |
+| [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | fixed |
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |

@@ -85,7 +85,8 @@ pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -
         }
         (Question::String, _) => Answer::NotAString,
         (Question::Presence, _) => Answer::Present,
-        (Question::ScannedKind, Kind::Set) => Answer::Projected(vec![Value::Kind(Kind::Hash)]),
+        // Any type would be wrong, and an error would leave the key out. So its scan runs out of time.
+        (Question::ScannedKind, Kind::Set) => Answer::AskLeader,
         (Question::ScannedKind, kind) => Answer::Projected(vec![Value::Kind(kind)]),
         (Question::Projections(projections), _) => project(Some(stored), projections, wall_time),
     })

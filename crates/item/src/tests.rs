@@ -251,12 +251,10 @@ fn a_seed_decides_which_members_are_popped_and_any_may_be() {
     assert_eq!(std::collections::BTreeSet::from_iter(lasts).len(), 3);
 }
 
-// Expected to fail: bug 94. A router of 0.3 asks the same for a `SCAN` with `TYPE hash` as for one without.
+// A router of 0.3 asks the same for a `SCAN` with `TYPE hash` as for one without.
 #[test]
-#[should_panic(expected = "a set is called a hash")]
 fn a_scan_by_a_router_that_knows_no_sets_is_not_told_that_one_is_a_hash() {
     let set = Stored { kind: Kind::Set, expires_at: None, payload: &[] }.encode();
     let answer = crate::answer(set.into(), crate::Question::ScannedKind, UnixMillis(0));
-    let hash = huddle_wire::data::Answer::Projected(vec![Value::Kind(Kind::Hash)]);
-    assert!(answer != Some(hash), "a set is called a hash");
+    assert_eq!(answer, Some(huddle_wire::data::Answer::AskLeader));
 }

@@ -288,7 +288,8 @@ pub enum Answer {
     /// The reply is full: ask again for this key.
     Again,
     /// This follower holds a change to the key, which only the leader knows to be in force or not.
-    /// Or the item's expiry has passed, and the leader has yet to delete it.
+    /// Or the item's expiry has passed, and the leader has yet to delete it. Or a scan by a router of 0.3
+    /// has met a set, for which it never gets an answer.
     AskLeader,
 }
 

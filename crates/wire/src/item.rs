@@ -56,7 +56,7 @@ pub enum Projection {
     /// `STRLEN`: the string's length, as [`Value::Integer`].
     Length,
     /// [`Self::Kind`] as 0.3 asks it. It knows no sets, so one is of the wrong type. But a scan would
-    /// leave out a key that gave an error, so in a read that wants no values a set is called a hash.
+    /// leave out a key that gave an error, so in a read that wants no values a set gets no answer.
     KindBefore0_4,
     /// `PTTL`: the milliseconds left, as [`Value::Integer`], or -1 if it has no expiry.
     TimeToLive,
