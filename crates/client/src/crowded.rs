@@ -113,7 +113,11 @@ impl Client {
             run.offer(hasher.hash(key) as u32 % PARTS, key);
             let count = run.keys.len();
             let held_bytes = count * (2 * KEY_BYTES_MAX + KEY_OVERHEAD_BYTES);
-            if count <= STEP_KEYS_MAX || has_room(held_bytes) { Ok(()) } else { Err(no_room()) }
+            if count <= options.count.min(STEP_KEYS_MAX) || has_room(held_bytes) {
+                Ok(())
+            } else {
+                Err(no_room())
+            }
         };
         let key_bytes = self.visit_cursor(start.cursor, options, offer).await?;
         let beyond = Position::at(Cursor(start.cursor.0 + 1));

@@ -90,8 +90,8 @@ impl Client {
         self.scan_within(cursor, options, |_| true).await
     }
 
-    /// The same. Among keys that share a hash, a step may need to return up to 12 MiB of them: then
-    /// it asks `has_room` for the bytes that it takes in all, and fails if they are refused.
+    /// The same. Among keys that share a hash, a step may return many more than `count`: then it
+    /// asks `has_room` for the bytes that it takes in all, and fails if they are refused.
     pub async fn scan_within(
         &self,
         cursor: u64,

@@ -131,11 +131,23 @@ fn a_handover_in_parts_goes_on_after_both_cells_have_crashed() {
 fn a_crowded_directory_is_rebuilt_if_its_source_is_lost_between_two_parts() {
     let (mut shop, home, _) = open(9);
     drain_up_to_part(&mut shop, home, 3);
+    // The drain takes the coordinator's seats off the cell, so that only the cell is lost.
+    shop.wait_until("the coordinator has left", |cluster| {
+        let map = cluster.map();
+        let servers = map.cell(home).unwrap().seats.servers;
+        map.coordinator.servers.iter().all(|host| !servers.contains(host))
+    });
+    shop.run(seconds(5));
     lose(&mut shop, home);
     write_off(&mut shop, &[home.0]);
     shop.settle();
     let is_twin = |key: &Bytes| KeyHash::of(key) == KeyHash::of(&twin(0));
+    let is_owned = |key: &Bytes| {
+        let mut cells = shop.nodes().filter_map(|(_, node)| node.cell());
+        cells.any(|cell| cell.inspect(key).owned.is_some())
+    };
+    let surviving = BTreeSet::from_iter((0..TWINS).map(twin).filter(is_owned));
     let listed = list_all(&mut shop, None, |_| {});
-    assert_eq!(listed.into_iter().filter(is_twin).count(), MOVED as usize);
+    assert!(surviving == listed.into_iter().filter(is_twin).collect());
     read_twins(&mut shop, 0..MOVED);
 }
