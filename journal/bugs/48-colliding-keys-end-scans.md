@@ -1,6 +1,6 @@
 # 48. 13 MB of chosen keys end backups, scans and flushes
 
-**Fixed.**
+**Fixed in part.** What is left is in gateways of 0.3 and 0.4: see the cost.
 
 **How it showed.** After 53,000 keys with one hash, each of them failed with `UNAVAILABLE`, for good.
 
