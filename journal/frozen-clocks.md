@@ -32,13 +32,20 @@ Neither argument reads a clock. Renewals, and pings beside 0.3, are told apart b
 **During an upgrade** the same messages do. A read of 0.4 gets a check, and only `--trust-clocks` needs format 7: below it, servers and mirrors check all the same. 0.3 knows no read checks, so at format 5
 followers send readers to the leader, which checks with a ping. An old *program* still trusts its own clock.
 
+## A whole cell that was frozen
+
+Its servers vouch for each other, though the cell may have been [written off](bugs/98-frozen-written-off-cell-serves.md) meanwhile. By the argument above, word from outside must reach the request after it began.
+So two servers of one other cell *countersign*: their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
+
+The question goes out beside the read check, and all that wait share it. A write's reply waits likewise. The signers get no keys, and don't count in the fan-out. The coordinator has no part in it.
+
 ## What else rests on clocks
 
 | what | when a clock stands still |
 |---|---|
 | writes, moves, `WATCH`, a script's result | They are judged in the log, so no clock matters. A script's snapshot is a read. |
 | the move budget | A permit cools by the coordinator's clock, which is then slow, so fewer items move. |
-| the roll call | **Not cured.** A pass runs by its holder's clock, so a cell that was frozen and written off [serves for up to 8 s](bugs/98-frozen-written-off-cell-serves.md). A leader vouches for another cell only after a check, unless the asker runs 0.4. |
+| the roll call | A pass runs by its holder's clock, so answers are also countersigned. A leader vouches for another cell only after a check, unless the asker runs 0.4. |
 | rejoining | An empty disk relies on a peer that says it leads. So a leader says that only after a check, or beside an exclusion, which rules out a successor (`replica/src/replica/lead_proofs.rs`). |
 | expiry | A leader whose time of day is behind expires keys late, as with any wrong clock. |
 | `huddle status` and the dashboard | A thawed coordinator's leader may show its old figures for one lease. |

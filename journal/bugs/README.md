@@ -103,7 +103,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
-| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **open** |
+| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |

@@ -14,6 +14,7 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
 
 use crate::CellConfig;
+use crate::countersigns::Countersigns;
 use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     outputs: VecDeque<Output>,
     pub fetching: Fetching,
     pub space: Space,
+    pub countersigns: Countersigns,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -51,6 +53,7 @@ impl Context {
             outputs: VecDeque::new(),
             fetching: Fetching::default(),
             space: Space::default(),
+            countersigns: Countersigns::new(config.seed),
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,

@@ -8,9 +8,9 @@ use huddle_wire::coordination::Report;
 use huddle_wire::recovery::Override;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
-use crate::Cell;
 use crate::proposal::Purpose;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
+use crate::{Cell, Countersigns};
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -72,6 +72,16 @@ impl Cell {
     /// Whether the map has given up this replica's history, for that of a later override.
     pub fn is_left_behind(&self) -> bool {
         self.context.replica.override_count() < self.context.map.losses.override_count(self.id())
+    }
+
+    /// The rounds in which another cell countersigns this one's answers.
+    pub fn countersigns(&self) -> &Countersigns {
+        &self.context.countersigns
+    }
+
+    /// The same, to act on.
+    pub fn countersigns_mut(&mut self) -> &mut Countersigns {
+        &mut self.context.countersigns
     }
 
     /// Whether the log has begun a recovery that the map lacks.

@@ -87,6 +87,7 @@ mod applying;
 mod backlog;
 mod context;
 mod copies;
+mod countersigns;
 mod evidence;
 mod expiry;
 mod feed;
@@ -117,12 +118,14 @@ use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
+use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::{CellId, Map, ServerId, Time, WallClock};
 
 use backlog::Backlog;
 use context::Context;
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
+pub use countersigns::Countersigns;
 use expiry::Expiry;
 use feed::Feed;
 pub use inspect::Inspection;
@@ -203,6 +206,9 @@ impl Cell {
         // Before 0.5 no recovery could take from it what it had given to another cell.
         let has_others = map.live_cells().nth(1).is_some();
         self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
+        let started = map.live_cells().filter(|(_, entry)| !entry.is_being_added()).count();
+        let is_needed = map.format_version.is_at_least_0_5() && vouchers_needed(started) > 0;
+        self.context.countersigns.set_needed(is_needed);
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);

@@ -75,6 +75,11 @@ impl RollCall {
         }
     }
 
+    /// Whether the operator's override still stands in for other cells.
+    pub fn is_overridden(&self) -> bool {
+        self.is_overridden
+    }
+
     pub fn has_pass(&self, now: Time) -> bool {
         now < self.pass_until
     }

@@ -62,6 +62,10 @@ pub enum PeerMessage {
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
     /// The answer to that `nonce`. From 0.5.
     MapVersion { map_version: u64, nonce: u64 },
+    /// Is `cell`, in the history that has had so many overrides, still in the map? From 0.5.
+    AskCountersign { cell: CellId, overrides: u64, round: u64 },
+    /// It is. From a server of the same cell, this says that another cell has said so. From 0.5.
+    Countersign { cell: CellId, round: u64 },
 }
 
 impl PeerMessage {

@@ -59,6 +59,8 @@ struct Waiting {
     question: Question,
     bytes: usize,
     check: ReadCheck,
+    /// The round in which another cell must countersign.
+    round: u64,
     since: Time,
     /// When to ask the peers again, or give up.
     until: Time,
@@ -118,6 +120,7 @@ impl Reading<'_> {
                     question,
                     bytes,
                     check,
+                    round: self.context.countersigns.request(),
                     since,
                     until,
                 });
@@ -136,8 +139,9 @@ impl Reading<'_> {
         self.unchecked.answered_bytes = 0;
         while let Some(waiting) = self.unchecked.questions.front_mut() {
             let replica = &mut self.context.replica;
-            let (has_passed, is_lead_confirmed) =
-                (replica.has_passed(waiting.check), replica.has_confirmed_lead(waiting.check));
+            let has_passed =
+                replica.has_passed(waiting.check) && self.context.countersigns.has(waiting.round);
+            let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
             if has_passed && self.unchecked.answered_bytes >= TURN_BYTES_MAX {
                 waiting.until = now;
                 return;

@@ -2,9 +2,10 @@
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
 //! `mirroring`, `relaying` and `vouching` connect the mirror, the relay and the roll call, and
-//! `status` only looks.
+//! `status` only looks. `countersigning` gets another cell's word for each answer.
 //! A message that the server addresses to itself never leaves it.
 
+mod countersigning;
 mod milestones;
 mod mirroring;
 mod peers;
@@ -22,12 +23,14 @@ use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
 use huddle_router::Mirror;
 use huddle_wire::coordination::Report;
+use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
 use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::countersigning::Countersigning;
 use self::milestones::Milestones;
 use self::mirroring::Holders;
 use self::vouching::UnansweredCall;
@@ -57,6 +60,7 @@ pub struct Node {
     /// At most one of each server.
     unanswered_calls: BTreeMap<ServerId, UnansweredCall>,
     fence: Fence,
+    countersigning: Countersigning,
     witnesses: Witnesses,
     milestones: Milestones,
     mirror: Mirror,
@@ -91,6 +95,7 @@ impl Node {
             roll_call,
             unanswered_calls: BTreeMap::new(),
             fence: Fence::default(),
+            countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
             milestones,
             relay: Relay::default(),
@@ -139,6 +144,7 @@ impl Node {
             self.advance_cell(now);
             self.advance_roll_call(now);
             self.advance_mirror(now);
+            self.advance_countersigning(now);
             self.advance_relaying(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
@@ -146,7 +152,8 @@ impl Node {
             }
         }
         self.replicas.note_caught_up();
-        if let Some(stopping) = self.stopping.as_mut().filter(|_| self.replicas.have_resigned()) {
+        let is_done = || self.replicas.have_resigned() && !self.countersigning.holds_replies();
+        if let Some(stopping) = self.stopping.as_mut().filter(|_| is_done()) {
             stopping.note_resigned(now);
         }
     }
@@ -164,6 +171,7 @@ impl Node {
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
             self.cell().map(|_| self.roll_call.poll_timeout()),
+            self.countersigning_timeout(),
             self.witnesses.poll_timeout(),
             Some(self.mirror.poll_timeout()),
             self.relay.poll_timeout(),
@@ -241,7 +249,11 @@ impl Node {
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();
+        let seated = self.cell().map(Cell::id);
         self.replicas.follow_map(now, &self.membership);
+        if seated != self.cell().map(Cell::id) {
+            self.restart_countersigning();
+        }
         if self.stopping.is_some() {
             self.replicas.resign(now);
         }
@@ -292,6 +304,9 @@ impl Node {
                     PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
+                Some(Output::Reply(to, reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
+                    self.send_outcome(to, reply);
+                }
                 output => self.outputs.extend(output),
             }
         }

@@ -138,6 +138,10 @@ impl Node {
             PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
             }
+            PeerMessage::AskCountersign { cell, overrides, round } => {
+                self.countersign(from, cell, overrides, round);
+            }
+            PeerMessage::Countersign { cell, round } => self.handle_countersign(from, cell, round),
             PeerMessage::SharedPass { cell, nonce, left } => {
                 self.handle_shared_pass(now, (cell, nonce), left);
             }

@@ -24,6 +24,9 @@ impl Node {
         if let Some(stopping) = self.stopping.as_mut().filter(|_| is_write) {
             stopping.note_write(now);
         }
+        if is_write {
+            self.note_write_for_countersign();
+        }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         if let Some(seat) = self.serving_seat(now).filter(|seat| seat.id == request.cell) {
             if let RequestBody::Mirror(read) = request.body {

@@ -226,6 +226,18 @@ fn a_server_that_reaches_only_its_own_cell_goes_on_serving() {
 }
 
 #[test]
+fn a_leader_that_reaches_only_its_own_cell_has_a_peer_get_its_answers_countersigned() {
+    let mut shop = Shop::open(9, 9);
+    let leader = ServerId(shop.leader_of(CellId(2)).unwrap());
+    shop.loses = Box::new(move |packet| match *packet {
+        Packet::Peer { from, to, .. } => from.max(to) == leader && from.min(to).0 < 6,
+        _ => false,
+    });
+    shop.trade_for(seconds(12));
+    assert_eq!(shop.leader_of(CellId(2)), Some(leader.0));
+}
+
+#[test]
 fn a_large_cluster_serves_soon_after_a_cold_start() {
     let mut shop = Shop::open(30, 30);
     (0..30).for_each(|server| shop.kill(server));

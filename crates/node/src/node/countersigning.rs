@@ -1,0 +1,193 @@
+//! Keeps a cell that was frozen with its clocks, and written off, from answering when it thaws.
+//!
+//! Its passes still seem to hold, and its servers vouch for each other. So before a server answers
+//! a request, two servers of another cell must *countersign*: say, after the request arrived, that
+//! their maps still have this cell and its history. A recovery gets past its first step only once
+//! two servers of every cell have the map that begins it, so one of any two would refuse.
+//!
+//! The question goes out beside the read check or the log's sync, and all waiting requests share
+//! it. A server that reaches no other cell has a peer ask for it. With two cells nobody is asked,
+//! since each must serve while the other is down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_wire::data::{Reply, ReplyBody};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{CellId, ConnectionId, Group, Map, ServerId, Time};
+
+use super::Node;
+
+/// A round that is unanswered for this long is followed by a wider one. Guessed: less than a
+/// router's shortest hedge.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// How many other cells a wider round asks. Guessed.
+const RETRY_CELLS: usize = 2;
+/// A write's outcome is reported as unknown after this long. Derived: as long as a read may wait.
+const HOLD_MAX: Duration = Duration::from_millis(600);
+/// Or when so many wait behind it. Guessed: more than a leader has in flight.
+const HELD_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Countersigning {
+    retry_at: Time,
+    retries: usize,
+    /// The two that signed last, who are asked first.
+    signers: Option<[ServerId; 2]>,
+    /// Whether a peer was quicker than any of those.
+    needs_peers: bool,
+    /// Of each other cell, the server that has answered the latest round, and that round.
+    first_answers: BTreeMap<CellId, (ServerId, u64)>,
+    /// The round that each peer has asked about, and this server's own that will answer it.
+    relayed: BTreeMap<ServerId, (u64, u64)>,
+    /// The round that the last write must wait for.
+    writes_round: u64,
+    /// Writes' replies, oldest first, each with its round and its deadline.
+    held: VecDeque<(u64, Time, ConnectionId, Reply)>,
+}
+
+impl Countersigning {
+    pub fn holds_replies(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Whom to ask. Servers start with different cells and seats, which spreads the work.
+    fn choose(&mut self, map: &Map, me: ServerId, cell: CellId, is_retry: bool) -> Vec<ServerId> {
+        self.retries += usize::from(is_retry);
+        let mut asked = Vec::from_iter(self.signers.into_iter().flatten());
+        if is_retry || asked.is_empty() {
+            let others = map.live_cells().filter(|(id, it)| *id != cell && !it.is_being_added());
+            let others = Vec::from_iter(others.map(|(_, entry)| entry.seats.servers));
+            let first = me.0 as usize + self.retries * RETRY_CELLS;
+            let cells = (first..).take(RETRY_CELLS.min(others.len()));
+            asked.extend(cells.flat_map(|it| others[it % others.len()]));
+        }
+        let own = map.cell(cell).filter(|_| is_retry || self.needs_peers);
+        asked.extend(own.into_iter().flat_map(|it| it.seats.servers).filter(|&it| it != me));
+        asked.sort_unstable();
+        asked.dedup();
+        asked
+    }
+}
+
+impl Node {
+    pub(super) fn note_write_for_countersign(&mut self) {
+        if let Some(cell) = self.cell_mut() {
+            self.countersigning.writes_round = cell.countersigns_mut().request();
+        }
+    }
+
+    /// Queues the reply to a write, or holds it until its round is signed.
+    pub(super) fn send_outcome(&mut self, connection: ConnectionId, reply: Reply) {
+        let (round, until) = (self.countersigning.writes_round, self.advanced_at + HOLD_MAX);
+        self.countersigning.held.push_back((round, until, connection, reply));
+        self.release_outcomes();
+    }
+
+    /// Call it when the seat has changed: each replica numbers its own rounds.
+    pub(super) fn restart_countersigning(&mut self) {
+        for (.., connection, reply) in std::mem::take(&mut self.countersigning).held {
+            let reply = Reply { body: ReplyBody::Unknown, ..reply };
+            self.outputs.push_back(Output::Reply(connection, reply));
+        }
+    }
+
+    fn release_outcomes(&mut self) {
+        while let Some(&(round, until, ..)) = self.countersigning.held.front() {
+            let is_signed = self.cell().is_some_and(|it| it.countersigns().has(round));
+            let held = &mut self.countersigning.held;
+            if !is_signed && self.advanced_at < until && held.len() <= HELD_MAX {
+                return;
+            }
+            let (.., connection, mut reply) = held.pop_front().expect("it is at the front");
+            if !is_signed {
+                reply.body = ReplyBody::Unknown;
+            }
+            self.outputs.push_back(Output::Reply(connection, reply));
+        }
+    }
+
+    pub(super) fn advance_countersigning(&mut self, now: Time) {
+        self.ask_for_countersign(now);
+        self.release_outcomes();
+        let Some(seat) = &self.replicas.seat else { return };
+        let (cell, rounds) = (seat.id, seat.cell.countersigns());
+        let signed = self.countersigning.relayed.extract_if(.., |_, (_, own)| rounds.has(*own));
+        for (peer, (round, _)) in Vec::from_iter(signed) {
+            self.send(peer, PeerMessage::Countersign { cell, round });
+        }
+    }
+
+    pub(super) fn countersigning_timeout(&self) -> Option<Time> {
+        let is_wanted = self.cell().is_some_and(|it| it.countersigns().is_wanted());
+        let retry_at = is_wanted.then_some(self.countersigning.retry_at);
+        let retry_at = retry_at.filter(|_| !self.awaits_roll_call());
+        retry_at.into_iter().chain(self.countersigning.held.front().map(|it| it.1)).min()
+    }
+
+    fn ask_for_countersign(&mut self, now: Time) {
+        let me = self.id();
+        let Some((seat, map)) = self.replicas.seat.as_mut().zip(self.membership.map()) else {
+            return;
+        };
+        let (cell, overrides) = (seat.id, seat.cell.replica().override_count());
+        let (rounds, state) = (seat.cell.countersigns_mut(), &mut self.countersigning);
+        let is_retry = rounds.is_under_way();
+        if !rounds.is_wanted()
+            || (is_retry && now < state.retry_at)
+            || !self.roll_call.has_pass(now)
+        {
+            return;
+        }
+        let round = rounds.begin();
+        state.retry_at = now + RETRY_AFTER;
+        if self.roll_call.is_overridden() {
+            rounds.sign(round);
+            return self.advance_cell(now);
+        }
+        for to in state.choose(map, me, cell, is_retry) {
+            self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
+        }
+    }
+
+    /// An old disk has an old map, so it signs only once it has rejoined.
+    pub(super) fn countersign(&mut self, from: ServerId, cell: CellId, overrides: u64, round: u64) {
+        let Some((seat, map)) = self.replicas.seat.as_mut().zip(self.membership.map()) else {
+            return;
+        };
+        let Some(seats) = map.seats(Group::Cell(cell)) else { return };
+        let is_given_up = overrides < map.losses.override_count(cell);
+        if is_given_up || !seat.cell.replica().joined() || seat.cell.is_left_behind() {
+            return;
+        }
+        if seat.id != cell {
+            self.send(from, PeerMessage::Countersign { cell, round });
+        } else if seats.servers.contains(&from) {
+            // The first is kept, or a slow round would never be in time for any.
+            let own = seat.cell.countersigns_mut().request();
+            self.countersigning.relayed.entry(from).or_insert((round, own));
+        }
+    }
+
+    pub(super) fn handle_countersign(&mut self, from: ServerId, cell: CellId, round: u64) {
+        let Some((seat, map)) = self.replicas.seat.as_mut().zip(self.membership.map()) else {
+            return;
+        };
+        let (rounds, state) = (seat.cell.countersigns_mut(), &mut self.countersigning);
+        if seat.id != cell || !rounds.awaits(round) {
+            return;
+        }
+        let Some(theirs) = map.cell_of(from) else { return };
+        if theirs == cell {
+            state.needs_peers = rounds.sign(round);
+            return;
+        }
+        let (first, its_round) = *state.first_answers.entry(theirs).or_insert((from, round));
+        if round >= its_round {
+            state.first_answers.insert(theirs, (from, round));
+        }
+        if first != from && rounds.sign(round.min(its_round)) {
+            (state.signers, state.needs_peers) = (Some([first, from]), false);
+        }
+    }
+}
