@@ -1,13 +1,17 @@
 # 78. Two audit scenarios find a loud set uncopied
 
-**Open.**
+**Fixed in part.**
 
-**How it showed.** `loud_sets` and `loud_sets_limited` sometimes count only the six hot keys' copies.
+**How it showed.** `loud_sets` and `loud_sets_limited` sometimes counted only the six hot keys' copies.
 
-**Cause.** Their sets seem not to be loud by the router's rule, so that a review drops their copies.
+**Cause.** The scenarios were wrong. Each of their two sets had 30% of the queries, which is loud by the router's rule only once the mean server is 13% busy.
+Their servers were a few per cent busy, and a fixed read limit makes nothing loud. So the copies rested on advice, which a review rightly dropped.
 
-**Fix.** None yet. An idea: replace the scenarios with ones in which the set really is loud.
+**Fix.** The noise now reads both sets together in 75% of its queries, and readers without copies keep the servers busy. That is loud from 7%.
+The demand for copies, the writers and the faults are unchanged. The program is too.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): the audit's `loud_sets`, the audit's `loud_sets_limited`. It shows the bug only now and then.
+Both passed, with 40 and 19 copies. But that machine was full of other work, and the cells were only just 7% busy. They haven't run on an idle one.
 
-**Cost.** None so far.
+**Test.** The two scenarios. They stay expected to fail now and then, in [the list of cases](../../checks/faults/bugs.txt): a machine that gives their servers less than one core in all can still fail them. They then say how busy the cells were.
+
+**Cost.** None.

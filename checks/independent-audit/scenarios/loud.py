@@ -27,6 +27,11 @@ def query(rng):
     return rng.choice(LOUD) if rng.random() < 0.6 else rng.choice(SETS[2:]) + rng.sample(HOT, 3)
 
 
+def loud_query(rng):
+    """By the router's rule, a set with this share is loud in four cells once the mean server is 7% busy."""
+    return sum(LOUD, []) if rng.random() < 0.75 else rng.choice(SETS[2:]) + rng.sample(HOT, 3)
+
+
 def listener(client, gateway, rng):
     client.call(gateway(), "MGET", *rng.choice([query(rng), rng.sample(WRITTEN, 2), rng.sample(HOT, 1)]))
     time.sleep(0.01)
@@ -76,7 +81,7 @@ def expire(client, gateway, key):
 
 
 @contextlib.contextmanager
-def loudness(run, *bench_arguments, is_scripted=True):
+def loudness(run, *bench_arguments, is_scripted=True, query=query):
     write_all(run, Client(run.record, "starter"), sum(SETS, HOT), 200)
     editors = [editor(run, WRITTEN[n::3], is_scripted) for n in range(3)]
     queries = [query(run.rng) for _ in range(2000)]
@@ -146,14 +151,18 @@ FAULTS = [
 def loud_sets(run, *arguments):
     """With default options, holders, leaders and followers fail while copies are taken and rewritten."""
     start(run, *arguments)
-    with counting(run, run.cluster.gateways, *COPIES, at_least=100), loudness(run):
+    # Nothing is loud in an idle cluster, so readers without copies keep the servers' two cores busy.
+    burden = noise(run, SETS[2:], run.cluster.gateways[:1], "--direct", "--copies", 0, "--clients", 16)
+    with counting(run, run.cluster.gateways, *COPIES, at_least=100), burden, loudness(run, query=loud_query):
+        cells = run.cluster.status()["cells"]
+        run.counts["mean cell, per cent"] = busy = round(100 * sum(it["utilization"] or 0 for it in cells) / len(cells))
         run.counts["copies before the faults"] = held = run.cluster.gateways[0].metric("huddle_copies")
-        run.expect("a loud set was really copied", held > len(HOT), f"{held} copies")
+        run.expect("a loud set was really copied", held > len(HOT), f"{held} copies, with cells {busy}% busy")
         run.inflict_all(FAULTS)
 
 
 def loud_sets_limited(run):
-    """The same under a fixed read limit, so that loud sets are copied and shed however busy the machine is."""
+    """The same under a fixed read limit, so that loud sets are also shed."""
     loud_sets(run, "--read-limit", 3000)
 
 
