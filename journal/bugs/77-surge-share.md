@@ -21,10 +21,13 @@
 4. No review begins while moves are paused, or queries have waited 0.1 s for their turn.
 5. The library's spell ends after 0.5 s without a refusal. No step of sampling begins after 120 ms.
 
-Before, 4 of 2,194 surges were answered at under 80%, and 17 at under 85%. Afterwards, the worst of 711 new ones was 86%, and none of 3,000 further seeds failed.
+Before, 4 of 2,194 surges were answered at under 80%, and 17 at under 85%. Afterwards, the worst of 711 new ones was 86%, and none of 3,800 further seeds missed the 80% or recovered late.
 The worst that we found while tuning still get only 84%, so a rarer failure can't be ruled out.
 
     cargo run --profile checked -p huddle-fault-sim -- --surges --first 700000 --seeds 3000
+
+One of those, 703143 at `fe5363a`, failed as "a surge caused an election". There an operator's `replace` came just before the surge, and a second change of seats followed during it.
+The check compares each server's term, so it takes a server that leaves or joins a cell for an election. We haven't changed the check.
 
 **Test.** `crates/router/tests/scenarios/surging.rs`, and `no_copy_is_given_up_for_a_review_while_moves_are_paused`. The check of surges is unchanged.
 
