@@ -378,3 +378,18 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     let now = shop.now;
     assert!(shop.node(5).waits(now)[0].contains("keeps its disk"));
 }
+
+// Expected to fail: bug 106. Only a peer's answer lets a server invite, and both peers are empty.
+#[test]
+#[should_panic(expected = "waited in vain until every running server is ready")]
+fn a_restarted_holder_invites_an_emptied_peer_and_an_emptied_successor() {
+    let mut shop = Shop::open(4, 3);
+    shop.kill(1);
+    shop.run(seconds(10));
+    shop.wipe(3);
+    shop.order(Order::Replace(ServerId(1))).unwrap();
+    shop.wipe(2);
+    shop.kill(0);
+    (0..4).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+}
