@@ -56,6 +56,17 @@ fn a_leader_that_routers_cannot_reach_hands_over() {
 
 #[test]
 fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it() {
+    lose_one_routers_packets(true);
+}
+
+// Expected to fail: bug 74. Only the leader's kernel sees that replies are lost.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn and_so_does_one_whose_replies_are_lost() {
+    lose_one_routers_packets(false);
+}
+
+fn lose_one_routers_packets(does_router_see_it: bool) {
     let mut shop = Shop::open(6, 6);
     let (leader, key) = (shop.leader_of(CELL).unwrap(), key(shop.native_of(CELL)));
     cut_from_router(&mut shop, leader, &[Port::Data]);
@@ -65,7 +76,9 @@ fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reac
         let (now, body) = (shop.now, RequestBody::Read(Read::witness(RouterId(0))));
         let other_routers = Request { id: RequestId(1), cell: CELL, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
-        shop.router().handle_lost_packets(now, ServerId(leader));
+        if does_router_see_it {
+            shop.router().handle_lost_packets(now, ServerId(leader));
+        }
         shop.step();
         assert!(now - began < seconds(2), "it still leads");
     }
