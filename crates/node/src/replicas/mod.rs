@@ -63,6 +63,8 @@ pub(crate) struct Replicas {
     had_map: bool,
     /// The seats that it gained during an upgrade, with their generations, until it has caught up.
     new_seats: BTreeMap<Group, u64>,
+    /// Whether it started with disks, which may be a backup.
+    had_disks: bool,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
@@ -90,6 +92,7 @@ impl Replicas {
             config,
             format_version: None,
             had_map: false,
+            had_disks: !disks.is_empty(),
             disks,
             overridden,
             sealed: None,
@@ -229,8 +232,12 @@ impl Replicas {
     }
 
     pub fn update_bootstrap(&mut self, membership: &Membership) {
+        // A revived coordinator may call the cell new. Only a start with lives then begins an era.
+        let has_lives = self.format_version.is_some_and(FormatVersion::is_at_least_0_5);
         let is_new = |seat: &Seat| {
-            membership.may_bootstrap(seat.id) && !self.has_history(Group::Cell(seat.id))
+            (has_lives || !self.had_disks)
+                && membership.may_bootstrap(seat.id)
+                && !self.has_history(Group::Cell(seat.id))
         };
         let is_new = self.seat.as_ref().is_some_and(is_new);
         if let Some(seat) = &mut self.seat {

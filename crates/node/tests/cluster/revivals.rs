@@ -1,18 +1,20 @@
 //! A restored backup meets a former member whose folder was emptied, and which has so forgotten that it
 //! was replaced. The two must not go on as their old group.
 
+use std::time::Duration;
+
 use huddle_node::memory_folder::Folder;
-use huddle_router::{Found, Options, Want};
+use huddle_router::{Change, Found, Options, Want};
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
 
-use crate::harness::Packet;
+use crate::harness::{Cluster, Packet};
 use crate::seconds;
-use crate::shop::{ITEMS, Shop};
+use crate::shop::{ITEMS, Shop, hashed, key};
 
-fn back_up(shop: &Shop, server: u32) -> Folder {
+fn back_up(shop: &Cluster, server: u32) -> Folder {
     let folder = shop.servers[server as usize].folder.borrow();
     let mut backup = Folder::default();
     (backup.affiliation, backup.format_version) = (folder.affiliation, folder.format_version);
@@ -96,6 +98,42 @@ fn a_backup_from_before_any_spare_was_added_meets_two_former_members() {
     replace(&mut shop, 2);
     shop.write(ITEMS);
     assert_nothing_old_is_served(&mut shop, backup, &[0, 1, 2]);
+}
+
+#[test]
+fn a_disk_of_a_cell_that_an_old_group_started_anew_stops_when_it_meets_the_successors() {
+    let mut cluster = Cluster::unfounded(3, 3, hashed());
+    cluster.wait_until("there is a map", |it| {
+        it.init(Duration::ZERO);
+        it.nodes().all(|(_, node)| node.map().is_some())
+    });
+    let backups = [0, 1].map(|server| back_up(&cluster, server));
+    cluster.found();
+    let mut shop = Shop::stock(cluster);
+    for spare in [3, 4] {
+        shop.servers.push(Default::default());
+        shop.start(spare);
+    }
+    shop.run(seconds(3));
+    replace(&mut shop, 1);
+    replace(&mut shop, 2);
+    shop.write(ITEMS);
+
+    // Bug 3: the old group goes on, and saves a write.
+    (0..5).for_each(|server| shop.kill(server));
+    shop.wipe(2);
+    for (server, backup) in backups.into_iter().enumerate() {
+        shop.servers[server].folder.replace(backup);
+    }
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(10));
+    shop.restart_router(Options::default());
+    shop.change(vec![Change::set(key(0), "forked")]);
+
+    (3..5).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    let has_joined = shop.node(0).cell().unwrap().replica().joined();
+    assert!(!has_joined, "the old group's disk takes part");
 }
 
 #[test]
