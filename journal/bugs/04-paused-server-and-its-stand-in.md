@@ -12,6 +12,9 @@ A superseded one is found out by its changed tokens, also beside peers that have
 Still open: a machine that itself runs 0.4 or 0.3 does none of this. If it is one of the two, it takes any new token and votes. Its peers of 0.5 can't tell its hello from one after a late message.
 The simulation's old builds are the present code, so only `paused_server_returns_beside_its_successor`, run on 0.4, shows that.
 
+Also open, with two machines of 0.5 below format 7: the first rejoins on its partner's word alone, while the excluded third is being readmitted and still follows the stand-in.
+The simulation lost a write so at `7d0fe7e`, with `--wide --repairs --first 1409810`.
+
 **Test.** In `crates/replica/tests/group`: `stand_ins::`, in formats 5 to 7, and the seeded `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
 
 **Cost.** A start takes one more round trip, and one more sync at each peer. Format 7 adds a claim and a longer welcome. During an upgrade, a server that hears no peer for 2.4 s rejoins if a peer has restarted meanwhile.

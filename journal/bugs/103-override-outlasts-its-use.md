@@ -8,7 +8,8 @@ They elected a leader, and saved writes. Then one came back with an old disk whi
 **Cause.** The override lapsed only when its own replica could read. Two peers that have both used it can serve without that one.
 
 **Fix.** Once both peers have been offered the override, no later process of either is (`crates/replica/src/replica/overriding.rs`).
+It also lapses when a replica that has joined learns that a stand-in has had its seat. A later seed lost writes that way.
 
-**Test.** `an_override_that_both_peers_have_used_does_not_act_again`, in `crates/replica/tests/group/rejoining.rs`.
+**Test.** `an_override_that_both_peers_have_used_does_not_act_again` and `an_override_lapses_when_a_stand_in_has_had_the_seat`, in `crates/replica/tests/group/rejoining.rs`.
 
 **Cost.** A new wait. If both peers restart before either has caught up, the operator must give the override again.

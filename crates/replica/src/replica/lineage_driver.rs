@@ -96,6 +96,8 @@ impl Replica {
         let must_rejoin = (is_superseded || missed.is_some()) && has_begun && self.is_seated();
         if must_rejoin {
             probe::hit("replica: it has been left behind, and rejoins");
+            // The operator vouched for this disk before another machine had its seat.
+            self.config.trust_own_disk &= !(is_superseded && self.joined());
             self.adopt_exclusions(records);
             self.begin_incarnation();
         }

@@ -204,6 +204,27 @@ fn an_override_that_both_peers_have_used_does_not_act_again() {
 }
 
 #[test]
+fn an_override_lapses_when_a_stand_in_has_had_the_seat() {
+    let mut group = Group::started();
+    group.write(5);
+    group.run(1000);
+    [1, 2].into_iter().for_each(|server| group.wipe(server));
+    group.servers[0].config.trust_own_disk = true;
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("all join", |it| (0..3).all(|server| it.joined(server)));
+    group.start_stand_in(0);
+    group.settle();
+    group.isolate(2);
+    group.write(5);
+
+    group.crash(1);
+    group.swap_machines(0);
+    group.heal();
+    group.run(10_000);
+    assert!(!group.joined(0));
+}
+
+#[test]
 fn a_spare_takes_the_seat_of_a_leader_that_still_runs() {
     let mut group = Group::started();
     group.write(300);
