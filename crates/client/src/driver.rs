@@ -40,6 +40,7 @@ pub(crate) enum Call {
     Project(Vec<(Bytes, Projection)>, Want, usize, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
     List(List, Caller<Option<Page>>),
+    MakeWay,
 }
 
 /// How long a call waits for the cluster.
@@ -167,6 +168,10 @@ impl Driver {
                 }
                 Call::Write(changes, caller) => {
                     register(self.router.write(now, changes), caller, &mut self.writers)
+                }
+                Call::MakeWay => {
+                    self.router.make_way(now);
+                    None
                 }
             };
             if let Some(ticket) = ticket.filter(|_| is_hasty) {

@@ -143,6 +143,12 @@ impl Client {
         Self { patience: Patience { follows: ended_by, ..self.patience }, ..self }
     }
 
+    /// Lets this client's calls of many keys give up those in a cell that is down or has long been silent. It is
+    /// for a caller who needs their memory, and who repeats this while that lasts.
+    pub fn make_way(&self) {
+        let _it_may_be_busy = self.inner.task.calls.try_send((Call::MakeWay, Patience::default()));
+    }
+
     /// The latest value of each key; none where it is known to be absent. A key that holds
     /// anything but a string is an error.
     pub async fn fetch(&self, keys: Vec<Bytes>) -> Result<Fetched, Error> {

@@ -2,7 +2,7 @@
 //!
 //! A caller whose pipeline has already waited out one deadline makes its later operations *hasty*. They
 //! give up their keys in such a cell at once, or each would wait out another. Other operations are
-//! never cut short, so the router notices when the cell is back.
+//! not cut short, so the router notices when the cell is back. Only wide ones are, while others wait for their memory.
 
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ const SILENCE_DIVISOR: u32 = 2;
 /// A cell that takes no writes may still answer reads. It gets one part in this many of a deadline to
 /// show that. Derived: by default, enough for two hedges.
 const TRIAL_DIVISOR: u32 = 10;
+/// While others wait for memory, a cell counts as down once it has answered no read for one part in this
+/// many of a deadline. Derived: they wait for half of one.
+const PRESSED_SILENCE_DIVISOR: u32 = 3;
 
 /// What is asked of a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +51,15 @@ impl Outages {
     pub fn note_miss(&mut self, now: Time, cell: CellId, service: Service) {
         if self.is_silent(now, cell, service) {
             self.record_mut(cell, service).down_until = now + self.deadline;
+        }
+    }
+
+    /// A query that began at `began_at` still waits for `cell`, while others wait for its memory.
+    pub fn note_holdup(&mut self, now: Time, began_at: Time, cell: CellId) {
+        if now - began_at >= self.deadline / TRIAL_DIVISOR
+            && self.silence(now, cell, Service::Reads) >= self.deadline / PRESSED_SILENCE_DIVISOR
+        {
+            self.record_mut(cell, Service::Reads).down_until = now + self.deadline;
         }
     }
 

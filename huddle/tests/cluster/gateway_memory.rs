@@ -105,6 +105,27 @@ fn the_results_of_writes_dont_pile_up_behind_a_silent_cell() {
 }
 
 #[test]
+fn wide_queries_that_wait_for_a_silent_cell_make_way_for_one_that_doesnt_need_it() {
+    let cluster = TestCluster::start_with(6, |options, _| {
+        let args = ["--buffer-bytes=33554432", "--deadline-ms=60000"];
+        options.gateway_args.extend(args.map(Into::into));
+    });
+    let mut talk = Talk::open(cluster.address());
+    let (well, lost): (Vec<_>, Vec<_>) = keys("k", 40)
+        .into_iter()
+        .partition(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")) == "*1 :0");
+    // One of these fills the pool.
+    let wide = |key| redis::cmd("EXISTS").arg(vec![key; 40_000]).get_packed_command();
+    let silent = silence_second_cell(&cluster);
+    let mut stranded = Talk::open(cluster.address());
+    stranded.send(wide(&lost[0]));
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    talk.send(wide(&well[0]));
+    assert_eq!(talk.reply(), ":0");
+    silent.iter().for_each(|&server| cluster.signal(server, Signal::CONT));
+}
+
+#[test]
 fn small_values_that_wait_for_a_silent_cell_dont_keep_the_buffers_of_large_replies() {
     let cluster = TestCluster::start_with(6, |options, _| {
         options.gateway_args.extend(["--deadline-ms=100000".into(), "--copies=0".into()]);

@@ -5,7 +5,9 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use huddle_client::Client;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::Connection;
@@ -24,7 +26,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     pub(super) async fn run_chunk(&mut self) -> Result<(), Greedy> {
         let (gateway, started) = (&self.worker.gateway, Instant::now());
         let held_bytes = self.held_bytes();
-        let verdict = gateway.work.admit(&self.queue, &self.reservation, held_bytes).await;
+        let make_way =
+            || gateway.clients.iter().filter_map(SetOnce::get).for_each(Client::make_way);
+        let verdict =
+            gateway.work.admit(&self.queue, &self.reservation, held_bytes, make_way).await;
         let is_refused = matches!(verdict, Verdict::Refuse);
         let answered = match verdict {
             Verdict::Run(admission) => self.run_admitted(admission, started).await?,

@@ -8,6 +8,7 @@
 //! 3. A smaller part goes into the connection's share of the [budget](crate::memory_budget). So commands of
 //!    very many keys, or ones that wait for a dead cell, keep no ordinary client out.
 //! 4. The first command waits for the pool, in the order of arrival, and is refused after half its deadline.
+//!    Meanwhile, those in the pool are asked to wait for no cell that is down.
 //!
 //! Walks over a whole database take long, so they have a pool of their own.
 //! Invariants: a connection holds no part of a pool while it waits for one, or for its client; and any one
@@ -17,12 +18,13 @@ mod estimate;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::failure::{Failure, name_keys};
 use crate::memory_budget::Reservation;
@@ -38,6 +40,8 @@ const FREE_BYTES_MAX: usize = 4 << 10;
 const SMALL_BYTES_MAX: usize = 256 << 10;
 /// A command waits for one part in this many of its deadline. Guessed: the rest is for the cluster.
 const WAIT_DIVISOR: u32 = 2;
+/// How often those in the pool are asked to make way, while some command waits. Guessed.
+const ASK_INTERVAL: Duration = Duration::from_millis(50);
 /// A refusal names no keys that take more than this, since its own size would be the trouble. Guessed.
 pub const NAMED_BYTES_MAX: usize = 1 << 20;
 
@@ -48,6 +52,7 @@ pub struct Work {
     commands: Pool,
     walks: Pool,
     deadline: Duration,
+    ask_at: Mutex<Instant>,
 }
 
 /// One permit is one byte.
@@ -78,15 +83,18 @@ pub struct Admission {
 impl Work {
     /// Both pools together take `bytes`.
     pub fn new(bytes: usize, deadline: Duration) -> Self {
-        Self { commands: Pool::new(bytes / 4 * 3), walks: Pool::new(bytes / 4), deadline }
+        let (commands, walks) = (Pool::new(bytes / 4 * 3), Pool::new(bytes / 4));
+        Self { commands, walks, deadline, ask_at: Instant::now().into() }
     }
 
     /// Finds room for some of `queue`. Its connection holds `held_bytes`, the queue included.
+    /// `make_way` asks the commands that are running to do so.
     pub async fn admit(
         &self,
         queue: &Queue,
         reservation: &Reservation<'_>,
         held_bytes: usize,
+        make_way: impl Fn(),
     ) -> Verdict {
         let (parsed_bytes, first_bytes) = (queue.parsed_bytes(), queue.first_work_bytes());
         let run = |steps_max, held_bytes, pooled: Option<_>, has_waited| {
@@ -133,10 +141,30 @@ impl Work {
         if !reservation.try_raise_to(held_bytes) {
             return Verdict::Refuse;
         }
-        match Box::pin(timeout(self.deadline / WAIT_DIVISOR, pool.take(first_bytes))).await {
+        let wait = async {
+            let mut permit = pin!(pool.take(first_bytes));
+            loop {
+                if !is_walk && self.is_time_to_ask() {
+                    make_way();
+                }
+                if let Ok(permit) = timeout(ASK_INTERVAL, &mut permit).await {
+                    return permit;
+                }
+            }
+        };
+        match Box::pin(timeout(self.deadline / WAIT_DIVISOR, wait)).await {
             Ok(permit) => run(1, held_bytes, Some(permit), true),
             Err(_) => Verdict::Refuse,
         }
+    }
+
+    fn is_time_to_ask(&self) -> bool {
+        let mut ask_at = self.ask_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_time = *ask_at <= Instant::now();
+        if is_time {
+            *ask_at = Instant::now() + ASK_INTERVAL;
+        }
+        is_time
     }
 }
 

@@ -20,7 +20,7 @@ fn wide() -> String {
 
 async fn admit(work: &Work, reservation: &Reservation<'_>, pipeline: &str) -> Option<Admission> {
     let queue = queue_of(pipeline);
-    match work.admit(&queue, reservation, queue.held_bytes()).await {
+    match work.admit(&queue, reservation, queue.held_bytes(), || {}).await {
         Verdict::Run(admission) => Some(admission),
         Verdict::Refuse => None,
         Verdict::Close => panic!("it was closed"),

@@ -58,6 +58,15 @@ impl Operation {
         self.search().is_hasty = true;
     }
 
+    /// As in [`Router::make_way`](crate::Router::make_way).
+    pub fn make_way(&mut self, now: Time, shared: &mut Shared) {
+        self.hasten();
+        let Self::Query(Query { search, .. }) = self else { return };
+        for key_search in search.per_key.iter().filter(|it| it.is_under_way()) {
+            shared.outages.note_holdup(now, search.began_at, key_search.cell);
+        }
+    }
+
     pub fn end_by(&mut self, deadline: Time) {
         let search = self.search();
         search.deadline = search.deadline.min(deadline);

@@ -14,6 +14,9 @@ use crate::operation::{Batch, Listing, Operation, Query};
 use crate::overload::WaitingQuery;
 use crate::{Change, OPERATION_KEYS_MAX, Output, Rejected, Ticket, Want};
 
+/// Operations of fewer keys never make way. Guessed: they hold next to no memory.
+const WIDE_KEYS_MIN: usize = 16;
+
 impl Router {
     /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
     pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
@@ -60,6 +63,14 @@ impl Router {
             operation.hasten();
         } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
             query.is_hasty = true;
+        }
+    }
+
+    /// Makes the operations of many keys [hasty](Self::hasten), and is quicker to take a cell that answers no
+    /// read for down. It is for a caller who has other commands waiting for the memory that those take.
+    pub fn make_way(&mut self, now: Time) {
+        for operation in self.operations.values_mut().filter(|it| it.len() >= WIDE_KEYS_MIN) {
+            operation.make_way(now, &mut self.shared);
         }
     }
 

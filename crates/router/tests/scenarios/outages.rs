@@ -68,6 +68,25 @@ fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
     assert_eq!(cluster.router.value_bytes(), 0);
 }
 
+#[test]
+fn wide_queries_make_way_once_it_has_been_silent_for_a_third_of_a_deadline() {
+    let (mut cluster, well, lost) = with_a_frozen_cell(plain());
+    let wide = [&well[..], std::slice::from_ref(&lost)].concat();
+    let (began, narrow) = (cluster.now, cluster.begin_read(&[lost], Want::Values));
+    let stranded = cluster.begin_read(&wide, Want::Values);
+    for is_holding in [true, false] {
+        cluster.wait(millis(550));
+        cluster.router.make_way(cluster.now);
+        cluster.wait(millis(50));
+        assert_eq!(cluster.router.value_bytes() > 0, is_holding);
+    }
+    let found = cluster.end_read(stranded).found;
+    assert_eq!(found.iter().filter(|it| **it == Found::Unreachable).count(), 1);
+    assert!(cluster.now - began < millis(1300));
+    cluster.paused.clear();
+    assert_ne!(cluster.end_read(narrow).found, [Found::Unreachable]);
+}
+
 /// Two queries that don't fit side by side. The first waits for a cell that is only slow. One that has a
 /// limit of its own can be asked again in parts.
 fn crowd_beside_a_slow_cell(bytes_max: [usize; 2]) -> [Answered; 2] {
