@@ -62,6 +62,26 @@ fn commands_of_very_many_keys_take_turns() {
 }
 
 #[test]
+fn large_writes_that_fit_in_the_buffers_are_not_refused() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        let args = ["--buffer-bytes=33554432", "--deadline-ms=100000"];
+        options.gateway_args.extend(args.map(Into::into));
+    });
+    wait_until("it takes writes", || Talk::open(cluster.address()).ask("SET k 1") == "+OK");
+    let request = redis::cmd("SET").arg("k").arg(vec![b'v'; 1_040_000]).get_packed_command();
+    // They all wait together for the cell. Idle clients make each one's share small.
+    let mut talks = Vec::from_iter((0..100).map(|_| Talk::open(cluster.address())));
+    (0..3).for_each(|server| cluster.signal(Process::Server(server), Signal::STOP));
+    talks[..26].iter_mut().for_each(|talk| talk.send(&request));
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    (0..3).for_each(|server| cluster.signal(Process::Server(server), Signal::CONT));
+    for talk in &mut talks[..26] {
+        let reply = talk.reply();
+        assert!(!reply.contains("gateway"), "{reply}");
+    }
+}
+
+#[test]
 fn copies_of_a_set_that_is_read_again_and_again_are_counted() {
     let cluster = start(3);
     add_members(&cluster, "set", 500);

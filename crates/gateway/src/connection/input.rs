@@ -90,6 +90,12 @@ impl Input {
         self.received_bytes - self.bytes.len() as u64
     }
 
+    /// How much of what has been parsed since `position` is in the buffer that [`Self::held_bytes`] counts.
+    pub fn kept_since(&self, position: u64) -> usize {
+        let parsed_bytes = self.allocated_bytes.saturating_sub(self.bytes.capacity());
+        parsed_bytes.min((self.position() - position) as usize)
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.allocated_bytes + self.parser.held_bytes()
     }

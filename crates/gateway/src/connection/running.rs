@@ -25,7 +25,9 @@ pub(super) enum Greedy {
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     pub(super) async fn run_chunk(&mut self) -> Result<(), Greedy> {
         let (gateway, started) = (&self.worker.gateway, Instant::now());
-        let held_bytes = self.held_bytes();
+        // The steps' arguments are still in the input's buffer, and both count them.
+        let shared_bytes = self.input.kept_since(self.queue.front_position());
+        let held_bytes = self.held_bytes() - shared_bytes.min(self.queue.parsed_bytes());
         let make_way =
             || gateway.clients.iter().filter_map(SetOnce::get).for_each(Client::make_way);
         let verdict =

@@ -138,7 +138,9 @@ impl Work {
                 return Verdict::Close;
             }
         }
-        if !reservation.try_raise_to(held_bytes) {
+        // A command of a few keys holds little more than it did unparsed, so the same rule is enough.
+        let is_narrow = !is_walk && first_bytes <= SMALL_BYTES_MAX;
+        if !(reservation.try_raise_to(held_bytes) || is_narrow && reservation.set(held_bytes)) {
             return Verdict::Refuse;
         }
         let wait = async {
