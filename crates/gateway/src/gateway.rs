@@ -9,7 +9,7 @@ use huddle_client::{Client, Error};
 use tokio::sync::{SetOnce, watch};
 
 use crate::Args;
-use crate::connection::Overload;
+use crate::connection::{Overload, Turnstile};
 use crate::info::LastClusterStats;
 use crate::memory_budget::Memory;
 use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
@@ -43,6 +43,7 @@ pub struct Gateway {
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
     pub thread_counters: Vec<ThreadCounters>,
+    turnstiles: Vec<Turnstile>,
     /// Why the last attempt to reach the cluster failed.
     pub seed_problem: watch::Sender<String>,
     pub last_cluster_stats: LastClusterStats,
@@ -81,6 +82,7 @@ impl Gateway {
             first_client: SetOnce::new(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
+            turnstiles: (0..args.thread_count()).map(|_| Turnstile::default()).collect(),
             seed_problem: watch::Sender::new("no seed has answered yet".into()),
             last_cluster_stats: LastClusterStats::default(),
             started_at: Instant::now(),
@@ -154,6 +156,10 @@ impl Drop for Running<'_> {
 impl Worker {
     pub fn counters(&self) -> &ThreadCounters {
         &self.gateway.thread_counters[self.index]
+    }
+
+    pub fn turnstile(&self) -> &Turnstile {
+        &self.gateway.turnstiles[self.index]
     }
 
     pub fn observe_query(&self, fanout: u32, took: Duration) {

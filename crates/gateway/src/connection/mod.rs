@@ -10,6 +10,7 @@ mod horizon;
 mod input;
 mod parsing;
 mod running;
+mod turnstile;
 
 use std::future::poll_fn;
 use std::io;
@@ -37,6 +38,7 @@ use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use running::Greedy;
+pub use turnstile::Turnstile;
 
 /// How long a client has to log in. Guessed.
 pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -185,6 +187,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     /// first case.
     async fn run_chunks(&mut self) -> io::Result<bool> {
         while self.may_run_chunk() {
+            if self.queue.is_empty() && self.worker.turnstile().applies_to(self.input.bytes.len()) {
+                if !self.reservation.set(self.held_bytes()) {
+                    Box::pin(self.close_for_memory()).await?;
+                    return Err(io::ErrorKind::OutOfMemory.into());
+                }
+                Box::pin(self.worker.turnstile().pass()).await;
+            }
             self.parse_ahead();
             self.setbacks.pass(self.queue.front_position());
             if self.queue.is_empty() {

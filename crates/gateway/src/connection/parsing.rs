@@ -62,6 +62,7 @@ impl<S> Connection<'_, S> {
                 Ok(Some(Command { name: None, .. })) => {}
                 Ok(Some(Command { name: Some(name), arguments })) => {
                     commands += 1;
+                    self.worker.turnstile().note_command(arguments.len());
                     self.activity.note_command(&self.session, &name, &arguments);
                     let Self { session, input, queue, worker, .. } = self;
                     session.interpret(&name, arguments, |mut step, held_bytes| {
