@@ -179,7 +179,8 @@ fn scripts_that_need_much_memory_take_turns() {
     let cluster = TestCluster::start_with(3, |options, _| {
         options.gateway_args.push("--deadline-ms=100000".into());
     });
-    let script = "local t = {} for i = 1, 400 do t[i] = i .. string.rep('v', 1e5) end return #t";
+    let script =
+        "local t, v = {}, string.rep('v', 1e5) for i = 1, 400 do t[i] = i .. v end return #t";
     let mut talk = Talk::open(cluster.address());
     talk.send(String::from_iter((0..16).map(|key| format!("EVAL \"{script}\" 1 {key}\r\n"))));
     (0..16).for_each(|_| assert_eq!(talk.reply(), ":400"));
