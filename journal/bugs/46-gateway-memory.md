@@ -27,3 +27,14 @@ These other ways were found, and closed:
 While the pool is full, a pipeline is sent in smaller parts, so its fan-out is higher. One command can read fewer wide sets. Scripts' items and replies have half the room that they had, so the guide's sum is the same.
 A script that needs over 12 MiB is begun up to three times, and such scripts run one at a time.
 While memory is short, a batch with large results ends early, and its other writes may be `UNKNOWN`. Values that wait are copied, and each buffer of a mebibyte is mapped anew. The cost in speed wasn't measured.
+
+**Review.** A review tried other commands from 20 to 3,000 clients: transactions with long replies, scripts with many arguments, repeated fields and ranges, and inline commands. With the default options
+the gateway stayed under 500 MiB. But the fix had made three things worse:
+
+- Wide queries that waited for a dead cell filled the pool, so one that didn't need that cell waited 1.3 s or was refused, as in [bug 67](67-dead-cell-crowds-out-queries.md). Now a command that waits has the routers
+  *make way*: operations of 16 keys or more become hasty, and a cell that has answered no read for a third of a deadline counts as down. Those may then fail before their deadline.
+  Writes that have been sent, and writes of a few large values, keep their room. Test: `wide_queries_that_wait_for_a_silent_cell_make_way_for_one_that_doesnt_need_it`.
+- Of 250 clients that each wrote one value of 1 MB, 89 were refused on a healthy cluster: a value outside the pool counted twice. Test: `large_writes_that_fit_in_the_buffers_are_not_refused`.
+- Refusals let a flood be parsed faster, which made [bug 107](107-parsing-starves-other-clients.md) worse.
+
+One more cost: a long script that needs over 12 MiB delays the others that do, whatever their keys.

@@ -20,3 +20,5 @@ The tests of `crates/gateway/src/script/turns.rs`, and `a_write_with_little_time
 
 **Cost.** Slow scripts on a contended key share fewer writes. A script that would have succeeded in a second deadline now ends as `UNKNOWN` or `UNAVAILABLE`.
 A move between healthy cells fails if it was pipelined behind one that ran out of time.
+
+**Review.** A review read the new paths for a write that is called unavailable though it was made, or that is made twice, and found none. The three cases pass.
