@@ -174,23 +174,57 @@ fn small_values_that_wait_for_a_silent_cell_dont_keep_the_buffers_of_large_repli
 }
 
 #[cfg(target_os = "linux")]
-#[test]
-fn scripts_that_need_much_memory_take_turns() {
-    let cluster = TestCluster::start_with(3, |options, _| {
-        options.gateway_args.push("--deadline-ms=100000".into());
-    });
-    let script =
-        "local t, v = {}, string.rep('v', 1e5) for i = 1, 400 do t[i] = i .. v end return #t";
-    let mut talk = Talk::open(cluster.address());
-    talk.send(String::from_iter((0..16).map(|key| format!("EVAL \"{script}\" 1 {key}\r\n"))));
-    (0..16).for_each(|_| assert_eq!(talk.reply(), ":400"));
+mod runners {
+    use rustix::process::{Pid, kill_process};
 
-    let parent = format!("\nPPid:\t{}\n", cluster.manifest.gateways[0].pid);
-    let kibibytes = |process: std::io::Result<std::fs::DirEntry>| {
-        let status = std::fs::read_to_string(process.ok()?.path().join("status")).ok()?;
-        let peak = status.split_once(&parent)?.1.split_once("VmHWM:")?.1;
-        peak.split_whitespace().next()?.parse::<usize>().ok()
-    };
-    let mebibytes = std::fs::read_dir("/proc").unwrap().filter_map(kibibytes).sum::<usize>() >> 10;
-    assert!(mebibytes < 300, "the runners took {mebibytes} MiB");
+    use super::*;
+
+    fn start() -> TestCluster {
+        TestCluster::start_with(3, |options, _| {
+            options.gateway_args.push("--deadline-ms=600000".into());
+        })
+    }
+
+    /// It takes 40 MB, and sets its key.
+    fn large_script(key: u32) -> String {
+        let fill = "local t, v = {}, string.rep('v', 1e5) for i = 1, 400 do t[i] = i .. v end";
+        format!("EVAL \"{fill} redis.call('SET', KEYS[1], 1) return #t\" 1 {key}\r\n")
+    }
+
+    /// Each child of the gateway, and the most kibibytes that it has held.
+    fn runners(cluster: &TestCluster) -> Vec<(Pid, usize)> {
+        let parent = format!("\nPPid:\t{}\n", cluster.manifest.gateways[0].pid);
+        let runner = |process: std::io::Result<std::fs::DirEntry>| {
+            let process = process.ok()?;
+            let status = std::fs::read_to_string(process.path().join("status")).ok()?;
+            let peak = status.split_once(&parent)?.1.split_once("VmHWM:")?.1;
+            let pid = Pid::from_raw(process.file_name().to_str()?.parse().ok()?)?;
+            Some((pid, peak.split_whitespace().next()?.parse().ok()?))
+        };
+        std::fs::read_dir("/proc").unwrap().filter_map(runner).collect()
+    }
+
+    #[test]
+    fn scripts_that_need_much_memory_take_turns() {
+        let cluster = start();
+        let mut talk = Talk::open(cluster.address());
+        talk.send(String::from_iter((0..16).map(large_script)));
+        (0..16).for_each(|_| assert_eq!(talk.reply(), ":400"));
+        let mebibytes = runners(&cluster).iter().map(|runner| runner.1).sum::<usize>() >> 10;
+        assert!(mebibytes < 300, "the runners took {mebibytes} MiB");
+    }
+
+    #[test]
+    fn one_that_runs_for_long_delays_none_on_another_key() {
+        let cluster = start();
+        let (mut talk, mut other) = (Talk::open(cluster.address()), Talk::open(cluster.address()));
+        talk.send(large_script(0));
+        assert_eq!(talk.reply(), ":400");
+        let (large, _) = runners(&cluster).into_iter().max_by_key(|runner| runner.1).unwrap();
+        kill_process(large, Signal::STOP).unwrap();
+        talk.send(large_script(1) + &large_script(2));
+        wait_until("one of them has run", || other.ask("EXISTS 1 2") == ":1");
+        kill_process(large, Signal::CONT).unwrap();
+        (0..2).for_each(|_| assert_eq!(talk.reply(), ":400"));
+    }
 }

@@ -4,7 +4,7 @@
 //! process of its own, the worst that a script can do is to end that process.
 //!
 //! Most runners are *small*: the system ends one that takes more than a little memory, which no script can
-//! catch. Its script is then run by the only large one.
+//! catch. Its script is then run by a large one.
 //!
 //! Invariants: running a script has no effect but its answer, so it may be repeated or given up at any
 //! point. Runners are started when needed, and each exits with the gateway.
@@ -27,6 +27,8 @@ use crate::resp::Protocol;
 
 /// Guessed: a few scripts that never end leave most of them free.
 const SMALL_RUNNERS_MAX: usize = 16;
+/// Derived: the fewest with which a script that never ends delays no other.
+const LARGE_RUNNERS_MAX: usize = 2;
 /// Derived: a few copies of the largest item, beside the program's own data and a thread's stack.
 const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
 /// Derived: twice the largest reply and item.
@@ -134,7 +136,7 @@ impl Default for Runners {
     fn default() -> Self {
         Self {
             small: Pool::new(SMALL_RUNNERS_MAX, Some(SMALL_RUNNER_BYTES_MAX)),
-            large: Pool::new(1, None),
+            large: Pool::new(LARGE_RUNNERS_MAX, None),
         }
     }
 }
