@@ -113,3 +113,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | fixed |
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | **open** |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | **fixed in part** |
+| [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |

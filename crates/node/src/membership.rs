@@ -65,6 +65,9 @@ pub(crate) struct Membership {
     heartbeats_sent: u32,
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
     leader: Option<ServerId>,
+    /// Two servers have answered as the leader, and the later reply may be the older. So until this
+    /// time heartbeats go to every host, or the real leader might take this server for dead.
+    leader_doubted_until: Time,
     awaiting_reply: bool,
     /// Whether every heartbeat should ask for one.
     wants_reply: bool,
@@ -101,6 +104,7 @@ impl Membership {
             heartbeats_sent: 0,
             configured: hosts.iter().map(|host| (host.id, host.peer_address.clone())).collect(),
             leader: None,
+            leader_doubted_until: Time::ZERO,
             awaiting_reply: false,
             wants_reply: false,
             replied_at: now,
@@ -317,6 +321,9 @@ impl Membership {
         if reply.incarnation != self.incarnation || (reply.map_version == 0 && self.map.is_some()) {
             return false;
         }
+        if self.leader.is_some_and(|leader| leader != from) {
+            self.leader_doubted_until = now + REPLY_INTERVAL;
+        }
         (self.leader, self.awaiting_reply, self.replied_at) = (Some(from), false, now);
         self.answered_at = now;
         if reply.map_version > 0 {
@@ -356,7 +363,7 @@ impl Membership {
         if now < self.next_heartbeat {
             return false;
         }
-        if self.awaiting_reply {
+        if self.awaiting_reply || now < self.leader_doubted_until {
             self.leader = None;
         }
         let is_settled = self.leader.is_some() && self.confirmed_version.is_some();

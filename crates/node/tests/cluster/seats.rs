@@ -149,3 +149,33 @@ fn the_coordinator_waits_and_cells_serve_if_the_former_holder_loses_its_disk_as_
         shop.read(ITEMS);
     }
 }
+
+#[test]
+fn a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead() {
+    for repeats in [1, 2] {
+        let mut shop = open();
+        let is_reply = |it: &Packet| {
+            matches!(
+                it,
+                Packet::Peer { to: ServerId(4), message: PeerMessage::HeartbeatReply(_), .. }
+            )
+        };
+        shop.wait_until("a heartbeat is answered", |it| it.network.iter().any(is_reply));
+        let Some(&Packet::Peer { from, to, ref message }) =
+            shop.network.iter().find(|it| is_reply(it))
+        else {
+            unreachable!()
+        };
+        let message = message.clone();
+        shop.order(Order::Replace(from)).unwrap();
+        shop.run(seconds(5));
+
+        for _ in 0..repeats {
+            shop.deliver(Packet::Peer { from, to, message: message.clone() });
+        }
+        for _ in 0..60 {
+            shop.run(Duration::from_millis(100));
+            assert_eq!(shop.overview().unwrap().silent, []);
+        }
+    }
+}

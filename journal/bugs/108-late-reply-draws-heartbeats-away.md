@@ -1,0 +1,15 @@
+# 108. A late reply from the coordinator's former leader makes a sound server seem dead
+
+**Fixed.**
+
+**How it showed.** Seed 703143 of `--surges` at `fe5363a` failed as "a surge caused an election". After a `replace` of the coordinator's leader, a sound server lost both its seats.
+The simulation gives seats away after 3 s of silence. With the default of five minutes, the server is only shown as down, and its cell's reports go astray.
+
+**Cause.** A server took whoever had last answered a heartbeat for the leader. The former leader's answer came just after the new one's.
+So its heartbeats went to a server without a seat, and it asked for no answer for 4 s. The check was right, though the surge played no part.
+
+**Fix.** When a second server answers as the leader, heartbeats go to all three hosts for 4 s (`crates/node/src/membership.rs`).
+
+**Test.** `a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead`, in `crates/node/tests/cluster/seats.rs`.
+
+**Cost.** A few more heartbeats, after such a reply.
