@@ -26,8 +26,7 @@ The worst that we found while tuning still get only 84%, so a rarer failure can'
 
     cargo run --profile checked -p huddle-fault-sim -- --surges --first 700000 --seeds 3000
 
-One of those, 703143 at `fe5363a`, failed as "a surge caused an election". There an operator's `replace` came just before the surge, and a second change of seats followed during it.
-The check compares each server's term, so it takes a server that leaves or joins a cell for an election. We haven't changed the check.
+One of those, 703143 at `fe5363a`, failed as "a surge caused an election". That was [bug 108](108-late-reply-draws-heartbeats-away.md).
 
 **Test.** `crates/router/tests/scenarios/surging.rs`, and `no_copy_is_given_up_for_a_review_while_moves_are_paused`. The check of surges is unchanged.
 
@@ -36,3 +35,7 @@ Where round trips take over 15 ms, a query without hints may ask more servers. N
 
 **What failed.** Judging by the slowest request, alone; adding to the limit in every round; counting a query by its requests; and letting the unloaded latency decay.
 A fair share of 384 KB made queues that cost leases. Nothing yet shares servers by what a query costs: routers get about as many queries at once.
+
+**Review.** A review found no way to an old value or a wrong count: a copy still needs its lease and its confirmation. It found that the fix could hold a router to its fair share for good.
+With queries of mixed sizes and servers 50 ms away, half were refused: a large query passed the limit by more than the mean size, which counted as load, so the distance was never learnt.
+Now the newest query is left out of that count (`a_router_with_queries_of_mixed_sizes_learns_that_its_servers_are_distant`). In virtual time, a busy router refused queries for 18 s after its servers had moved to 150 ms.

@@ -15,3 +15,5 @@ Both passed, with 40 and 19 copies. But that machine was full of other work, and
 **Test.** The two scenarios. They stay expected to fail now and then, in [the list of cases](../../checks/faults/bugs.txt): a machine that gives their servers less than one core in all can still fail them. They then say how busy the cells were.
 
 **Cost.** None.
+
+**Review.** A review got the same two thresholds from the rule. Twelve servers on two cores can't pass 17%, so the old sets were loud only with both cores nearly full. It ran `loud_sets` once more: 45 copies, with cells 11% busy.

@@ -142,8 +142,13 @@ impl Admission {
         let bytes = QUERY_BYTES + query.keys.len() * (KEY_BYTES + self.usual_value_bytes);
         self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
         self.counted_bytes += bytes;
-        self.limit.note_running(self.counted.len(), self.counted_bytes);
+        self.note_running();
         Some(query)
+    }
+
+    fn note_running(&mut self) {
+        let newest_bytes = self.counted.last_key_value().map_or(0, |(_, query)| query.bytes);
+        self.limit.note_running(self.counted.len(), self.counted_bytes, newest_bytes);
     }
 
     /// A running query has no request out, since no server is fit for one.
@@ -177,7 +182,7 @@ impl Admission {
 
     /// A running query has ended.
     pub fn finish(&mut self, now: Time, ticket: Ticket, sample: Option<Sample>) {
-        self.limit.note_running(self.counted.len(), self.counted_bytes);
+        self.note_running();
         let counted = self.counted.remove(&ticket).inspect(|it| self.counted_bytes -= it.bytes);
         let query = counted.or_else(|| self.uncounted.remove(&ticket)).expect("it was admitted");
         if let Some(Sample { latency, mean_value_bytes }) = sample {

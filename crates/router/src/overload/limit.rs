@@ -100,10 +100,10 @@ impl Limit {
         has_room
     }
 
-    /// So many queries count toward the limit now, as `bytes`.
-    pub fn note_running(&mut self, queries: usize, bytes: usize) {
+    /// So many queries count toward the limit now, as `bytes`. The newest may pass any limit by its own size.
+    pub fn note_running(&mut self, queries: usize, bytes: usize, newest_bytes: usize) {
         self.round.peak_bytes = self.round.peak_bytes.max(bytes);
-        self.round.was_loaded |= queries > 2 && bytes - bytes / queries >= BYTES_FAIR;
+        self.round.was_loaded |= queries > 2 && bytes - newest_bytes >= BYTES_FAIR;
     }
 
     /// A server has refused a read for overload.

@@ -89,3 +89,20 @@ fn a_crowded_router_gives_up_no_copy_for_a_review() {
         assert_eq!(cluster.router.counters().copies, 2);
     }
 }
+
+#[test]
+fn a_router_with_queries_of_mixed_sizes_learns_that_its_servers_are_distant() {
+    let mut cluster = FakeCluster::warm(1, plain());
+    let set = known_set(&mut cluster, "a", CellId(0));
+    delay_cell(&mut cluster, CellId(0), 50);
+    for _ in 0..4 {
+        cluster.refused.clear();
+        for _ in 0..1000 {
+            for size in [1, 1, 1, 20] {
+                cluster.begin_read(&set[..size], Want::Values);
+            }
+            cluster.wait(millis(2));
+        }
+    }
+    assert_eq!(cluster.refused.len(), 0);
+}
