@@ -216,10 +216,10 @@ impl World {
         }
     }
 
-    /// The key may become absent once, at any time from now on.
+    /// The key may have become absent at this instant.
     pub fn allow_loss(&mut self, key: usize) {
         let (start, end) = (self.clients.tick(), self.clients.tick());
-        self.record(key, Call { start, end, action: Action::Unknown(None) });
+        self.record(key, Call { start, end, action: Action::PossibleLoss });
     }
 
     fn record(&mut self, key: usize, call: Call) {

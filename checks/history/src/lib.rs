@@ -47,6 +47,8 @@ pub enum Action {
     Failed(Condition),
     /// A write of this may or may not be applied, at any time after its start.
     Unknown(Option<u64>),
+    /// What the key held may have been lost, during this call and no later.
+    PossibleLoss,
 }
 
 /// Something that is true or false of the key.
@@ -98,6 +100,8 @@ struct Register {
     holds: Holds,
     spare_sets: u32,
     spare_deletes: u32,
+    /// Whether no answer has shown yet what came of a possible loss.
+    may_be_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -114,18 +118,22 @@ enum Holds {
 impl Register {
     /// The register once `condition` is known to be true, spending a spare if that takes one.
     fn given(self, condition: Condition) -> Option<Self> {
+        let known = Self { may_be_lost: false, ..self };
         match (condition, self.holds) {
-            (Condition::Always, _)
-            | (Condition::Absent, Holds::Nothing)
-            | (Condition::Present, Holds::Value(_) | Holds::Unseen) => Some(self),
-            (Condition::Equals(value), holds) => (holds == Holds::Value(value)).then_some(self),
+            (Condition::Always, _) => Some(self),
+            (Condition::Absent, Holds::Nothing)
+            | (Condition::Present, Holds::Value(_) | Holds::Unseen) => Some(known),
+            (Condition::Equals(value), holds) => (holds == Holds::Value(value)).then_some(known),
+            (Condition::Absent, _) if self.may_be_lost => {
+                Some(Self { holds: Holds::Nothing, ..known })
+            }
             (Condition::Absent, _) => {
                 let spare_deletes = self.spare_deletes.checked_sub(1)?;
-                Some(Self { holds: Holds::Nothing, spare_deletes, ..self })
+                Some(Self { holds: Holds::Nothing, spare_deletes, ..known })
             }
             (Condition::Present, _) => {
                 let spare_sets = self.spare_sets.checked_sub(1)?;
-                Some(Self { holds: Holds::Unseen, spare_sets, ..self })
+                Some(Self { holds: Holds::Unseen, spare_sets, ..known })
             }
         }
     }
@@ -136,7 +144,7 @@ impl Register {
             Condition::Absent => self.given(Condition::Present),
             Condition::Present => self.given(Condition::Absent),
             Condition::Equals(value) if self.holds != Holds::Value(value) => Some(self),
-            Condition::Equals(_) => (self.spare_sets + self.spare_deletes > 0)
+            Condition::Equals(_) => (self.may_be_lost || self.spare_sets + self.spare_deletes > 0)
                 .then_some(Self { holds: Holds::Replaced, ..self }),
         }
     }
@@ -147,11 +155,12 @@ impl Register {
             Action::Exists => self.given(Condition::Present),
             Action::Applied { value, condition } => {
                 let holds = value.map_or(Holds::Nothing, Holds::Value);
-                Some(Self { holds, ..self.given(condition)? })
+                Some(Self { holds, may_be_lost: false, ..self.given(condition)? })
             }
             Action::Failed(condition) => self.given_not(condition),
             Action::Unknown(Some(_)) => Some(Self { spare_sets: self.spare_sets + 1, ..self }),
             Action::Unknown(None) => Some(Self { spare_deletes: self.spare_deletes + 1, ..self }),
+            Action::PossibleLoss => Some(Self { may_be_lost: true, ..self }),
         }
     }
 }
@@ -172,7 +181,7 @@ impl Model for Register {
 
 #[cfg(test)]
 mod tests {
-    use super::Action::{Exists, Failed, Read, Unknown};
+    use super::Action::{Exists, Failed, PossibleLoss, Read, Unknown};
     use super::*;
 
     fn set(value: u64) -> Action {
@@ -214,6 +223,14 @@ mod tests {
         for history in good {
             assert!(one_after_another(history), "{history:?}");
         }
+    }
+
+    #[test]
+    fn a_possible_loss_excuses_no_later_one() {
+        assert!(one_after_another(&[set(1), PossibleLoss, Read(None)]));
+        assert!(one_after_another(&[set(1), PossibleLoss, Read(Some(1))]));
+        assert!(!one_after_another(&[set(1), PossibleLoss, set(2), Read(None)]));
+        assert!(!one_after_another(&[set(1), PossibleLoss, Read(Some(1)), Read(None)]));
     }
 
     #[test]

@@ -1,8 +1,7 @@
 //! An operator writes a cell off. Its servers may return, with their folders or without.
 //!
-//! Each key that the cell may have owned gets one delete of unknown outcome, from the instant when
-//! the order is accepted. So it may become absent once, and must then stay so until it is written.
-//! All other keys keep every promise.
+//! Each key that the cell may have owned can become absent at the instant when the order is accepted.
+//! What is written or read after that must last. All other keys keep every promise.
 
 use huddle_wire::coordination::Order;
 use huddle_wire::{Group, probe};
