@@ -46,7 +46,8 @@ upper bits name the next part (`crates/client/src/crowded.rs`). A step lists the
 | Keep the last key in the gateway or in the cell. | Another gateway, or a restart, loses it. And a scan may never be finished. |
 | Refuse new keys in a crowd. | It does nothing for a cluster that already has them. |
 
-- A crowd of up to 12 MiB is returned in one step, as before 0.5, since older gateways can scan it and know no parts.
+- Parts are the last resort. A crowd is returned in one step if that takes at most 128 MiB, and the gateway has the room.
+- A gateway writes a number with a part as negative. One before 0.5 refuses that, where it would take a positive one for the end.
 - The number passes 2^53 only in a crowd of over 250,000 keys. A client that keeps it in a double can't scan that.
 - Whoever knows the cluster's id can fill one part, which is then returned whole, if the gateway has the memory.
 

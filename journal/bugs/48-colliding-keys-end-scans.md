@@ -1,6 +1,6 @@
 # 48. 13 MB of chosen keys end backups, scans and flushes
 
-**Fixed in part.** What is left is in gateways of 0.3 and 0.4: see the cost.
+**Fixed in part.** What is left is in gateways of 0.3 and 0.4.
 
 **How it showed.** After 53,000 keys with one hash, each of them failed with `UNAVAILABLE`, for good.
 
@@ -16,9 +16,16 @@ announcements and the sweep that sends items home go on after a key, and an entr
 `more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed` on real processes, which changes gateways at each step.
 
 **Cost.** Version 7 has a new request and reply for a page. Until it is active, and through a gateway of 0.3 or 0.4, such keys still end these commands.
-Each step of a `SCAN` through such keys lists all of them, so its time grows with the square of their number.
+Each step of a `SCAN` through such keys lists all of them, so if it takes many steps, its time grows with the square of their number.
 
-A gateway before 0.5 takes any cursor above 2^48 for the end. Such cursors are given out only among over 12 MiB of colliding keys, which
-that gateway can't scan at all. If it is handed one, it ends the scan early where it should fail. No number would make it fail: it takes all others for a hash.
+A step of `SCAN` returns a whole crowd if that takes at most 128 MiB, and the gateway has the room. If not, its cursor is negative.
+A client that reads cursors as unsigned numbers, as go-redis and redis-rs do, can't go on from that one.
+
+**What is left.** An old gateway's request can't name a key, and it takes every page for all keys of its cursors. So any page that fits in a frame would make it
+miss keys, and it gets an error. `a_router_that_asks_as_before_0_5_lists_a_crowd_that_fits_in_no_frame` is expected to fail.
 
 `HUDDLE.DUMP`'s third element is no longer a plain key. A backup whose gateway is upgraded just when a page has ended among the keys of one cursor fails, and must be begun again.
+
+**Review.** It found a wrong answer that the fix had caused. Real gateways of 0.3 and 0.4 took a cursor from within a crowd, which is above 2^48, for the end of the scan.
+Such a cursor is now given out only if memory is short, and with a minus sign (`gateway/src/scan_cursor.rs`): both answer `ERR invalid cursor`, and `redis-cli --scan` still ends.
+The test on real processes checks every cursor for that. Only a program that hands an old gateway or library such a cursor as an unsigned number still sees an early end.

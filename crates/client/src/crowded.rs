@@ -1,14 +1,15 @@
 //! Scanning a *crowded* cursor: one that so many keys were made to share that they need many pages.
 //!
-//! The caller of a scan keeps only a number, which can't name a key. So a second hash, which the
-//! cluster's id seeds, divides such keys into *parts*, and the number's upper bits name the next
-//! part. Each step lists all of the cursor's keys, and keeps those of as many parts as fit.
+//! The caller of a scan keeps only a number, which can't name a key. So one step returns them all, if
+//! there is the memory. If not, a second hash, which the cluster's id seeds, divides them into *parts*,
+//! and the number's upper bits name the next part. Each step then lists all of the cursor's keys, and
+//! keeps those of as many parts as fit.
 //!
 //! Invariant: a key's part never changes, so it is returned once, whichever clients take the steps.
 
 use bytes::Bytes;
 use huddle_wire::KeyHash;
-use huddle_wire::keyspace::{Cursor, WHOLE_PAGE_BYTES_MAX};
+use huddle_wire::keyspace::Cursor;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use siphasher::sip::SipHasher13;
 
@@ -21,6 +22,8 @@ const PART_BITS: u32 = 63 - CURSOR_BITS;
 const PARTS: u32 = 1 << PART_BITS;
 /// A run keeps no more keys than this, unless one part has more. Derived: about 4 MiB at worst.
 const STEP_KEYS_MAX: usize = 8192;
+/// The most memory for a step that returns all of a cursor's keys. Guessed: half a million short ones.
+const WHOLE_STEP_BYTES_MAX: usize = 128 << 20;
 /// What a key takes beside its bytes, until its caller has sent it on. Derived: three handles, and
 /// two allocations.
 const KEY_OVERHEAD_BYTES: usize = 160;
@@ -95,6 +98,10 @@ impl Run {
     }
 }
 
+fn held_bytes(key_bytes: usize) -> usize {
+    2 * key_bytes + KEY_OVERHEAD_BYTES
+}
+
 fn no_room() -> Error {
     Error::Unavailable("no memory just now for a page of keys that share a hash".into())
 }
@@ -108,26 +115,24 @@ impl Client {
         has_room: impl Fn(usize) -> bool,
     ) -> Result<ScanPage, Error> {
         let hasher = SipHasher13::new_with_keys(self.cluster_id().0, 0);
-        let mut run = Run::from(start.part);
+        let (mut run, mut whole_bytes) = (Run::from(start.part), 0);
         let offer = |key: &[u8]| {
             run.offer(hasher.hash(key) as u32 % PARTS, key);
+            whole_bytes += held_bytes(key.len());
             let count = run.keys.len();
-            let held_bytes = count * (2 * KEY_BYTES_MAX + KEY_OVERHEAD_BYTES);
-            if count <= options.count.min(STEP_KEYS_MAX) || has_room(held_bytes) {
-                Ok(())
-            } else {
-                Err(no_room())
-            }
+            let fits = count <= options.count.min(STEP_KEYS_MAX)
+                || has_room(count * held_bytes(KEY_BYTES_MAX));
+            if fits { Ok(()) } else { Err(no_room()) }
         };
-        let key_bytes = self.visit_cursor(start.cursor, options, offer).await?;
+        self.visit_cursor(start.cursor, options, offer).await?;
+        let fits_whole = |bytes| bytes <= WHOLE_STEP_BYTES_MAX && has_room(bytes);
         let beyond = Position::at(Cursor(start.cursor.0 + 1));
         let (next, keys) = match run.end() {
             PARTS => (beyond, run.into_keys()),
-            // A gateway before 0.5 takes a part's number for the end. So none is given out for a
-            // cursor that such a gateway could scan.
-            _ if !start.is_within_cursor() && key_bytes <= WHOLE_PAGE_BYTES_MAX => {
+            // Older gateways and some clients can't take a part's number, so it is the last resort.
+            _ if !start.is_within_cursor() && fits_whole(whole_bytes) => {
                 drop(run);
-                (beyond, self.all_of_cursor(start.cursor, options, has_room).await?)
+                (beyond, self.all_of_cursor(start.cursor, options, fits_whole).await?)
             }
             part => (Position { part, ..start }, run.into_keys()),
         };
@@ -140,34 +145,31 @@ impl Client {
         options: &ScanOptions,
         has_room: impl Fn(usize) -> bool,
     ) -> Result<Vec<Bytes>, Error> {
-        let (mut keys, mut key_bytes) = (Vec::new(), 0);
+        let (mut keys, mut bytes) = (Vec::new(), 0);
         let keep = |key: &[u8]| {
             keys.push(Bytes::copy_from_slice(key));
-            key_bytes += key.len();
-            let held_bytes = 2 * key_bytes + keys.len() * KEY_OVERHEAD_BYTES;
-            let fits = key_bytes <= WHOLE_PAGE_BYTES_MAX && has_room(held_bytes);
-            if fits { Ok(()) } else { Err(no_room()) }
+            bytes += held_bytes(key.len());
+            if has_room(bytes) { Ok(()) } else { Err(no_room()) }
         };
         self.visit_cursor(cursor, options, keep).await?;
         Ok(keys)
     }
 
-    /// Visits the cursor's keys that match, and says how many bytes all of its keys have.
+    /// Visits the cursor's keys that match.
     async fn visit_cursor(
         &self,
         cursor: Cursor,
         options: &ScanOptions,
         mut visit: impl FnMut(&[u8]) -> Result<(), Error>,
-    ) -> Result<usize, Error> {
-        let (mut list, mut key_bytes) = (list_from(cursor, Some(self.database), PAGE_KEYS), 0);
+    ) -> Result<(), Error> {
+        let mut list = list_from(cursor, Some(self.database), PAGE_KEYS);
         while list.from == cursor {
             let mut page = self.list(&list).await?;
             page.keys.retain(|key| Cursor::of(KeyHash::of(key)) == cursor);
-            key_bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
             options.matching(&page).iter().try_for_each(|key| visit(key))?;
             list = list.following(&page);
         }
-        Ok(key_bytes)
+        Ok(())
     }
 }
 

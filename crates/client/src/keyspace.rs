@@ -90,8 +90,8 @@ impl Client {
         self.scan_within(cursor, options, |_| true).await
     }
 
-    /// The same. Among keys that share a hash, a step may return many more than `count`: then it
-    /// asks `has_room` for the bytes that it takes in all, and fails if they are refused.
+    /// The same. Among keys that share a hash, a step may take up to 128 MiB. It asks `has_room`
+    /// for the bytes that it takes in all, and if they are refused, it returns fewer keys or fails.
     pub async fn scan_within(
         &self,
         cursor: u64,

@@ -37,6 +37,7 @@ mod pacing;
 mod queue;
 mod reply_format;
 pub mod resp;
+mod scan_cursor;
 mod script;
 mod serve;
 mod session;

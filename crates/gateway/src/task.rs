@@ -16,7 +16,7 @@ use crate::queue::Queue;
 use crate::resp::{Outbox, Reply};
 use crate::setbacks::IN_DOUBT;
 use crate::step::Task;
-use crate::{dump, info, script};
+use crate::{dump, info, scan_cursor, script};
 
 /// `HUDDLE.CLUSTER` lists every server's peer address only up to this many. Guessed.
 const SEEDS_MAX: usize = 32;
@@ -69,7 +69,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             let has_room = |bytes| chunk.reservation.try_raise_to(chunk.other_bytes + bytes);
             let page = client.scan_within(*cursor, &options, has_room).await?;
             let keys = Reply::Array(page.keys.into_iter().map(Reply::Bulk).collect());
-            Reply::Array(vec![Reply::bulk(page.cursor.to_string()), keys])
+            Reply::Array(vec![Reply::bulk(scan_cursor::text(page.cursor)), keys])
         }
         Task::ScanNothing => empty_page(),
         Task::Keys(pattern) => {

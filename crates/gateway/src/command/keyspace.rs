@@ -8,6 +8,7 @@ use super::Refusal;
 use super::words::{check_pattern, integer, is, number, syntax_error, unknown_subcommand};
 use crate::reply_format::ReplyFormat;
 use crate::resp::{Reply, Words};
+use crate::scan_cursor;
 use crate::step::{Access, Task};
 
 /// Redis's default `COUNT`.
@@ -48,7 +49,7 @@ pub fn keys(mut arguments: Words) -> Result<Task, Refusal> {
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
 pub fn scan(arguments: Words) -> Result<Task, Refusal> {
-    let cursor = cursor(&arguments[0])?;
+    let cursor = scan_cursor::parse(&arguments[0]).map_or_else(|| cursor(&arguments[0]), Ok)?;
     let PageOptions { pattern, count, type_name, .. } =
         page_options(&arguments[1..], Some("type"))?;
     let kind = match type_name {

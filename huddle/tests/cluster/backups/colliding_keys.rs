@@ -51,9 +51,11 @@ fn scan(redis: &mut [Connection]) -> (Vec<Vec<u8>>, usize) {
     let (mut all, mut cursor, mut most) = (Vec::new(), 0, 0);
     for turn in (0..redis.len()).cycle() {
         let step = cmd("SCAN").arg(cursor).arg("COUNT").arg(1000).clone();
-        let (next, keys): (u64, Vec<Vec<u8>>) =
+        let (next, keys): (i64, Vec<Vec<u8>>) =
             eventually("a step", || step.query(&mut redis[turn]).ok());
-        assert!(next < 1 << 53, "a double can't hold {next}");
+        assert!(next.abs() < 1 << 53, "a double can't hold {next}");
+        // It refuses a negative one, and lists from any other below this.
+        assert!(next < 1 << 48, "a gateway before 0.5 takes {next} for the end");
         (cursor, most) = (next, most.max(keys.len()));
         all.extend(keys);
         if cursor == 0 {
@@ -66,7 +68,11 @@ fn scan(redis: &mut [Connection]) -> (Vec<Vec<u8>>, usize) {
 
 #[test]
 fn more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed() {
-    let cluster = TestCluster::start_with(3, |options, _| options.gateways = 2);
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateways = 2;
+        // Too little for all of the keys in one step.
+        options.gateway_args.push("--buffer-bytes=33554432".into());
+    });
     let path = cluster.scratch.path().join("shop");
     let mut gateways: Vec<_> =
         cluster.manifest.gateways.iter().map(|it| redis(&it.address)).collect();
@@ -90,4 +96,15 @@ fn more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed
     assert_eq!(entries_of(&path).len(), all.len());
     wait_until("it is flushed", || cmd("FLUSHALL").exec(redis).is_ok());
     assert_eq!(count(redis), 0);
+}
+
+#[test]
+fn a_gateway_with_the_memory_scans_a_crowd_with_cursors_that_any_client_and_gateway_takes() {
+    let cluster = TestCluster::start(3);
+    let (mut redis, all) = (cluster.redis(), Vec::from_iter((0..54_000).map(long_key)));
+    for keys in all.chunks(500) {
+        let pairs: Vec<_> = keys.iter().map(|key| (key, 1)).collect();
+        wait_until("the keys are written", || redis.mset::<_, _, ()>(&pairs).is_ok());
+    }
+    assert!(scan(std::slice::from_mut(&mut redis)) == (all, 54_000));
 }
