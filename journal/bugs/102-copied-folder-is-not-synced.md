@@ -15,3 +15,5 @@ Three siblings are mended, without tests: the name of a link to the data folder,
 **Test.** `a_folder_that_was_just_copied_outlasts_a_power_cut_once_it_is_claimed`, in `crates/server/src/folder_crash_test.rs`.
 
 **Cost.** A start takes one more sync for each file, 32 at a time. After a copy it waits until the copy is on the disk.
+
+**Review.** It read the sync against the folder's names, its depth and links, and found no file that is left out. A file or folder that can't be opened just then is passed over without a word.

@@ -1,20 +1,26 @@
 # 49. A slot with over 7 MiB of keys keeps a drain from ending
 
-**Fixed.**
+**Fixed in part.** Drains end, and pause nobody else. A recovery still does.
 
 **How it showed.** The cell stayed `draining`, with no warning.
 
 **Cause.** A slot's directory was handed over in one frame (`cell/src/state/home.rs`).
 
-**Fix.** Such a slot goes alone, and its directory travels in parts of 2,048 keys (`cell/src/state/parts.rs`). The source's Release stores them.
-The target fetches each, keeps it through its log, and installs all at its Settle. So the slot changes homes at the same two instants as any other,
-and a new leader on either side goes on from the parts that are held.
+**Fix.** Such a slot goes alone, and its directory is given up, sent and installed in parts of 2,048 keys, each by an entry of its own (`cell/src/state/parts.rs`).
+The slot still loses its home at the Release, and has one again at the Settle. In between, each cell treats the records on its side of a border as a home does, but never says "absent".
+A new leader on either side goes on from its border. An overridden source cancels, since its parts may end at other keys than those that it has forgotten.
 
-**Test.** In `crates/node/tests/cluster/crowding.rs`: a drain of 17 MB of such keys, the same with crashes of both cells between parts, and the loss of the source between parts.
+**What is left.** A recovery rebuilds or disowns a slot in one entry, and ends a handover that it cuts short in one. Its cell's other work waits meanwhile.
+`and_so_it_does_in_a_recovery` is expected to fail. The same borders should serve there, but haven't been tried.
 
-**Cost.** Version 7 has a new decision, two messages, a step and two sections of the table. Until it is active, the drain waits.
-The slot has no home while its parts travel, so commands on its keys may wait or fail. The Release and the Settle each touch every key of the slot in one entry,
-as a recovery's `Rebuild` does: the cell's other work waits meanwhile, and its servers hold the keys in memory.
+**Test.** In `crates/node/tests/cluster/crowding.rs`: a drain of 17 MB of such keys, and between two parts, crashes of both cells, deletes, copies of tables, and the loss or override of either cell.
+`cell/src/state/model` checks every interleaving of a handover in parts with one key's moves and writes, and its `crowded_slot.rs` bounds each entry.
 
-With a million keys of 32 bytes in one slot, the Release and the Settle each took 15 to 25 s of CPU time on each server, and the source's servers had peaked at 1.2 GB, their mapped files included.
-That was a debug build on an overloaded machine, where **the source took no writes for 73 s**, and then the target for over 20 s. The drain then went on. To end that pause, a slot would have to be given up and taken over a part at a time.
+**Cost.** Version 7 has a new decision, two messages, two steps and three sections of the table. Until it is active, the drain waits.
+The slot has no home while its parts travel, so commands on its keys, and scans, may wait or fail: for 35 s with 250,000 keys, and over 100 s with a million, in a debug build on an overloaded machine.
+If more keys came during the offer than the reserve has room for, and the target is full, the slot has no home until there is room.
+
+**What failed.** At first only the sending was in parts. The Release and the Settle each touched every key, and took 15 to 25 s of CPU time for a million keys of 32 bytes.
+
+**Review.** With a million keys, that first fix stopped other clients' writes for 46 s in the source, and then for 23 s in both cells. With the borders, no write waited a second.
+One run with 250,000 keys had a gap of 2.1 s, which wasn't traced. Deletes, copies of tables and the loss of either cell between parts lost no key in either design.

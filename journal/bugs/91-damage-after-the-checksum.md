@@ -19,3 +19,5 @@ Two more in `crates/cell/src/state/damage_tests.rs` spoil a real file just after
 **Cost.** Each read takes an allocation and one more copy of its values. Each search of the tree copies and hashes a page at each level, where it hashed only the leaf.
 Reads that the location cache answers don't search. With 200,000 keys of 100 bytes, the pages' copies took the servers' CPU time for each key of an `EXISTS` from 3.9 to 4.1 µs,
 and of an `MSET` from 61 to 63 µs. That is one run of a debug build on a very busy machine, and within its noise: an `MGET` went from 2.6 to 2.0 µs. No format changes.
+
+**Review.** It read every use of the mapped file in `store/src/table`. Each only copies or prefetches, and what is checked and decoded is the copy. It found no hole.

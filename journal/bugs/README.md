@@ -54,7 +54,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [46](46-gateway-memory.md) | A gateway's memory has no bound | fixed |
 | [47](47-chosen-keys-stall.md) | Chosen keys stall all three replicas, or a gateway's thread | fixed |
 | [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | **fixed in part** |
-| [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | fixed |
+| [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | **fixed in part** |
 | [50](50-colliding-keys-read-without-a-bound.md) | With chosen keys, one `MGET` takes a server's memory without a bound | fixed |
 | [51](51-patterns-hang-a-gateway.md) | A pattern hangs a gateway's thread | fixed |
 | [52](52-strangers-at-a-tls-gateway.md) | Strangers at a TLS gateway escape their limits on memory and time | fixed |

@@ -171,8 +171,9 @@ pub enum Decision {
     SlotsInParts {
         /// It has no pointers.
         directory: Directory,
-        /// How many parts they are in. The target must fetch all before it settles.
-        parts: u32,
+        /// How many parts they are in, once the source has made the last. The target must fetch all
+        /// before it settles.
+        parts: Option<u32>,
     },
 }
 

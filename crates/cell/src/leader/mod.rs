@@ -163,7 +163,7 @@ impl Leader {
                 self.arrivals.settle(now, context, from, number, decision)
             }
             MoveMessage::WantPart { number, part } => {
-                outgoing::send_part(context, MoveId { target: from, number }, part)
+                outgoing::send_part(now, context, MoveId { target: from, number }, part)
             }
             MoveMessage::Part { number, part, pointers } => {
                 self.arrivals.keep_part(now, context, from, (number, part), pointers)
@@ -191,7 +191,10 @@ impl Leader {
             }
             Applied::Decided(id) => self.decided(now, context, id),
             Applied::Settled(number) => self.arrivals.settled(now, context, number),
-            Applied::PartKept(number) => self.arrivals.part_kept(now, context, number),
+            Applied::PartKept { number, is_kept } => {
+                self.arrivals.part_kept(now, context, number, is_kept)
+            }
+            Applied::PartReleased(id, part) => outgoing::send_part(now, context, id, part),
             Applied::Repointed { source, keys, homes } => {
                 let pace = context.cleanup_pace(source);
                 context.outbox.confirm(now, source, MoveMessage::Repointed { keys }, pace);

@@ -44,8 +44,10 @@ pub(crate) enum Step {
     Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: forgets moves that the target and the homes have confirmed.
     Close(Vec<MoveId>),
-    /// At the target: keeps the next part of a directory, until its Settle. From 0.5.
+    /// At the target: installs the next part of a directory. From 0.5.
     KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
+    /// At the source: gives up the next part of a directory. From 0.5.
+    ReleasePart { id: MoveId, part: u32 },
 }
 
 impl Step {
@@ -69,9 +71,8 @@ impl Step {
             Self::Release { items, .. } => items.len().max(1),
             Self::Settle { decision: Decision::Items(positions), .. } => positions.len().max(1),
             Self::Settle { decision: Decision::Slots(directory), .. } => directory.pointers.len(),
-            Self::Settle { decision: Decision::SlotsInParts { parts, .. }, .. } => {
-                *parts as usize * PART_KEYS_MAX
-            }
+            Self::Settle { decision: Decision::SlotsInParts { .. }, .. } => 1,
+            Self::ReleasePart { .. } => PART_KEYS_MAX,
             Self::Repoint { pointers, .. } | Self::KeepPart { pointers, .. } => pointers.len(),
             Self::Close(ids) => ids.len(),
         }
@@ -88,7 +89,7 @@ impl Step {
             Self::Settle { decision: Decision::Slots(directory), .. } => {
                 keys_bytes(&directory.pointers)
             }
-            Self::Settle { .. } | Self::Close(_) => 0,
+            Self::Settle { .. } | Self::Close(_) | Self::ReleasePart { .. } => 0,
         }
     }
 }
@@ -189,8 +190,13 @@ pub(crate) enum Applied {
     Decided(MoveId),
     /// The move to this cell with this number has ended.
     Settled(u64),
-    /// The move to this cell with this number may want its next part.
-    PartKept(u64),
+    /// The move to this cell with this number has installed a part, unless it had it or had no room.
+    PartKept {
+        number: u64,
+        is_kept: bool,
+    },
+    /// The move from this cell has given up this part, or found that no key was left for it.
+    PartReleased(MoveId, u32),
     /// `keys` are those that this cell is home to, each with an epoch that its record has now
     /// reached or passed. `homes` has the new homes of those whose slots it has given away.
     Repointed {

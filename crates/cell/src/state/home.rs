@@ -32,7 +32,8 @@ const HANDOVER_SLACK_BYTES: u64 = 256;
 /// and for pointers that encode to nearly twice their charge.
 const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
 /// A handover that reserves more than this goes in parts. No release before 0.5 offers one.
-const WHOLE_RESERVE_BYTES_MAX: u64 = reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);
+pub(super) const WHOLE_RESERVE_BYTES_MAX: u64 =
+    reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);
 /// A leader measures this many keys of a crowded slot in one turn. Guessed: a few milliseconds.
 const MEASURED_KEYS_MAX: usize = 8192;
 
@@ -152,8 +153,13 @@ impl Applier<'_> {
 
     pub(super) fn release_slots(&mut self, request: Request, handover: Handover) -> Applied {
         let Handover { slots, reserve_bytes } = handover;
+        let is_in_parts = reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {
-            let pointers = applier.directory(slots, reserve_bytes);
+            let pointers = if is_in_parts {
+                Some(Vec::new())
+            } else {
+                applier.directory(slots, reserve_bytes)
+            };
             let Some((handover_count, pointers)) =
                 applier.state.slots.handover_count(slots).zip(pointers)
             else {
@@ -165,12 +171,11 @@ impl Applier<'_> {
                 applier.stop_being_home(ItemKey::new(key));
             }
             let epoch_floor = applier.state.totals.epoch_floor;
-            let mut directory =
+            let directory =
                 Directory { slots, handover_count: handover_count + 1, epoch_floor, pointers };
-            let decision = if reserve_bytes > WHOLE_RESERVE_BYTES_MAX {
-                let pointers = std::mem::take(&mut directory.pointers);
-                let parts = applier.release_parts(request.id, &pointers);
-                Decision::SlotsInParts { directory, parts }
+            let decision = if is_in_parts {
+                applier.begin_parts(request.id, slots);
+                Decision::SlotsInParts { directory, parts: None }
             } else {
                 Decision::Slots(directory)
             };
@@ -187,16 +192,21 @@ impl Applier<'_> {
         }
     }
 
-    /// Becomes the home of a directory's slots. Its own records are newer than the directory where
-    /// it owns the item, or has released it since the old home last heard.
-    pub(super) fn install(&mut self, directory: Directory) {
+    /// Becomes the home of a directory's slots. The keys up to `after` came in parts before.
+    pub(super) fn install(&mut self, directory: Directory, after: Option<&[u8]>) {
         probe::hit("cell: it became the home of more slots");
         let totals = &mut self.state.totals;
         totals.epoch_floor = totals.epoch_floor.max(directory.epoch_floor);
         self.set_role(directory.slots, SlotRole::Home { handover_count: directory.handover_count });
-        let known: BTreeSet<_> = directory.pointers.iter().map(|(key, _)| key).collect();
+        self.merge(self.pointers(directory.slots, after, |_| true), &directory.pointers);
+    }
+
+    /// Takes the old home's `pointers` for a range of keys, in which it has the records `own`. Those
+    /// are newer where it owns the item, or has released it since the old home last heard.
+    pub(super) fn merge(&mut self, own: Vec<(Bytes, Pointer)>, pointers: &[(Bytes, Pointer)]) {
+        let known: BTreeSet<_> = pointers.iter().map(|(key, _)| key).collect();
         // Its records are of the directory's keys, or are pointers kept for its own open moves.
-        for (key, _) in self.directory(directory.slots, u64::MAX).expect("there is no limit") {
+        for (key, _) in own {
             if !known.contains(&key) {
                 probe::hit("cell: a new home dropped a pointer to a deleted key");
                 let key = ItemKey::new(&key);
@@ -205,7 +215,7 @@ impl Applier<'_> {
                 self.replace(key, None);
             }
         }
-        for (key, pointer) in &directory.pointers {
+        for (key, pointer) in pointers {
             let key = ItemKey::new(key);
             match State::header(self.table, key) {
                 Some(Header::Owned(item)) => {
@@ -234,10 +244,25 @@ impl Applier<'_> {
         slots: SlotRange,
         bytes_max: u64,
     ) -> Option<Vec<(Bytes, Pointer)>> {
-        let (mut pointers, mut bytes) = (Vec::new(), 0);
-        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, head| {
-            let inside = slots.contains(key.hash.slot());
-            if inside {
+        let mut bytes = 0;
+        let pointers = self.pointers(slots, None, |key| {
+            bytes += charge_bytes(key.bytes, None);
+            bytes <= bytes_max
+        });
+        (bytes <= bytes_max).then_some(pointers)
+    }
+
+    /// The same for the keys beyond `after`, up to the first that it doesn't want.
+    pub(super) fn pointers(
+        &self,
+        slots: SlotRange,
+        after: Option<&[u8]>,
+        mut wants: impl FnMut(ItemKey<'_>) -> bool,
+    ) -> Vec<(Bytes, Pointer)> {
+        let (mut pointers, from) = (Vec::new(), first_hash(slots.first));
+        scan_keys_after(self.table, Section::Records, from, after, |key, head| {
+            let is_wanted = slots.contains(key.hash.slot()) && wants(key);
+            if is_wanted {
                 let pointer = match Header::decode(head) {
                     Header::Pointer(pointer) => pointer,
                     Header::Owned(item) => {
@@ -245,11 +270,10 @@ impl Applier<'_> {
                     }
                 };
                 pointers.push((Bytes::copy_from_slice(key.bytes), pointer));
-                bytes += charge_bytes(key.bytes, None);
             }
-            inside && bytes <= bytes_max
+            is_wanted
         });
-        (bytes <= bytes_max).then_some(pointers)
+        pointers
     }
 
     pub(super) fn set_role(&mut self, slots: SlotRange, role: SlotRole) {

@@ -125,7 +125,7 @@ impl Applier<'_> {
         old: Option<Header>,
         new: Option<Record<'_>>,
     ) {
-        let at_home = self.state.slots.is_home(key.hash.slot());
+        let at_home = self.state.keeps_directory(key);
         let totals = &mut self.state.totals;
         // A tombstone exists only to stop a home's pointer from dangling.
         let dropped = new.and_then(Record::owned).filter(|item| at_home && item.value.is_none());

@@ -35,9 +35,11 @@ pub(crate) enum Section {
     Announced = 16,
     /// From 0.5, in a cell that was ever overridden.
     Reconciling = 17,
-    /// From 0.5: the parts of directories that this cell has released, and that it is to be given.
+    /// From 0.5: the parts of directories that this cell has released, and its borders in the
+    /// directories that it is given and gives.
     OutgoingParts = 18,
-    IncomingParts = 19,
+    Arriving = 19,
+    Leaving = 20,
 }
 
 /// A key with its hash.
@@ -48,6 +50,11 @@ pub(crate) struct ItemKey<'a> {
 }
 
 impl<'a> ItemKey<'a> {
+    /// Whether it comes after `other` in every section.
+    pub fn follows(self, other: &[u8]) -> bool {
+        (self.hash, self.bytes) > (KeyHash::of(other), other)
+    }
+
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { hash: KeyHash::of(bytes), bytes }
     }
@@ -311,10 +318,6 @@ pub(super) fn save(
 
 pub(super) fn remove(table: &mut dyn Table, section: Section, name: impl Serialize) {
     table.delete(&table_key(section, name));
-}
-
-pub(super) fn has(table: &dyn Table, section: Section, name: impl Serialize) -> bool {
-    table.head(&table_key(section, name)).is_some()
 }
 
 pub(super) fn load<V: DeserializeOwned>(

@@ -43,6 +43,7 @@ pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
     scan_keys, scan_keys_after,
 };
+use parts::Border;
 pub(crate) use parts::PART_KEYS_MAX;
 pub(crate) use reconciling::{ReconcileCommand, Reconciling};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
@@ -65,6 +66,9 @@ pub(crate) struct State {
     /// Moves to this cell that are staged and haven't settled, by number.
     pub incoming: BTreeMap<u64, Incoming>,
     decided: BTreeMap<CellId, Decided>,
+    /// Those of the outgoing and incoming moves that are among the parts of a directory.
+    leaving: BTreeMap<MoveId, Border>,
+    arriving: BTreeMap<u64, Border>,
     /// The index of expiries has nothing before this. It isn't stored, and replicas may differ.
     pub expiry_floor: ExpiryPlace,
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
@@ -137,6 +141,8 @@ impl State {
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
             decided: layout::load_all(table, Section::Decided),
+            leaving: layout::load_all(table, Section::Leaving),
+            arriving: layout::load_all(table, Section::Arriving),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
         }
@@ -211,6 +217,7 @@ impl Applier<'_> {
             Step::Settle { number, decision } => self.settle(number, decision),
             Step::Repoint { source, pointers } => self.repoint(source, pointers),
             Step::KeepPart { number, part, pointers } => self.keep_part(number, part, &pointers),
+            Step::ReleasePart { id, part } => self.release_part(id, part),
             Step::Close(ids) => {
                 ids.into_iter().for_each(|id| self.close(id));
                 Applied::Done

@@ -1,46 +1,137 @@
-//! The directory of a crowded slot, which is stored and sent in *parts*.
+//! The directory of a crowded slot, which is given up, sent and installed in *parts*.
 //!
-//! The source's Release stores them, and its Close drops them. The target fetches them in order,
-//! and keeps each through its log, within the room that it has reserved. They change no answer until
-//! its Settle installs them all. So a handover in parts means just what any other does.
+//! The slot loses its home at the source's Release, and has one again at the target's Settle, as in
+//! any handover. Between them, each cell has a *border* that passes the slot's keys a part at a time.
+//! The source still *keeps the directory* of the keys beyond its border, and the target already keeps
+//! that of the keys before its own: each treats their records as a home does, but never says "absent".
 //!
-//! Invariant: a move's parts are numbered from zero without a gap, and end with the move.
+//! Invariants: a move's parts are numbered from zero without a gap, and end with the move; the
+//! target's border never passes the source's; during a recovery, no source has a border.
 
 use bytes::Bytes;
 use huddle_store::Table;
-use huddle_wire::moves::Pointer;
-use huddle_wire::{MoveId, probe};
+use huddle_wire::moves::{Decision, Handover, Pointer};
+use huddle_wire::{MoveId, SlotRange, probe};
+use serde::{Deserialize, Serialize};
 
-use super::layout::{self, Section};
+use super::layout::{self, ItemKey, Section, charge_bytes};
 use super::target::Staged;
-use super::{Applied, Applier, State};
+use super::{Applied, Applier, Outgoing, State};
 
 /// Derived: a part is at most about 1 MiB, as a write is.
 pub(crate) const PART_KEYS_MAX: usize = 2048;
 
 type Part = Vec<(Bytes, Pointer)>;
 
+/// How far one cell has got with a directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Border {
+    slots: SlotRange,
+    parts: u32,
+    /// The last key of the last part.
+    pub last: Option<Bytes>,
+}
+
+impl Border {
+    fn before(slots: SlotRange) -> Self {
+        Self { slots, parts: 0, last: None }
+    }
+
+    /// None for a key of another slot.
+    fn has_passed(&self, key: ItemKey<'_>) -> Option<bool> {
+        let is_passed = || self.last.as_deref().is_some_and(|last| !key.follows(last));
+        self.slots.contains(key.hash.slot()).then(is_passed)
+    }
+
+    fn after(&self, part: &Part) -> Option<Self> {
+        let (last, _) = part.last()?;
+        Some(Self { parts: self.parts + 1, last: Some(Bytes::copy_from_slice(last)), ..*self })
+    }
+}
+
 impl State {
+    /// Whether this cell must have a record of the key, if that exists anywhere.
+    pub(super) fn keeps_directory(&self, key: ItemKey<'_>) -> bool {
+        self.slots.is_home(key.hash.slot())
+            || self.leaving.values().any(|border| border.has_passed(key) == Some(false))
+            || self.arriving.values().any(|border| border.has_passed(key) == Some(true))
+    }
+
     /// A part of the directory that the move `id` has released from this cell.
     pub fn released_part(table: &dyn Table, id: MoveId, part: u32) -> Option<Part> {
         layout::load(table, Section::OutgoingParts, (id, part))
     }
 
-    /// How many parts this cell holds for its move with this number.
-    pub fn parts_kept(table: &dyn Table, number: u64) -> u32 {
-        let is_kept = |part: &u32| layout::has(table, Section::IncomingParts, (number, part));
-        (0..).take_while(is_kept).count() as u32
+    /// The part that the move `id` is to release next, unless it has released all.
+    pub fn next_part(&self, id: MoveId) -> Option<u32> {
+        self.leaving.get(&id).map(|border| border.parts)
+    }
+
+    /// How many parts this cell has installed for its move with this number.
+    pub fn parts_kept(&self, number: u64) -> u32 {
+        self.arriving.get(&number).map_or(0, |border| border.parts)
     }
 }
 
 impl Applier<'_> {
-    /// Returns how many parts it took.
-    pub(super) fn release_parts(&mut self, id: MoveId, pointers: &[(Bytes, Pointer)]) -> u32 {
+    pub(super) fn begin_parts(&mut self, id: MoveId, slots: SlotRange) {
         probe::hit("cell: a directory was released in parts");
-        for (part, pointers) in (0_u32..).zip(pointers.chunks(PART_KEYS_MAX)) {
+        self.set_leaving(id, Border::before(slots));
+    }
+
+    fn set_leaving(&mut self, id: MoveId, border: Border) {
+        layout::save(self.table, Section::Leaving, id, &border);
+        self.state.leaving.insert(id, border);
+    }
+
+    pub(super) fn release_part(&mut self, id: MoveId, part: u32) -> Applied {
+        let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part) else {
+            return Applied::Done;
+        };
+        let mut counts = 0..PART_KEYS_MAX;
+        let pointers =
+            self.pointers(border.slots, border.last.as_deref(), |_| counts.next().is_some());
+        if let Some(border) = border.after(&pointers) {
             layout::save(self.table, Section::OutgoingParts, (id, part), &pointers);
+            self.set_leaving(id, border);
+            pointers.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
         }
-        pointers.len().div_ceil(PART_KEYS_MAX) as u32
+        if pointers.len() < PART_KEYS_MAX {
+            self.complete_decision(id);
+        }
+        Applied::PartReleased(id, part)
+    }
+
+    fn complete_decision(&mut self, id: MoveId) {
+        let border = self.state.leaving.remove(&id).expect("it had parts to release");
+        layout::remove(self.table, Section::Leaving, id);
+        let outgoing = self.state.outgoing.get_mut(&id).expect("its Close ends its parts first");
+        if let Decision::SlotsInParts { directory, parts } = &mut outgoing.decision {
+            // Keys beyond the border may have been dropped since the Release.
+            (directory.epoch_floor, *parts) = (self.state.totals.epoch_floor, Some(border.parts));
+        }
+        layout::save(self.table, Section::Outgoing, id, outgoing);
+    }
+
+    /// Its target may be lost, or have forgotten the move, and then asks for no more.
+    pub(super) fn release_remaining_parts(&mut self, id: MoveId) {
+        while let Some(part) = self.state.next_part(id) {
+            self.release_part(id, part);
+        }
+    }
+
+    /// After an override, the target may hold parts that this cell has forgotten, and that end at
+    /// other keys than its own do. So the recovery must find the slot a home.
+    pub(super) fn cancel_handovers_in_parts(&mut self) {
+        for id in Vec::from_iter(self.state.outgoing.keys().copied()) {
+            self.release_remaining_parts(id);
+            if let Some(Decision::SlotsInParts { parts: Some(parts), .. }) = self.state.decision(id)
+            {
+                self.drop_released_parts(id, parts);
+                layout::save(self.table, Section::Outgoing, id, &Outgoing::CANCELLED);
+                self.state.outgoing.insert(id, Outgoing::CANCELLED);
+            }
+        }
     }
 
     pub(super) fn drop_released_parts(&mut self, id: MoveId, parts: u32) {
@@ -48,24 +139,46 @@ impl Applier<'_> {
     }
 
     pub(super) fn keep_part(&mut self, number: u64, part: u32, pointers: &Part) -> Applied {
-        let incoming = self.state.incoming.get(&number);
-        if incoming.is_some_and(|incoming| matches!(incoming.staged, Staged::Slots(_)))
-            && part == State::parts_kept(self.table, number)
-        {
-            layout::save(self.table, Section::IncomingParts, (number, part), pointers);
-        }
-        Applied::PartKept(number)
+        let is_kept = self.try_keep_part(number, part, pointers).is_some();
+        Applied::PartKept { number, is_kept }
     }
 
-    /// Removes the parts that were kept for a move, and joins them.
-    pub(super) fn take_kept_parts(&mut self, number: u64) -> Part {
-        let mut pointers = Vec::new();
-        for part in 0..State::parts_kept(self.table, number) {
-            let kept: Option<Part> =
-                layout::load(self.table, Section::IncomingParts, (number, part));
-            pointers.extend(kept.expect("it was counted"));
-            layout::remove(self.table, Section::IncomingParts, (number, part));
+    fn try_keep_part(&mut self, number: u64, part: u32, pointers: &Part) -> Option<()> {
+        let Staged::Slots(Handover { slots, reserve_bytes }) =
+            self.state.incoming.get(&number)?.staged
+        else {
+            return None;
+        };
+        let old = self.state.arriving.get(&number).cloned().unwrap_or(Border::before(slots));
+        let new = old.after(pointers).filter(|_| part == old.parts)?;
+        // Nothing checks the reserve at the Release, since that would visit every key.
+        let bytes: u64 = pointers.iter().map(|(key, _)| charge_bytes(key, None)).sum();
+        if bytes > reserve_bytes && !self.fits(bytes - reserve_bytes, u64::MAX) {
+            return None;
         }
-        pointers
+        self.unreserve(bytes.min(reserve_bytes));
+        let incoming = self.state.incoming.get_mut(&number)?;
+        let reserve_bytes = reserve_bytes.saturating_sub(bytes);
+        incoming.staged = Staged::Slots(Handover { slots, reserve_bytes });
+        layout::save(self.table, Section::Incoming, number, incoming);
+
+        let own =
+            self.pointers(slots, old.last.as_deref(), |key| new.has_passed(key) == Some(true));
+        layout::save(self.table, Section::Arriving, number, &new);
+        self.state.arriving.insert(number, new);
+        self.merge(own, pointers);
+        Some(())
+    }
+
+    pub(super) fn take_border(&mut self, number: u64) -> Option<Border> {
+        let border = self.state.arriving.remove(&number)?;
+        layout::remove(self.table, Section::Arriving, number);
+        Some(border)
+    }
+
+    /// Only a source that was lost or overridden leaves some parts behind, so a recovery follows.
+    pub(super) fn undo_parts(&mut self, border: &Border) {
+        let kept = self.pointers(border.slots, None, |key| border.has_passed(key) == Some(true));
+        kept.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
     }
 }

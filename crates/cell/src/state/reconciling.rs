@@ -76,6 +76,7 @@ impl Applier<'_> {
         match command {
             ReconcileCommand::Mark { override_count, mark } => {
                 probe::hit("cell: marked itself as overridden");
+                self.cancel_handovers_in_parts();
                 self.set_reconciling(Reconciling {
                     override_count,
                     mark: Some(mark),

@@ -167,6 +167,10 @@ impl Applier<'_> {
         let progress = Some(Progress { serial, finished: RecoveryStep::Stop });
         self.state.totals.recovery = Recovery { progress, serial, rebuilt_through: None };
         lost.iter().for_each(|&cell| self.write_off(cell));
+        // It announces only the items that are listed as displaced.
+        for id in Vec::from_iter(self.state.leaving.keys().copied()) {
+            self.release_remaining_parts(id);
+        }
     }
 
     fn rebuild(&mut self, serial: u32, slots: SlotRange, handover_count: u32) {
@@ -193,7 +197,7 @@ impl Applier<'_> {
         }
         probe::hit("cell: rebuilt a directory");
         let epoch_floor = u64::from(serial) << EPOCH_BITS_PER_RECOVERY;
-        self.install(Directory { slots, handover_count, epoch_floor, pointers });
+        self.install(Directory { slots, handover_count, epoch_floor, pointers }, None);
         for (key, _) in &announced {
             ItemKey::new(key).within(Section::Announced, |name| self.table.delete(name));
         }

@@ -28,7 +28,7 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    /// The result of a move that released nothing. It is never stored.
+    /// The result of a move that released nothing. It is stored only after an override.
     pub(super) const CANCELLED: Self = Self { decision: Decision::CANCELLED, released: Vec::new() };
 
     pub fn is_handover(&self) -> bool {
@@ -159,14 +159,15 @@ impl Applier<'_> {
 
     /// Forgets a move, and drops its pointers except where they are this home's directory.
     pub(super) fn close(&mut self, id: MoveId) {
+        self.release_remaining_parts(id);
         let Some(outgoing) = self.state.outgoing.remove(&id) else { return };
         layout::remove(self.table, Section::Outgoing, id);
-        if let Decision::SlotsInParts { parts, .. } = outgoing.decision {
+        if let Decision::SlotsInParts { parts: Some(parts), .. } = outgoing.decision {
             self.drop_released_parts(id, parts);
         }
         for (key, epoch) in &outgoing.released {
             let key = ItemKey::new(key);
-            if !self.state.slots.is_home(key.hash.slot())
+            if !self.state.keeps_directory(key)
                 && let old @ Some(Header::Pointer(pointer)) = State::header(self.table, key)
                 && pointer.epoch == *epoch
             {

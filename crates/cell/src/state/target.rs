@@ -9,7 +9,7 @@
 //! because the Release changes what the other is conditional on.
 
 use huddle_wire::moves::{
-    Decision, Directory, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
+    Decision, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
 };
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, MoveId, probe};
@@ -127,7 +127,7 @@ impl Applier<'_> {
         true
     }
 
-    fn unreserve(&mut self, bytes: u64) {
+    pub(super) fn unreserve(&mut self, bytes: u64) {
         self.state.totals.bytes -= bytes;
         self.state.totals.staged_bytes -= bytes;
     }
@@ -137,19 +137,18 @@ impl Applier<'_> {
         let Some(incoming) = self.state.incoming.remove(&number) else { return Applied::Done };
         layout::remove(self.table, Section::Incoming, number);
         self.unreserve(incoming.bytes());
-        let is_handover = matches!(incoming.staged, Staged::Slots(_));
-        let pointers = if is_handover { self.take_kept_parts(number) } else { Vec::new() };
+        let border = self.take_border(number);
         match (incoming.staged, decision) {
-            (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory),
+            (Staged::Slots(_), Decision::Slots(directory)) => self.install(directory, None),
             (Staged::Slots(_), Decision::SlotsInParts { directory, .. }) => {
-                self.install(Directory { pointers, ..directory });
+                self.install(directory, border.and_then(|it| it.last).as_deref());
             }
             (Staged::Items(mut offered_items), Decision::Items(positions)) => {
                 let released =
                     positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());
                 released.for_each(|offered| self.own(&offered));
             }
-            _ => {}
+            _ => border.iter().for_each(|border| self.undo_parts(border)),
         }
         Applied::Settled(number)
     }

@@ -5,17 +5,18 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Options, Output, Want};
+use huddle_router::{Change, Found, Options, Output, Router, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+use huddle_wire::version::FormatVersion;
+use huddle_wire::{CellId, KeyHash, Map, RequestId, RouterId, Settings};
 
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
 use crate::moves::carries;
-use crate::recovery::{lose, order};
+use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 use crate::write_offs::write_off;
@@ -150,4 +151,126 @@ fn a_crowded_directory_is_rebuilt_if_its_source_is_lost_between_two_parts() {
     let listed = list_all(&mut shop, None, |_| {});
     assert!(surviving == listed.into_iter().filter(is_twin).collect());
     read_twins(&mut shop, 0..MOVED);
+}
+
+fn servers_of(shop: &Shop, cell: CellId) -> [u32; 3] {
+    shop.map().cell(cell).unwrap().seats.servers.map(|server| server.0)
+}
+
+fn twins_owned_by(shop: &mut Shop, server: u32) -> Vec<u32> {
+    let cell = shop.node(server).cell().unwrap();
+    (0..TWINS).filter(|&number| cell.inspect(&twin(number)).owned.is_some()).collect()
+}
+
+/// A drain takes the coordinator to the other cells, so it may have been lost or set back with one.
+fn revive_coordinator(shop: &mut Shop, hosts: [u32; 3]) {
+    shop.run(seconds(15));
+    if shop.overview().is_none() {
+        rebuild_coordinator(shop, hosts).unwrap();
+    }
+}
+
+#[test]
+fn deletes_between_two_parts_hold_and_emptied_servers_get_the_parts_in_their_copies() {
+    let (mut shop, home, other) = open(6);
+    let first_lost = drain_up_to_part(&mut shop, home, 3);
+    // These are still at the old home, which the router asks first.
+    shop.change((TWINS - 500..TWINS).map(|at| Change::delete(twin(at))).collect());
+    for server in [home, other].map(|cell| servers_of(&shop, cell)).concat() {
+        shop.wipe(server);
+        shop.start(server);
+        shop.wait_until_ready();
+        shop.run(seconds(5));
+        first_lost.set(first_lost.get() + 1);
+    }
+    first_lost.set(u32::MAX);
+    shop.wait_until("the slot has gone", |it| it.map().home(KeyHash::of(&twin(0))) == other);
+    shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 1);
+    let kept = (0..TWINS - 500).map(twin).chain(ITEMS.map(key));
+    assert!(list_all(&mut shop, None, |_| {}) == kept.collect());
+}
+
+#[test]
+fn no_key_is_lost_if_either_cell_is_overridden_between_two_parts() {
+    for is_source in [true, false] {
+        let (mut shop, home, other) = open(6);
+        let first_lost = drain_up_to_part(&mut shop, home, 3);
+        let [servers, servers_of_other] = if is_source { [home, other] } else { [other, home] }
+            .map(|cell| servers_of(&shop, cell));
+        shop.run(seconds(2));
+        let mut kept = twins_owned_by(&mut shop, servers[0]);
+        // A leader applies what its peers have synced, so its own disk may lag.
+        shop.run(seconds(1));
+        shop.kill(servers[0]);
+        first_lost.set(6);
+        shop.run(seconds(8));
+        servers[1..].iter().for_each(|&server| shop.wipe(server));
+        // An old disk lacks the items that moved in later, and some are still being released.
+        shop.run(seconds(3));
+        kept.extend(twins_owned_by(&mut shop, servers_of_other[0]));
+        kept.sort_unstable();
+        kept.dedup();
+        assert!(kept.len() > TWINS as usize / 2);
+        shop.servers[servers[0] as usize].trusts_own_disk = true;
+        servers.into_iter().for_each(|server| shop.start(server));
+        first_lost.set(u32::MAX);
+        revive_coordinator(&mut shop, servers_of_other);
+        shop.wait_until_ready();
+        shop.wait_until("the slot has gone", |it| it.map().home(KeyHash::of(&twin(0))) == other);
+        shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 1);
+        shop.restart_router(Options { hint_bytes_max: 0, ..Options::default() });
+        kept.chunks(4000).for_each(|numbers| read_twins(&mut shop, numbers.iter().copied()));
+        let listed = list_all(&mut shop, None, |_| {});
+        assert!(kept.iter().all(|&number| listed.contains(&twin(number))));
+    }
+}
+
+#[test]
+fn a_crowded_directory_is_rebuilt_if_its_target_is_lost_between_two_parts() {
+    let (mut shop, home, _) = open(9);
+    let first_lost = drain_up_to_part(&mut shop, home, 3);
+    let has_staged = |cell: &CellId| *cell != home && shop.status_of(*cell).staged_bytes > 1 << 23;
+    let target = (0..3).map(CellId).find(has_staged).unwrap();
+    lose(&mut shop, target);
+    first_lost.set(u32::MAX);
+    let third = (0..3).map(CellId).find(|cell| ![home, target].contains(cell)).unwrap();
+    let hosts = servers_of(&shop, third);
+    revive_coordinator(&mut shop, hosts);
+    write_off(&mut shop, &[target.0]);
+    shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 1);
+    let is_twin = |key: &Bytes| KeyHash::of(key) == KeyHash::of(&twin(0));
+    let listed = BTreeSet::from_iter(list_all(&mut shop, None, |_| {}).into_iter().filter(is_twin));
+    let is_owned = |key: &Bytes| {
+        let mut cells = shop.nodes().filter_map(|(_, node)| node.cell());
+        cells.any(|cell| cell.inspect(key).owned.is_some())
+    };
+    assert!(listed == (0..TWINS).map(twin).filter(is_owned).collect());
+    assert!(listed.len() > TWINS as usize / 2);
+}
+
+// Expected to fail: bug 48. A router before 0.5 can't go on from among the keys of a cursor.
+#[test]
+#[should_panic(expected = "the crowd wasn't listed")]
+fn a_router_that_asks_as_before_0_5_lists_a_crowd_that_fits_in_no_frame() {
+    let (mut shop, ..) = open(6);
+    let (now, from) = (shop.now, Cursor::of(KeyHash::of(&twin(0))));
+    let map =
+        Map { version: u64::MAX, format_version: FormatVersion(6), ..Map::clone(&shop.map()) };
+    shop.restart_router(Options::default());
+    *shop.router() = Router::new(RouterId(u64::MAX), Options::default(), map.into(), now);
+    let ticket = shop.router().list(now, List { from, count: 1, ..List::default() }).unwrap();
+    let Output::Listed(_, Some(page)) = shop.finish(ticket) else {
+        panic!("the crowd wasn't listed");
+    };
+    assert!(page.keys.len() == TWINS as usize || page.after.is_some(), "keys were left out");
+}
+
+#[test]
+fn no_part_waits_for_a_repeated_request() {
+    let (mut shop, home, other) = open(6);
+    let first_lost = drain_up_to_part(&mut shop, home, 0);
+    first_lost.set(u32::MAX);
+    let (began, leader) = (shop.now, shop.leader_of(other).unwrap());
+    shop.wait_until("it is home", |it| it.node(leader).cell().unwrap().inspect(&twin(0)).is_home);
+    assert!(shop.now - began < seconds(3), "18 parts took {:?}", shop.now - began);
 }

@@ -108,7 +108,7 @@ impl Arrivals {
             return;
         }
         if let Decision::SlotsInParts { parts, .. } = decision
-            && State::parts_kept(context.replica.table(), number) < parts
+            && parts != Some(context.state.parts_kept(number))
         {
             return ask_for_part(context, source, number);
         }
@@ -130,7 +130,7 @@ impl Arrivals {
             && let Some(arrival) = self.staged.get_mut(&number).filter(|it| it.source == source)
             && pointers.len() <= PART_KEYS_MAX
             && all_belong(slots, &pointers)
-            && part == State::parts_kept(context.replica.table(), number)
+            && part == context.state.parts_kept(number)
             && arrival.retry.take().is_some()
         {
             context.add_step(now, Step::KeepPart { number, part, pointers }, Pace::Now);
@@ -138,12 +138,14 @@ impl Arrivals {
     }
 
     /// A part has been applied. If no answer comes, asking for the decision starts the parts again.
-    pub fn part_kept(&mut self, now: Time, context: &mut Context, number: u64) {
+    pub fn part_kept(&mut self, now: Time, context: &mut Context, number: u64, is_kept: bool) {
         let Some(arrival) = self.staged.get_mut(&number) else { return };
         let retry = arrival.retry.insert(Retry::default());
         retry.note_sent(now);
         self.retry_timer.fire_by(retry.at);
-        ask_for_part(context, arrival.source, number);
+        if is_kept {
+            ask_for_part(context, arrival.source, number);
+        }
     }
 
     /// The move's Settle has been applied.
@@ -194,7 +196,7 @@ fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Re
 }
 
 fn ask_for_part(context: &mut Context, source: CellId, number: u64) {
-    let part = State::parts_kept(context.replica.table(), number);
+    let part = context.state.parts_kept(number);
     context.outbox.send(source, MoveMessage::WantPart { number, part });
 }
 

@@ -141,14 +141,25 @@ impl Leader {
 }
 
 /// Answers a target that wants a part of a directory. After the last one comes the decision.
-pub(in crate::leader) fn send_part(context: &mut Context, id: MoveId, part: u32) {
+pub(in crate::leader) fn send_part(now: Time, context: &mut Context, id: MoveId, part: u32) {
+    if context.is_marked() {
+        return;
+    }
     if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
         context.outbox.send(id.target, MoveMessage::Part { number: id.number, part, pointers });
+    } else if let Some(next) = context.state.next_part(id) {
+        if part == next && context.may_add_steps() {
+            context.add_step(now, Step::ReleasePart { id, part }, Pace::Now);
+        }
     } else if let Some(decision) = context.state.decision(id) {
         send_decision(context, id, decision);
     }
 }
 
 pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decision) {
+    // The mark of an override is about to cancel it.
+    if context.is_marked() && matches!(decision, Decision::SlotsInParts { .. }) {
+        return;
+    }
     context.outbox.send(id.target, MoveMessage::Settle { number: id.number, decision });
 }

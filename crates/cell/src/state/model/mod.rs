@@ -6,12 +6,14 @@
 //! deposed leader got into the log late. An offer may be staged more than once, at any time.
 //! A router may ask any cell, with any proof ever given.
 
+mod crowded_slot;
 mod pairs;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use huddle_item::{Stored, is_placeholder};
+use huddle_store::Lookup;
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, StagedContents};
@@ -21,12 +23,13 @@ use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
 use stateright::{Checker, Model, Property};
 
 use self::pairs::Pairs;
-use super::{Applied, Command, ItemKey, Location, Record, State, Step, settled_pointer};
+use super::home::WHOLE_RESERVE_BYTES_MAX;
+use super::{Applied, Command, ItemKey, Location, Record, Section, State, Step, settled_pointer};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
-const ROOM_BYTES: u64 = 1 << 20;
+const ROOM_BYTES: u64 = 1 << 30;
 const EXPIRES_AT: UnixMillis = UnixMillis(1);
 /// Times at which an item has expired, and at which its placeholder has too.
 const LATER: [UnixMillis; 2] = [UnixMillis(2), UnixMillis(1 << 40)];
@@ -41,6 +44,8 @@ struct Bounds {
     repeats: u8,
     /// Whether each value has an expiry, which a leader may find to have passed at any time.
     expires: bool,
+    /// Whether a directory is handed over as that of a crowded slot is.
+    is_in_parts: bool,
     bug: Option<Bug>,
 }
 
@@ -106,7 +111,11 @@ impl Cluster {
                 self.stagings += 1;
                 self.ask_for_release(source, MoveId { target: cell, number });
             }
-            Applied::Decided(id) => self.announce(cell, id),
+            Applied::Decided(id) | Applied::PartReleased(id, _) => self.announce(cell, id),
+            Applied::PartKept { number, is_kept: true } => {
+                let source = self.state(cell).0.incoming[&number].source;
+                self.announce(source, MoveId { target: cell, number });
+            }
             Applied::Settled(number) => self.tell_home(MoveId { target: cell, number }),
             Applied::Repointed { keys, .. } => {
                 self.repointed_epochs.extend(keys.iter().map(|(_, epoch)| epoch));
@@ -116,10 +125,10 @@ impl Cluster {
     }
 
     /// Sends an offer, which no log hears of until it is staged.
-    fn offer(&mut self, source: CellId, target: CellId, is_handover: bool) -> Option<()> {
-        let payload = if is_handover {
+    fn offer(&mut self, source: CellId, target: CellId, reserve_bytes: Option<u64>) -> Option<()> {
+        let payload = if let Some(reserve_bytes) = reserve_bytes {
             self.handovers += 1;
-            Payload::Slots(Handover { slots: SLOTS, reserve_bytes: 99 })
+            Payload::Slots(Handover { slots: SLOTS, reserve_bytes })
         } else {
             self.moves += 1;
             let ((state, table), key) = (self.state(source), Bytes::from_static(KEY));
@@ -146,6 +155,17 @@ impl Cluster {
 
     fn announce(&mut self, source: CellId, id: MoveId) {
         let decision = self.state(source).0.decision(id).expect("it is decided");
+        if let Decision::SlotsInParts { parts, .. } = decision
+            && let (number, part) = (id.number, self.state(id.target).0.parts_kept(id.number))
+            && parts != Some(part)
+        {
+            return match State::released_part(self.state(source).1, id, part) {
+                Some(pointers) => {
+                    self.may_propose(id.target, Step::KeepPart { number, part, pointers })
+                }
+                None => self.may_propose(source, Step::ReleasePart { id, part }),
+            };
+        }
         if decision == Decision::Items(vec![0]) {
             self.proofs.insert(id);
         }
@@ -222,6 +242,17 @@ impl Cluster {
         moved == self.proofs.len() as u64 && (!have_all_settled || states.iter().all(is_clean))
     }
 
+    fn lists_just_the_displaced_items(&self) -> bool {
+        CELLS.into_iter().all(|cell| {
+            let ((state, table), key) = (self.state(cell), ItemKey::new(KEY));
+            let header = State::header(table, key);
+            let is_owned = header.is_some_and(|it| it.owned().is_some());
+            let is_listed = |index| key.within(index, |name| table.get(name).is_some());
+            is_listed(Section::Displaced) == (is_owned && !state.keeps_directory(key))
+                && is_listed(Section::Homing) <= is_listed(Section::Displaced)
+        })
+    }
+
     fn was_recreated_after_a_move(&self) -> bool {
         let floor = |cell| self.state(cell).0.totals.epoch_floor;
         self.latest.is_some() && CELLS.into_iter().any(|cell| floor(cell) > 1)
@@ -296,7 +327,8 @@ impl Model for Bounds {
         match action {
             Action::Apply(cell, entry) => next.run(cell, Command::decode(&entry)?),
             Action::Offer { source, target, is_handover } => {
-                next.offer(source, target, is_handover)?
+                let reserve_bytes = if self.is_in_parts { WHOLE_RESERVE_BYTES_MAX + 1 } else { 99 };
+                next.offer(source, target, is_handover.then_some(reserve_bytes))?
             }
         }
         let is_in_bounds = next.stagings <= next.moves + next.handovers + self.repeats;
@@ -309,6 +341,7 @@ impl Model for Bounds {
             Property::always("one owner", |_, it: &Cluster| it.has_one_owner()),
             Property::always("found from home", |_, it: &Cluster| it.is_found_from_home()),
             Property::always("nothing left", |_, it: &Cluster| it.leaves_nothing_behind()),
+            Property::always("listed", |_, it: &Cluster| it.lists_just_the_displaced_items()),
             Property::always("counted", |bounds: &Self, it: &Cluster| {
                 let is_true = |(state, table): (State, &Pairs)| state.key_counts_are_correct(table);
                 !bounds.expires || CELLS.into_iter().all(|cell| is_true(it.state(cell)))
@@ -384,6 +417,21 @@ fn three_moves_overlap() {
 #[test]
 fn a_slot_changes_hands_while_its_key_moves() {
     explore(Bounds { moves: 1, writes: 2, handovers: 1, ..Bounds::default() }).assert_properties();
+}
+
+#[test]
+fn a_slot_changes_hands_in_parts_while_its_key_moves() {
+    let bounds = Bounds { moves: 1, handovers: 1, is_in_parts: true, ..Bounds::default() };
+    explore(Bounds { writes: 2, ..bounds }).assert_properties();
+    explore(Bounds { writes: 1, expires: true, ..bounds }).assert_properties();
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn larger_bounds_in_parts() {
+    let bounds = Bounds { writes: 1, is_in_parts: true, ..Bounds::default() };
+    explore(Bounds { moves: 2, handovers: 1, ..bounds }).assert_properties();
+    explore(Bounds { moves: 1, handovers: 2, ..bounds }).assert_properties();
 }
 
 #[test]

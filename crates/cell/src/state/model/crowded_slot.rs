@@ -1,0 +1,133 @@
+//! How much of a crowded slot's handover is done in one log entry, while all other work waits.
+
+use bytes::Bytes;
+use huddle_store::Table;
+use huddle_wire::data::{Edit, Write};
+use huddle_wire::item::Operation;
+use huddle_wire::moves::{Decision, Handover, OfferId, Payload};
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
+
+use super::pairs::Pairs;
+use crate::state::home::WHOLE_RESERVE_BYTES_MAX;
+use crate::state::{
+    Capacity, Command, PART_KEYS_MAX, ReconcileCommand, RecoveryCommand, State, Step,
+};
+
+const KEYS: usize = 36_000;
+const ID: MoveId = MoveId { target: CellId(1), number: 1 };
+
+struct Cell {
+    state: State,
+    table: Pairs,
+    /// The most pairs that one entry has added to the table.
+    most_added: usize,
+}
+
+impl Cell {
+    fn found(id: CellId, slots: Option<SlotRange>) -> Self {
+        let table = Pairs::default();
+        let mut cell = Self { state: State::load(id, &table), table, most_added: 0 };
+        cell.apply(Command::Found { slots, capacity: Capacity { serial: 1, bytes: 1 << 40 } });
+        cell
+    }
+
+    fn pairs(&self) -> usize {
+        let mut count = 0;
+        self.table.scan(&[], &mut |_, _| {
+            count += 1;
+            true
+        });
+        count
+    }
+
+    fn apply(&mut self, command: Command) {
+        let before = self.pairs();
+        self.state.apply(&mut self.table, 1, command, &mut Vec::new());
+        self.most_added = self.most_added.max(self.pairs().saturating_sub(before));
+    }
+
+    fn assert_entries_were_small(&self) {
+        assert!(self.most_added <= 4 * PART_KEYS_MAX, "one entry touched every key");
+    }
+}
+
+/// Eight bytes of XXH3's public secret make it ignore the next eight.
+fn colliding_key(number: usize) -> Bytes {
+    let secret = b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe";
+    [&secret[..], &number.to_le_bytes(), &[b'x'; 224]].concat().into()
+}
+
+/// Returns the source and the target after the Release. The reserve is too small for the keys.
+fn release() -> [Cell; 2] {
+    let slot = KeyHash::of(&colliding_key(0)).slot();
+    let mut source = Cell::found(CellId(0), Some(SlotRange { first: slot, last: slot }));
+    let mut target = Cell::found(ID.target, None);
+    let edit = Edit::Run(vec![Operation::Append(Bytes::from_static(b"1"))]);
+    let write = |number| Write { key: colliding_key(number), proof: None, edit: edit.clone() };
+    for first in (0..KEYS).step_by(1000) {
+        let writes = (first..first + 1000).map(write).collect();
+        source.apply(Command::Write { writes, room_bytes: u64::MAX, wall_time: UnixMillis(0) });
+    }
+    let slots = SlotRange { first: slot, last: slot };
+    let handover = Handover { slots, reserve_bytes: WHOLE_RESERVE_BYTES_MAX + 1 };
+    let (offer, payload) = (OfferId(0), Payload::Slots(handover));
+    let stage = Step::Stage { source: CellId(0), offer, payload, room_bytes: u64::MAX };
+    target.apply(Command::Round(vec![stage]));
+    let request = target.state.release_request(ID.number).0;
+    source.apply(Command::ReleaseSlots { request, handover });
+    [source, target]
+}
+
+/// Says whether the target kept every part.
+fn pass_parts(source: &mut Cell, target: &mut Cell) -> bool {
+    loop {
+        let (number, part) = (ID.number, target.state.parts_kept(ID.number));
+        source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part }]));
+        let Some(pointers) = State::released_part(&source.table, ID, part) else { return true };
+        target.apply(Command::Round(vec![Step::KeepPart { number, part, pointers }]));
+        if target.state.parts_kept(number) == part {
+            return false;
+        }
+    }
+}
+
+#[test]
+fn a_crowded_slot_changes_hands_in_small_entries_and_within_the_capacity() {
+    let [mut source, mut target] = release();
+    let bytes = target.state.totals.bytes;
+    target.apply(Command::SetCapacity(Capacity { serial: 2, bytes }));
+    assert!(!pass_parts(&mut source, &mut target));
+    assert_eq!(target.state.totals.peak_bytes, bytes);
+
+    target.apply(Command::SetCapacity(Capacity { serial: 3, bytes: 2 * bytes }));
+    assert!(pass_parts(&mut source, &mut target));
+    let decision = source.state.decision(ID).unwrap();
+    target.apply(Command::Round(vec![Step::Settle { number: ID.number, decision }]));
+    assert!(target.state.slots.held().count() == 1 && target.pairs() > KEYS);
+    assert_eq!(target.state.totals.staged_bytes, 0);
+    source.assert_entries_were_small();
+    target.assert_entries_were_small();
+}
+
+#[test]
+fn an_overridden_source_cancels_so_that_parts_of_two_histories_are_never_joined() {
+    let [mut source, mut target] = release();
+    source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part: 0 }]));
+    let (number, pointers) = (ID.number, State::released_part(&source.table, ID, 0).unwrap());
+    target.apply(Command::Round(vec![Step::KeepPart { number, part: 0, pointers }]));
+    let mark = ReconcileCommand::Mark { override_count: 1, mark: 1 };
+    source.apply(Command::Recover(RecoveryCommand::Reconcile(mark)));
+    let decision = source.state.decision(ID).unwrap();
+    assert_eq!((&decision, source.state.totals.homing), (&Decision::CANCELLED, KEYS as u64));
+    target.apply(Command::Round(vec![Step::Settle { number, decision }]));
+    assert_eq!(target.state.totals.bytes, 0);
+}
+
+// Expected to fail: bug 49.
+#[test]
+#[should_panic(expected = "one entry touched every key")]
+fn and_so_it_does_in_a_recovery() {
+    let [mut source, _] = release();
+    source.apply(Command::Recover(RecoveryCommand::Stop { lost: vec![ID.target] }));
+    source.assert_entries_were_small();
+}
