@@ -170,14 +170,17 @@ impl Storage for Disks {
     fn discard(&mut self, group: Group) {
         self.published.store(None);
         let path = self.folder.disk_path(group);
-        // The coordinator knows only that this cluster has no need of it.
-        if self.is_foreign(group) {
-            tracing::warn!(?group, "keeping a disk of another cluster or cell: move it away");
-            return;
+        match huddle_store::delete(&path, self.folder.disk_owner(group)) {
+            Ok(()) => {
+                tracing::info!(?group, "deleted the disk of a seat that this server no longer has");
+                self.deleted.insert(group);
+            }
+            // The coordinator knows only that this cluster has no need of it.
+            Err(DiskError::Foreign) => {
+                tracing::warn!(?group, "keeping a disk of another cluster or cell: move it away");
+            }
+            Err(error) => stop(format!("{}: {error}", path.display())),
         }
-        tracing::info!(?group, "deleting the disk of a seat that this server no longer has");
-        self.deleted.insert(group);
-        huddle_store::delete(&path).unwrap_or_else(|error| stop(error));
     }
 
     fn load_new_seats(&self) -> BTreeMap<Group, u64> {

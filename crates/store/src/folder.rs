@@ -127,7 +127,7 @@ pub fn has_kept_disk(folder: &Path) -> Result<bool, DiskError> {
     Ok(folder.join(KEPT).try_exists()?)
 }
 
-/// Whether the disk here was made for another owner. One without a readable manifest is nobody's.
+/// Whether the disk here is seen to be another owner's. [`open`] and [`delete`] check for themselves.
 pub fn is_foreign(folder: &Path, owner: u64) -> bool {
     Manifest::read(&folder.join(CURRENT)).is_ok_and(|manifest| manifest.owner != owner)
 }
@@ -158,8 +158,13 @@ pub fn note_caught_up(folder: &Path) -> Result<(), DiskError> {
 }
 
 /// Deletes a disk that its group no longer needs. A kept disk stays, since it may be the last copy
-/// of some data.
-pub fn delete(folder: &Path) -> Result<(), DiskError> {
+/// of some data. It refuses a disk of another owner, or whose owner can't be read just now.
+pub fn delete(folder: &Path, owner: u64) -> Result<(), DiskError> {
+    match Manifest::read(&folder.join(CURRENT)) {
+        Ok(manifest) if manifest.owner != owner => return Err(DiskError::Foreign),
+        Ok(_) | Err(DiskError::Damaged(_)) => {}
+        Err(error) => return Err(error),
+    }
     let _lock = lock(folder)?;
     if folder.join(CURRENT).try_exists()? {
         // Renamed first, so that a crash doesn't leave half a disk in use.

@@ -164,7 +164,7 @@ impl Incarnation {
             Step::DeleteDisk => {
                 (self.disk, self.log, self.table) = Default::default();
                 self.begin();
-                huddle_store::delete(&self.options.folder)?;
+                huddle_store::delete(&self.options.folder, self.options.owner)?;
                 self.open()
             }
         }?;

@@ -173,7 +173,7 @@ fn a_kept_disk_outlasts_damaged_replacements_and_the_loss_of_its_seat() {
         huddle_store::give_up(folder.path()).unwrap();
         open(folder.path()).unwrap();
     }
-    huddle_store::delete(folder.path()).unwrap();
+    huddle_store::delete(folder.path(), 0).unwrap();
     fs::rename(folder.path().join("kept"), folder.path().join("current")).unwrap();
     assert!(Files::read(folder.path()).0 == files.0);
 }

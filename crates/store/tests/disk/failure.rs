@@ -144,3 +144,24 @@ fn a_folder_in_use_is_neither_opened_nor_discarded() {
     assert!(matches!(open(folder.path()), Err(DiskError::Failed(_))));
     assert!(matches!(huddle_store::give_up(folder.path()), Err(DiskError::Failed(_))));
 }
+
+#[test]
+fn a_disk_whose_owner_cant_be_read_is_not_deleted() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, current) = (folder.path(), folder.path().join("current"));
+    drop(open(folder).unwrap());
+    let (manifest, aside) = (current.join("manifest"), current.join("aside"));
+
+    // Reading a folder fails, even for root.
+    std::fs::rename(&manifest, &aside).unwrap();
+    std::fs::create_dir(&manifest).unwrap();
+    assert!(!huddle_store::is_foreign(folder, 1));
+    assert!(matches!(huddle_store::delete(folder, 1), Err(DiskError::Failed(_))));
+
+    std::fs::remove_dir(&manifest).unwrap();
+    std::fs::rename(&aside, &manifest).unwrap();
+    assert_eq!(huddle_store::delete(folder, 1), Err(DiskError::Foreign));
+    drop(open(folder).unwrap());
+    huddle_store::delete(folder, 0).unwrap();
+    assert!(!current.exists());
+}
