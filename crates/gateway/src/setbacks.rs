@@ -2,7 +2,8 @@
 //!
 //! A write that ends as unknown may be applied later. Its key is then *in doubt*: a command on it that
 //! the client had already sent could overtake that write, and is refused. One that arrives later
-//! may have been sent as early, so it waits until the router has fenced the write.
+//! may have been sent as early, so it waits until the router has fenced the write. Where that can't
+//! be done, the connection is closed.
 //!
 //! A command that waits out its deadline makes the pipeline *late*. The rest of it then doesn't wait
 //! for the same cells again.
@@ -140,11 +141,13 @@ impl Setbacks {
         *has_open = false;
     }
 
-    /// Every command that begins before `position` has been answered.
-    pub fn pass(&self, position: u64) {
+    /// Every command that begins before `position` has been answered. Says whether a doubt may have ended.
+    pub fn pass(&self, position: u64) -> bool {
         let State { keys, all_keys, late, has_failed_errand, nearest, unfinished_writes, .. } =
             &mut *self.lock();
-        if *unfinished_writes == 0 && nearest.is_some_and(|horizon| horizon <= position) {
+        let had_doubts = all_keys.is_some() || !keys.is_empty();
+        let is_due = *unfinished_writes == 0 && nearest.is_some_and(|horizon| horizon <= position);
+        if is_due {
             keys.retain(|_, horizon| position < *horizon);
             keys.shrink_to_fit();
             all_keys.take_if(|horizon| *horizon <= position);
@@ -158,6 +161,7 @@ impl Setbacks {
                 .filter(|&it| it != OPEN)
                 .min();
         }
+        had_doubts && is_due
     }
 
     pub fn held_bytes(&self) -> usize {

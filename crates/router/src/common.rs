@@ -107,6 +107,12 @@ impl Common {
         Arc::clone(&self.latest.read().map)
     }
 
+    /// When a write of any of the routers last ended as unknown that can't be fenced, because it is
+    /// from before an upgrade to 0.5 was complete.
+    pub fn unfenced_write_at(&self) -> Option<Time> {
+        self.doubts.read().unfenced_at
+    }
+
     /// Hold it once for all the keys of a query or a reply, and not once for each.
     pub(crate) fn copies(&self) -> CopiesGuard<'_> {
         self.guard(self.copies.lock().expect(POISONED))

@@ -9,12 +9,17 @@
 use huddle_wire::data::Writer;
 use huddle_wire::{CellId, KeyHash, RequestId, SeededSet, Time};
 
-/// A doubt about more keys is about all. Derived: those of the largest operation.
-const KEYS_MAX: usize = crate::OPERATION_KEYS_MAX;
+/// A doubt about more keys is about all, also those of healthy cells. Guessed: four times what a
+/// router usually lets be in flight.
+const KEYS_MAX: usize = 1 << 20;
 
 /// Those of a router and its siblings.
 #[derive(Default)]
-pub(crate) struct Doubts(Vec<Doubt>);
+pub(crate) struct Doubts {
+    all: Vec<Doubt>,
+    /// When a write last ended as unknown whose cell knew no fences.
+    pub unfenced_at: Option<Time>,
+}
 
 struct Doubt {
     writer: Writer,
@@ -31,32 +36,32 @@ impl Doubts {
     /// The request `id`, which writes `key`, will never be answered.
     pub fn add(&mut self, now: Time, writer: Writer, cell: CellId, id: RequestId, key: KeyHash) {
         let is_open = |it: &Doubt| (it.writer, it.cell) == (writer, cell) && !it.is_being_fenced;
-        let at = self.0.iter().position(is_open).unwrap_or_else(|| {
+        let at = self.all.iter().position(is_open).unwrap_or_else(|| {
             let (since, through, keys) = (now, id, Some(SeededSet::default()));
-            self.0.push(Doubt { writer, cell, since, through, keys, is_being_fenced: false });
-            self.0.len() - 1
+            self.all.push(Doubt { writer, cell, since, through, keys, is_being_fenced: false });
+            self.all.len() - 1
         });
-        let doubt = &mut self.0[at];
+        let doubt = &mut self.all[at];
         doubt.through = doubt.through.max(id);
         doubt.keys.take_if(|keys| keys.insert(key) && keys.len() > KEYS_MAX);
     }
 
     /// How far the next fence must reach, if one is needed.
     pub fn begin_fence(&mut self, writer: Writer, cell: CellId) -> Option<RequestId> {
-        let oldest = self.0.iter_mut().find(|it| (it.writer, it.cell) == (writer, cell))?;
+        let oldest = self.all.iter_mut().find(|it| (it.writer, it.cell) == (writer, cell))?;
         oldest.is_being_fenced = true;
         Some(oldest.through)
     }
 
     /// That fence holds.
     pub fn end_fence(&mut self, writer: Writer, cell: CellId) {
-        self.0.retain(|it| (it.writer, it.cell) != (writer, cell) || !it.is_being_fenced);
+        self.all.retain(|it| (it.writer, it.cell) != (writer, cell) || !it.is_being_fenced);
     }
 
     /// Whether a write that had ended by `ended_by` may yet change `key`, or any key if none is given.
     pub fn concern(&self, ended_by: Time, key: Option<KeyHash>) -> bool {
         let has_key =
             |it: &Doubt| it.keys.as_ref().zip(key).is_none_or(|(all, it)| all.contains(&it));
-        self.0.iter().any(|it| it.since <= ended_by && has_key(it))
+        self.all.iter().any(|it| it.since <= ended_by && has_key(it))
     }
 }

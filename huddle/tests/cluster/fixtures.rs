@@ -89,6 +89,27 @@ fn save(archive: &Path) {
 
 /// Starts a cluster on an archive's folders. Every server has a new address.
 fn open(archive: &Path, adjust_command: impl Fn(&mut Vec<String>)) -> TestCluster {
+    let mut cluster = start_servers(archive, SERVERS, adjust_command);
+    cluster.restart(Process::Gateway(0)).and_then(|()| cluster.wait_ready()).unwrap();
+    cluster
+}
+
+/// A cluster on folders of 0.4 whose upgrade can't end, since its last server is down.
+pub fn in_an_upgrade() -> TestCluster {
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folders-0.4.tar.gz");
+    let mut cluster = start_servers(&archive, SERVERS - 1, |_| {});
+    // Cell 1 waits for that server, and so can't vouch for cell 0.
+    cluster.manifest.servers[2].command.push("--trust-own-disk".into());
+    cluster.restart(Process::Server(2)).unwrap();
+    cluster.restart(Process::Gateway(0)).unwrap();
+    cluster
+}
+
+fn start_servers(
+    archive: &Path,
+    count: u32,
+    adjust_command: impl Fn(&mut Vec<String>),
+) -> TestCluster {
     let mut cluster = start_hashed();
     cluster.all().for_each(|process| cluster.kill(process));
     let folder = cluster.scratch.path().join("cluster");
@@ -104,17 +125,16 @@ fn open(archive: &Path, adjust_command: impl Fn(&mut Vec<String>)) -> TestCluste
         *name = saved["cluster"].as_str().unwrap().to_owned();
         adjust_command(command);
     }
-    (0..SERVERS).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    (0..count).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
     // A gateway that is given a map with only the old addresses can reach nobody to get a newer one.
     wait_until("every map has the new addresses", || {
-        let servers = &cluster.manifest.servers;
+        let servers = &cluster.manifest.servers[..count as usize];
         servers.iter().all(|server| {
             let map = fs::read(server.dir.join("map")).unwrap_or_default();
             let map = String::from_utf8_lossy(&map);
             servers.iter().all(|other| map.contains(&other.peer_address))
         })
     });
-    cluster.restart(Process::Gateway(0)).and_then(|()| cluster.wait_ready()).unwrap();
     cluster
 }
 

@@ -10,10 +10,12 @@ use std::future::poll_fn;
 use std::io;
 use std::time::Duration;
 
+use huddle_net::clock;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout};
 
 use super::Connection;
+use crate::queue::Queue;
 use crate::resp::{Limits, Parser};
 
 /// A client has sent everything once nothing has come for this long. Guessed: several round trips.
@@ -29,6 +31,20 @@ const WAIT_MAX: Duration = Duration::from_millis(250);
 const HELD_BACK_MAX: Duration = Duration::from_secs(60);
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+    /// Ends the setbacks whose horizon has been reached. If a write in doubt can't be fenced, that ends
+    /// the session too: any later command may have been sent before the error, and be overtaken.
+    pub(super) fn pass_setbacks(&mut self) {
+        if self.setbacks.pass(self.queue.front_position())
+            && let Some(client) = self.worker.gateway.clients[self.worker.index].get()
+            && client.unfenced_write_at().is_some_and(|at| at >= self.doubtless_at)
+        {
+            self.session.end();
+            self.queue = Queue::default();
+        } else if !self.setbacks.has_doubts() {
+            self.doubtless_at = clock::now();
+        }
+    }
+
     /// Closes the open setbacks, unless the input fills up first, or is still held back.
     pub(super) async fn find_horizon(&mut self) -> io::Result<()> {
         let (began, has_doubts) = (Instant::now(), self.setbacks.has_doubts());

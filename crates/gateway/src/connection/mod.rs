@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Buf;
 use huddle_net::Stranger;
+use huddle_wire::Time;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -112,6 +113,8 @@ struct Connection<'a, S> {
     setbacks: Arc<Setbacks>,
     /// Since when a doubt has been left open, because the network was holding the input back.
     held_back_since: Option<Instant>,
+    /// When it last had no doubts.
+    doubtless_at: Time,
     reservation: Reservation<'a>,
     login: Login,
 }
@@ -137,6 +140,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             login,
             setbacks: Arc::default(),
             held_back_since: None,
+            doubtless_at: Time::ZERO,
         }
     }
 
@@ -195,7 +199,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 Box::pin(self.worker.turnstile().pass()).await;
             }
             self.parse_ahead();
-            self.setbacks.pass(self.queue.front_position());
+            self.pass_setbacks();
             if self.queue.is_empty() {
                 self.note_caught_up();
                 return Ok(true);

@@ -1,9 +1,9 @@
 //! A write that ended as unknown can't land after an operation that follows it.
 
-use huddle_router::{Change, Found, Options, Output, Router, Want, Written};
+use bytes::Bytes;
+use huddle_router::{Change, Found, Output, Want, Written};
 use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, ConnectionId, Map, RouterId};
+use huddle_wire::{CellId, ConnectionId, KeyHash};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -72,23 +72,20 @@ fn its_key_alone_is_held_back_until_the_fence_holds() {
     assert_eq!(value_of(&mut shop, item), before);
 }
 
-// Expected to fail: bug 16. Servers of 0.4 know no fences.
 #[test]
-#[should_panic(expected = "the late write landed last")]
-fn nor_does_one_that_was_sent_before_an_upgrade_was_complete() {
+fn keys_of_healthy_cells_are_not_held_back_by_all_the_writes_that_can_be_in_flight() {
     let mut shop = Shop::open(6, 6);
-    let (now, item) = (shop.now, shop.native_of(CELL));
-    let map =
-        Map { version: u64::MAX, format_version: FormatVersion(6), ..Map::clone(&shop.map()) };
-    shop.restart_router(Options::default());
-    *shop.router() = Router::new(RouterId(u64::MAX), Options::default(), map.into(), now);
-    shop.run(seconds(1));
-    let held = hold_write_back(&mut shop, item);
-    shop.change(vec![Change::set(key(item), "second")]);
-    let leader = shop.leader_of(CELL).unwrap();
-    deliver(&mut shop, leader, held);
-    assert!(
-        value_of(&mut shop, item) == Found::Value("second".into()),
-        "the late write landed last"
-    );
+    let other = shop.native_of(CellId(0));
+    shop.loses = Box::new(|it| matches!(it, Packet::Request(_, it) if it.cell == CELL));
+    let (now, map) = (shop.now, shop.map());
+    let is_native = |key: &Bytes| map.home(KeyHash::of(key)) == CELL;
+    let mut keys = (0..).map(|it: u32| Bytes::from(it.to_string())).filter(is_native);
+    for _ in 0..3 {
+        let changes = keys.by_ref().take(60_000).map(|key| Change::set(key, "")).collect();
+        shop.router().write(now, changes).unwrap();
+    }
+    shop.run(seconds(4));
+    let now = shop.now;
+    shop.router().follow_writes(Some(now));
+    assert!(matches!(value_of(&mut shop, other), Found::Value(_)), "a healthy key was held back");
 }

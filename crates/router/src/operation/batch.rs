@@ -300,11 +300,13 @@ impl Batch {
     /// Has the change fenced, if it is in a request.
     fn doubt(&self, now: Time, position: usize, shared: &mut Shared) {
         let KeySearch { stage, cell, hash, .. } = self.search.per_key[position];
-        if let Stage::Sent(id) = stage
-            && self.can_be_fenced
-        {
-            shared.doubt(now, cell, id, hash);
+        let Stage::Sent(id) = stage else { return };
+        if self.can_be_fenced {
+            return shared.doubt(now, cell, id, hash);
         }
+        // A sibling's `now` may be later.
+        let doubts = &mut *shared.common.doubts.write();
+        doubts.unfenced_at = doubts.unfenced_at.max(Some(now));
     }
 
     /// Ends a change that its cell hasn't judged, and so the later ones to its key too.
