@@ -202,7 +202,12 @@ impl Cell {
             self.context.replica.set_seats(entry.seats);
         }
         self.context.replica.set_format_version(map.format_version);
-        self.context.replica.set_override_floor(map.losses.override_count(self.context.state.id));
+        let overrides = map.losses.override_count(self.id());
+        // The option may be left over from that override, beside a backup from before it.
+        if overrides > self.context.map.losses.override_count(self.id()) {
+            self.context.replica.withdraw_override();
+        }
+        self.context.replica.set_override_floor(overrides);
         // Before 0.5 no recovery could take from it what it had given to another cell.
         let has_others = map.live_cells().nth(1).is_some();
         self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());

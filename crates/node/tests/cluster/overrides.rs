@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::harness::Packet;
 use crate::recovery::{order, rebuild_coordinator};
+use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 use crate::write_offs::{assert_serve_nothing, write_off};
@@ -99,6 +100,38 @@ fn a_key_that_was_deleted_elsewhere_stays_deleted_after_the_override_of_its_home
     shop.run(seconds(3));
     override_with_old_disk(&mut shop);
     assert_eq!(owners(&shop, item), [], "a deleted key has returned");
+}
+
+#[test]
+fn an_option_that_was_left_over_does_not_act_on_a_backup_from_before_its_use() {
+    for is_meant in [false, true] {
+        let mut shop = Shop::open(9, 9);
+        kill_one_of_cell_1(&mut shop);
+        let backup = back_up(&shop, 3);
+        override_with_old_disk(&mut shop);
+        shop.run(seconds(20));
+        shop.write(ITEMS);
+        shop.run(seconds(1));
+
+        (3..6).for_each(|server| shop.kill(server));
+        shop.servers[3].folder.replace(backup);
+        shop.wipe(4);
+        shop.servers[3].trusts_own_disk = true;
+        (3..5).for_each(|server| shop.start(server));
+        shop.run(seconds(40));
+        let now = shop.now;
+        assert!(!shop.node(3).is_ready(now), "the override acted again");
+        assert!(shop.node(3).waits(now).iter().any(|it| it.contains("is ignored")));
+        if is_meant {
+            shop.kill(3);
+            start_override(&mut shop);
+            shop.wait_until_ready();
+        } else {
+            shop.start(5);
+            shop.wait_until_ready();
+            shop.read(ITEMS);
+        }
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::harness::{Cluster, Packet};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
-fn back_up(shop: &Cluster, server: u32) -> Folder {
+pub fn back_up(shop: &Cluster, server: u32) -> Folder {
     let folder = shop.servers[server as usize].folder.borrow();
     let mut backup = Folder::default();
     (backup.affiliation, backup.format_version) = (folder.affiliation, folder.format_version);

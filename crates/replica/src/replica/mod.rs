@@ -69,6 +69,7 @@ pub struct Replica {
     /// How many overrides the group is known to have had.
     override_floor: u64,
     is_override_held: bool,
+    is_override_withdrawn: bool,
     /// The incarnation in each seat that may use this replica's override.
     override_offers: [Option<Incarnation>; 3],
     /// The cluster's, as far as the caller has said. It decides which messages may be sent.
@@ -184,6 +185,7 @@ impl Replica {
             config,
             override_floor: 0,
             is_override_held: false,
+            is_override_withdrawn: false,
             override_offers: [None; 3],
         };
         replica.begin_incarnation();

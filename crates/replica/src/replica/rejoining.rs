@@ -145,6 +145,19 @@ impl Replica {
         self.is_override_held = is_held;
     }
 
+    /// Does without the operator's override from now on, unless it has begun to use it.
+    pub fn withdraw_override(&mut self) {
+        if matches!(self.phase, Phase::Asking(_)) && self.config.trust_own_disk {
+            probe::hit("replica: its override was withdrawn");
+            (self.config.trust_own_disk, self.is_override_withdrawn) = (false, true);
+        }
+    }
+
+    /// Whether it waits, and [`Replica::withdraw_override`] may be why.
+    pub fn misses_override(&self) -> bool {
+        self.is_override_withdrawn && !self.joined()
+    }
+
     /// Whether it has the override, can't rejoin without, and may not use it yet.
     pub fn awaits_override(&self) -> bool {
         self.config.trust_own_disk && self.is_override_held && !self.joined()
