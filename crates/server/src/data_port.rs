@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use huddle_net::{Connection, Error, FrameReader, clock};
+use huddle_net::{Connection, Error, FrameReader, Hello, clock};
 use huddle_store::Fetch;
 use huddle_wire::codec::Message;
 use huddle_wire::data::Request;
@@ -51,6 +51,8 @@ pub trait RequestHandler: 'static {
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
     /// The same for a request that has waited long: a read is refused.
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
+    /// A new connection is from a router of 0.3.
+    fn handle_router_of_0_3(&mut self, connection: ConnectionId);
     /// Forgets a connection that has ended.
     fn handle_closed(&mut self, connection: ConnectionId);
 }
@@ -111,9 +113,12 @@ impl<A: RequestHandler> DataPort<A> {
     }
 
     /// Serves one connection until it ends.
-    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
+    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection, hello: Hello) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add(writer, task);
+        if !hello.versions.supported.newest.is_at_least_0_4() {
+            self.handler.borrow_mut().handle_router_of_0_3(id);
+        }
         let mut source =
             Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
@@ -247,6 +252,8 @@ mod tests {
             self.answer(connection, request, frame_bytes);
         }
 
+        fn handle_router_of_0_3(&mut self, _: ConnectionId) {}
+
         fn handle_closed(&mut self, connection: ConnectionId) {
             self.inbound.remove(connection);
         }
@@ -267,7 +274,7 @@ mod tests {
             let request = Request { id, cell: CellId(0), body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
-            spawn_local(port.clone().serve(served));
+            spawn_local(port.clone().serve(served, Hello::from_router(huddle_net::Port::Data)));
 
             let is_backlogged = || table.borrow().inbound.has_room(ConnectionId(1)) == Some(false);
             while !is_backlogged() || port.parking.0.available_permits() < QueueLimit::PLACES {

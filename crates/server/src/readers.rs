@@ -40,6 +40,8 @@ pub type Published = Arc<ArcSwapOption<Reader>>;
 pub enum ToNode {
     /// It holds a place in the bounded queue.
     Request(ConnectionId, Request, OwnedSemaphorePermit),
+    /// It comes before the connection's first request.
+    RouterOf0_3(ConnectionId),
     /// It follows the connection's last request.
     Closed(ConnectionId),
 }
@@ -180,8 +182,8 @@ async fn run(
                 call,
                 me,
                 |_| Ok(()),
-                async move |connection, _| {
-                    port.serve(connection).await;
+                async move |connection, hello| {
+                    port.serve(connection, hello).await;
                     drop(load);
                 },
             );
@@ -254,6 +256,10 @@ impl RequestHandler for ReadingThread {
             RequestBody::Read(_) | RequestBody::Mirror(_) => self.refuse(connection, &request),
             _ => self.answer(connection, request, frame_bytes),
         }
+    }
+
+    fn handle_router_of_0_3(&mut self, connection: ConnectionId) {
+        _ = self.shared.to_node.send(ToNode::RouterOf0_3(connection));
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {

@@ -177,6 +177,15 @@ impl Edit {
                 && !self.operations().iter().any(is_new)
     }
 
+    /// Has a run of several writes undone as a whole, if one of them passes a limit.
+    pub fn make_transaction(&mut self) {
+        if let Self::Run(operations) = self
+            && operations.iter().filter(|it| !it.only_reads()).count() > 1
+        {
+            *self = Self::Transaction(std::mem::take(operations));
+        }
+    }
+
     /// Puts its operations in 0.3's words, where there are any.
     pub fn rewrite_for_0_3(&mut self) {
         let Self::Run(operations) = self else { return };

@@ -8,6 +8,7 @@
 mod countersigning;
 mod milestones;
 mod mirroring;
+mod old_routers;
 mod peers;
 mod relaying;
 mod requests;
@@ -15,7 +16,7 @@ mod status;
 mod vouching;
 mod waiting;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use huddle_cell::Cell;
@@ -26,7 +27,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::CpuTime;
-use huddle_wire::{Map, RouterId, ServerId, Time, WallClock};
+use huddle_wire::{ConnectionId, Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -55,6 +56,8 @@ pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
     last_writes: LastWrites,
+    /// The open data connections of routers of 0.3.
+    routers_of_0_3: BTreeSet<ConnectionId>,
     replicas: Replicas,
     roll_call: RollCall,
     /// At most one of each server.
@@ -91,6 +94,7 @@ impl Node {
             membership,
             duplicates: Duplicates::default(),
             last_writes: LastWrites::default(),
+            routers_of_0_3: BTreeSet::new(),
             replicas,
             roll_call,
             unanswered_calls: BTreeMap::new(),
@@ -304,7 +308,8 @@ impl Node {
                     PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
-                Some(Output::Reply(to, reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
+                Some(Output::Reply(to, mut reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
+                    self.adapt_reply(to, &mut reply);
                     self.send_outcome(to, reply);
                 }
                 output => self.outputs.extend(output),

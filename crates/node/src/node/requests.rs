@@ -15,7 +15,8 @@ use std::sync::Arc;
 
 impl Node {
     /// Takes a request from the data port.
-    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
+    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, mut request: Request) {
+        self.adapt_request(connection, &mut request);
         let is_write = matches!(request.body, RequestBody::Write(_) | RequestBody::WriteInTerm(..));
         if is_write && !self.last_writes.is_new(connection, request.id) {
             // Even a refusal would be wrong: the first copy may have been applied.
@@ -148,6 +149,7 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
+        self.routers_of_0_3.remove(&connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
