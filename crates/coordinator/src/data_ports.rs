@@ -2,8 +2,11 @@
 //!
 //! Heartbeats show only that its peer port works. So the leader has each such server called, as a
 //! router would: once in each incarnation, and again for as long as that fails. Nothing is replicated.
+//!
+//! A firewall may keep all servers from each other's data ports, and then a call shows nothing. The
+//! coordinator's other hosts are called too, to find that out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::coordination::Heartbeat;
@@ -21,14 +24,18 @@ struct Port {
 }
 
 /// It has at most one entry, and one call, for each server that the leader has heard.
-#[derive(Default)]
 pub(crate) struct DataPorts {
+    me: ServerId,
     ports: BTreeMap<ServerId, Port>,
     calls: VecDeque<ServerEntry>,
 }
 
 impl DataPorts {
-    /// A server without a seat in a cell has been heard.
+    pub fn new(me: ServerId) -> Self {
+        Self { me, ports: BTreeMap::new(), calls: VecDeque::new() }
+    }
+
+    /// A server without a seat in a cell has been heard, or a host of the coordinator.
     pub fn watch(&mut self, now: Time, Heartbeat { server, incarnation, .. }: &Heartbeat) {
         let (incarnation, address) = (*incarnation, || server.address.clone());
         let new = || Port { incarnation, address: address(), result: None, next_call: now };
@@ -61,8 +68,19 @@ impl DataPorts {
         let address = &server.address;
         match port.and_then(|it| it.result.as_ref()) {
             Some(Ok(())) => None,
+            Some(Err(_)) if self.are_all_closed() => None,
             Some(Err(why)) => Some(format!("doesn't answer at its data address {address} ({why})")),
             None => Some(format!("hasn't answered at its data address {address} yet")),
         }
+    }
+
+    /// Whether several other servers were called, each at an address of its own, and none has answered.
+    fn are_all_closed(&self) -> bool {
+        let mut addresses = BTreeSet::new();
+        let is_closed =
+            |(&id, port): (&ServerId, &Port)| id == self.me || matches!(port.result, Some(Err(_)));
+        self.ports.len() >= 3
+            && self.ports.iter().all(is_closed)
+            && self.ports.values().all(|port| addresses.insert(&port.address))
     }
 }

@@ -35,8 +35,7 @@ pub(crate) struct Liveness {
 }
 
 impl Liveness {
-    pub fn new(now: Time, calls_data_ports: bool) -> Self {
-        let data_ports = calls_data_ports.then(DataPorts::default);
+    pub fn new(now: Time, data_ports: Option<DataPorts>) -> Self {
         Self { listening_since: now, heard: BTreeMap::new(), unlisted: BTreeSet::new(), data_ports }
     }
 
@@ -55,7 +54,9 @@ impl Liveness {
             self.unlisted.insert(server.id);
         }
         if let Some(ports) = &mut self.data_ports
-            && map.is_none_or(|map| map.cell_of(server.id).is_none())
+            && map.is_none_or(|map| {
+                map.cell_of(server.id).is_none() || map.coordinator.servers.contains(&server.id)
+            })
         {
             ports.watch(now, &heartbeat);
         }

@@ -99,7 +99,10 @@ impl Leader {
             term,
             elected_at: now,
             elected_clock: state.permits.clock(),
-            liveness: Liveness::new(now, config.calls_data_ports),
+            liveness: Liveness::new(
+                now,
+                config.calls_data_ports.then(|| DataPorts::new(config.me)),
+            ),
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),

@@ -204,6 +204,25 @@ fn an_order_says_why_a_spare_was_passed_over_and_takes_it_once_that_is_mended() 
 }
 
 #[test]
+fn a_firewall_that_keeps_all_servers_from_the_data_ports_stops_no_founding_and_no_order() {
+    let mut world = World::new(7, 3, 1000);
+    world.addresses.extend((0..7).map(|server| (server, format!("closed{server}:1"))));
+    world.run(seconds(10));
+    assert!(world.map.is_some(), "no cluster was founded");
+    world.order(Order::AddCell).unwrap();
+    world.run(seconds(10));
+    world.order(Order::Replace(ServerId(5))).unwrap();
+}
+
+#[test]
+fn but_new_servers_that_alone_do_not_answer_get_no_seat() {
+    let mut world = World::founded(6, 3, 1000);
+    world.addresses.extend((3..6).map(|server| (server, format!("closed{server}:1"))));
+    world.run(seconds(5));
+    world.order(Order::AddCell).unwrap_err();
+}
+
+#[test]
 fn no_cluster_is_founded_on_a_server_that_does_not_answer_at_its_data_address() {
     let mut world = World::new(3, 3, 1000);
     world.addresses.insert(2, "nowhere:1".to_owned());
