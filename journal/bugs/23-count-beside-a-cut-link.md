@@ -21,3 +21,5 @@ would keep reads out for as long as large writes fill it.
 
 **Review.** A review loaded a gateway's link of 1, 8 and 40 Mbit/s with writes, and slowed and cut the link to a leader. No request starved, and counters matched the confirmed
 increments. At 1 Mbit/s the slowest write took 1.4 s, and 0.7 s in 0.4. Only requests of which no byte has been written are taken back.
+A second review notes that the reasons against both cures are costs, and no proof. So a fix is left to try: write a read only once the kernel has sent all before it, and put reads ahead of waiting writes.
+It needs a queue in the router for requests that count only when they leave.

@@ -22,3 +22,4 @@ cluster that is running again after a stop. Servers and `init` must accept that.
 **Review.** A review agrees that two folders of an earlier cluster can't be told from a restart while nobody else calls them. Where the real cluster's
 servers do call, and outnumber them, [the rule for bug 92](92-init-founds-a-second-cluster.md) now refuses new gateways. The shipped `gateway.toml`
 now names the id.
+A second review agrees. Servers must serve after a plain restart, so they serve here.

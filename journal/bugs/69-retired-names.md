@@ -11,3 +11,5 @@
 **Test.** `a_call_by_name_takes_none_of_the_threads_that_wait_for_the_disk`, in `crates/net/tests/connections.rs`, and the one in `names.rs`.
 
 **Cost.** A thread is started for each look-up. At most 256 run at once: while more names than that get no answer, other names wait in line with them. Addresses never wait.
+
+**Review.** A review read the fix, and reran the case. It found nothing.

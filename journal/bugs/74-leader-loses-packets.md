@@ -16,3 +16,6 @@ One gap is known: if only a reply is lost, the router's kernel shows nothing, an
 
 **Cost.** Version 7 has two more messages. A gateway whose own link fails for 0.8 s can change a leader, where it took 2 s; a server still hands over for that at most every 30 s.
 Only a router on Linux can tell, and only once an upgrade is complete. Otherwise the wait is as before.
+
+**Review.** A review read the fix, and reran the case. A report needs two timeouts of TCP and a silence of 0.8 s, so a full window or a slow entry makes none. One gateway on a lossy or
+overfilled link can change a healthy cell's leader, as it could before: each server hands over once in 30 s, or once in 3 s if no other router reaches it.

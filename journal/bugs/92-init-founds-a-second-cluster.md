@@ -25,3 +25,5 @@ Only an input that differs can help, and that is the id. Requiring it would stop
 **Review.** A review found that a router which was refused so went on to its next seed. If that was a leftover server, the rule steered it to the
 wrong cluster. It now gives up at such a refusal, and a gateway begins again with its first seed (`new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few`).
 So a seed of the right cluster no longer helps if a contested one answers first. A seed of the wrong one that answers first is still believed.
+A second review agrees with the proof, which reaches up to the first call. After it, a gateway that had already joined goes on, though the hosts now know of a rival. They could refuse it too,
+but then two leftover servers of an abandoned cluster would stop every running gateway that has no `--cluster-id`. That is not built.

@@ -14,3 +14,5 @@ out of `SCAN`, `KEYS` and `DBSIZE`. So servers give it no answer for a set (`cra
 
 **Cost.** Through a gateway of 0.3, `SCAN`, `KEYS` and a small cluster's `DBSIZE` fail after a deadline if they meet a set, even without `TYPE`. `EXISTS` or `TOUCH` of one set gives `WRONGTYPE`, since it asks
 as `TYPE` does. No set exists until the servers' upgrade is complete and a later gateway has written one.
+
+**Review.** A review read the fix, and found no wrong answer left.

@@ -21,8 +21,8 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [13](13-script-on-a-followers-clock.md) | A script runs on any follower's clock | fixed |
 | [14](14-select-in-a-transaction-that-did-not-run.md) | An `EXEC` that gave nil still applies its `SELECT` | fixed |
 | [15](15-exec-error-omits-a-key.md) | `EXEC`'s error leaves out a key that wasn't written | fixed |
-| [16](16-pipeline-overtakes-unknown-write.md) | A pipeline's earlier write lands last, and undoes a confirmed one | **fixed in part** |
-| [17](17-transaction-cut-during-an-upgrade.md) | During an upgrade, a transaction is applied in part | fixed |
+| [16](16-pipeline-overtakes-unknown-write.md) | A pipeline's earlier write lands last, and undoes a confirmed one | fixed |
+| [17](17-transaction-cut-during-an-upgrade.md) | During an upgrade, a transaction is applied in part | **fixed in part** |
 | [18](18-scripts-keep-a-key-from-expiring.md) | Scripts that keep a key's time to live keep it from expiring | fixed |
 | [19](19-scripts-see-one-time.md) | A batch of scripts sees one `TIME` | fixed |
 | [20](20-coroutine-hides-a-limit.md) | A coroutine hides a passed limit, so half a script is saved | fixed |
