@@ -160,6 +160,10 @@ impl Fencing {
         (self.links[peer].outgoing, self.links[peer].is_answered) = (Some(token), true);
     }
 
+    pub fn forget_answer(&mut self, peer: Seat) {
+        self.links[peer].is_answered = false;
+    }
+
     /// Counts no peer as having answered, and returns the tokens with which they had.
     pub fn forget_answers(&mut self) -> [Option<Token>; 3] {
         self.links

@@ -82,8 +82,12 @@ impl Replica {
 
     fn adopt_exclusion(&mut self, seat: Seat, record: Exclusion) {
         let is_news = self.exclusions.adopt(self.now, seat, record);
-        if is_news && seat != self.seat && !self.exclusions.counts(seat) {
-            self.forget_progress(seat);
+        if !is_news || seat == self.seat {
+            return;
+        }
+        match self.exclusions.counts(seat) {
+            true => self.doubt_readmitted(seat),
+            false => self.forget_progress(seat),
         }
     }
 

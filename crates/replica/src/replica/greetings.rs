@@ -198,7 +198,7 @@ impl Replica {
             probe::hit("replica: its token shows a stand-in, and it rejoins");
             return self.begin_incarnation();
         }
-        if peer != self.seat && !self.may_take_token(peer, token) {
+        if peer != self.seat && !self.may_take_token(peer, token, answer.status.overrides) {
             return;
         }
         if lineage.is_some_and(|it| self.disproves(&it)) && !answer.status.overrides {

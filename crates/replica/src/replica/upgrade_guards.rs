@@ -4,6 +4,7 @@
 //!   peers, so it goes on only if a peer still has the same token for it.
 //! - A peer's token may also change because a stand-in has greeted that peer. So it takes a new one
 //!   only once the other peer has shown the same as before, and rejoins if that has changed too.
+//!   So it does with the token of a peer that has been readmitted.
 //! - One that joined on its partner's word is *unchecked* until that exclusion ends. If it turns out
 //!   to have ended before, both disks were old.
 //! - One that joins beside an empty disk and no leader begins an era, which it can tell nobody yet.
@@ -27,6 +28,8 @@ use crate::{Seat, lineage, third_seat};
 /// After this many leases without a peer, a replica suspects a stand-in. Derived: less than the 3 s
 /// after which its peers listen to another machine with its id.
 const SOLITUDE_LEASES: u32 = 4;
+/// Differs from any that a peer draws.
+const NO_TOKEN: Token = Token(0);
 
 pub(super) struct UpgradeGuards {
     /// When it suspects a stand-in, unless it hears from a peer first.
@@ -136,7 +139,7 @@ impl Replica {
 
     /// Whether the token of a peer's welcome may be taken. Beside an exclusion the partner is in
     /// every quorum, so two processes can't save different writes.
-    pub(super) fn may_take_token(&mut self, peer: Seat, token: Token) -> bool {
+    pub(super) fn may_take_token(&mut self, peer: Seat, token: Token, overrides: bool) -> bool {
         let is_in_force = !self.format_version.is_at_least_0_5()
             && self.guards.taken[third_seat(self.seat, peer)].is_some()
             && !matches!(self.phase, Phase::Asking(_))
@@ -153,13 +156,23 @@ impl Replica {
             guards.taken[peer] = Some(token);
             return true;
         }
-        if doubted.is_some_and(|it| it.0 != peer) {
-            probe::hit("replica: both its tokens have changed, and it rejoins");
+        // With the override the operator says that the other peer will never answer.
+        if overrides || doubted.is_some_and(|it| it.0 != peer) {
+            probe::hit("replica: no token of its own is confirmed, and it rejoins");
             self.begin_incarnation();
         } else {
             guards.doubted = Some((peer, token));
         }
         false
+    }
+
+    /// Until now its partner was in every quorum, and may since have greeted a stand-in. So the
+    /// readmitted peer's token counts as a new one, which the partner must first vouch for.
+    pub(super) fn doubt_readmitted(&mut self, peer: Seat) {
+        if !self.format_version.is_at_least_0_5() && !matches!(self.phase, Phase::Asking(_)) {
+            self.guards.taken[peer] = Some(NO_TOKEN);
+            self.fencing.forget_answer(peer);
+        }
     }
 
     /// Those of `answers` whose tokens have held since it had them all. It asks for the rest.

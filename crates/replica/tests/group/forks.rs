@@ -29,7 +29,7 @@ fn restore(group: &mut Group, server: usize, image: Image) {
 }
 
 /// Lets the revived servers save writes of their own. Nothing is checked of them from now on.
-fn go_on_apart(group: &mut Group, revived: &[usize]) {
+pub fn go_on_apart(group: &mut Group, revived: &[usize]) {
     revived.iter().for_each(|&server| group.servers[server].is_unchecked = true);
     group.wait_until("one of them leads", |group| group.leader().is_some());
     for _ in 0..30 {

@@ -132,3 +132,47 @@ fn during_an_upgrade_a_superseded_machine_rejoins_though_the_peer_that_it_meets_
     group.settle();
     group.write(1);
 }
+
+// Expected to fail: bug 99. A leader of 0.4 or 0.3 relies on that stamp alone.
+#[test]
+#[should_panic(expected = "it witnesses for a deposed leader")]
+fn during_an_upgrade_a_machine_that_was_just_superseded_witnesses_no_quorum_read() {
+    let mut group = Group::started_in(FormatVersion(6));
+    let leader = group.leader().unwrap();
+    let witness = (leader + 1) % 3;
+    group.start_stand_in(witness);
+    group.settle();
+    group.isolate(leader);
+    group.wait_until("another leads", |group| group.leader().is_some_and(|it| it != leader));
+    group.write(1);
+    group.swap_machines(witness);
+    let [deposed, witness] = [leader, witness].map(|it| group.replica(it).quorum_stamp());
+    assert!(witness.is_none() || witness != deposed, "it witnesses for a deposed leader");
+}
+
+#[test]
+fn during_an_upgrade_a_readmission_gives_a_superseded_machine_no_quorum() {
+    let mut group = Group::started_in(FormatVersion(6));
+    let swap_and_meet_only = |group: &mut Group, peer: usize| {
+        group.swap_machines(2);
+        group.heal();
+        group.cut(2, 1 - peer);
+        group.run(300);
+    };
+    group.crash(1);
+    group.run(10_000);
+    group.start_stand_in(2);
+    group.wait_until("the stand-in joins", |group| group.joined(2));
+    // The first machine begins the readmission, and the stand-in ends it.
+    group.start(1);
+    [1, 0, 1, 0].into_iter().for_each(|peer| swap_and_meet_only(&mut group, peer));
+    group.isolate(1);
+    group.write(5);
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+    group.heal();
+    group.settle();
+    group.write(1);
+}

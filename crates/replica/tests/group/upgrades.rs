@@ -246,3 +246,77 @@ fn one_backup_from_a_restart_beside_a_dead_server_during_the_upgrade_catches_up(
     group.run(5000);
     assert_ne!(group.replica(0).wait(), Some(Wait::Forked), "one old disk has stopped");
 }
+
+#[test]
+fn during_an_upgrade_one_death_just_after_another_server_has_rejoined_stops_nothing() {
+    let mut stuck = Vec::new();
+    for (restarted, dead) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        for millis in [0, 5, 20, 50, 100, 200] {
+            let mut group = Group::started_in(FormatVersion(6));
+            group.write(1);
+            group.run(millis);
+            group.start(restarted);
+            group.wait_until("it joins", |group| group.joined(restarted));
+            group.run(millis);
+            group.crash(dead);
+            group.run(15_000);
+            stuck.extend(group.leader().is_none().then_some((restarted, dead, millis)));
+        }
+    }
+    assert_eq!(stuck, []);
+}
+
+#[test]
+fn during_an_upgrade_the_override_ends_the_wait_of_a_restart_beside_a_death() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.write(1);
+    group.crash(2);
+    group.start(1);
+    group.run(10_000);
+    group.servers[1].config.trust_own_disk = true;
+    group.start(1);
+    group.write(1);
+}
+
+// Expected to fail: bug 9. Below format 7, only the process that went on knows that it was unchecked.
+#[test]
+#[should_panic(expected = "two old disks go on beside the third")]
+fn during_an_upgrade_two_old_disks_that_have_restarted_again_stop_when_the_third_returns() {
+    let mut group = crate::forks::with_two_old_disks(FormatVersion(6));
+    group.crash(2);
+    crate::forks::go_on_apart(&mut group, &[0, 1]);
+    (0..2).for_each(|server| group.start(server));
+    group.servers[2].is_unchecked = true;
+    group.heal();
+    group.start(2);
+    group.run(20_000);
+    assert_eq!(group.leader(), None, "two old disks go on beside the third");
+}
+
+// Expected to fail: bug 3. Below format 7, it takes each single change of seats for an ordinary one.
+#[test]
+#[should_panic(expected = "a revived disk passes for merely old")]
+fn during_an_upgrade_a_revived_disk_stops_though_it_hears_of_one_change_at_a_time() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    let changes = [1, 2].map(|seat| {
+        group.crash(seat);
+        let successor = group.hand_over_by(seat, Default::default());
+        group.settle();
+        (successor, group.seats)
+    });
+    group.write(5);
+    changes.into_iter().for_each(|(server, _)| group.crash(server));
+    group.crash(0);
+    group.wipe(2);
+    group.servers[0].disk.restore(backup);
+    (0..3).for_each(|server| group.start(server));
+    crate::forks::go_on_apart(&mut group, &[0, 1, 2]);
+
+    for (_, seats) in changes {
+        group.replica_mut(0).set_seats(seats);
+        group.run(100);
+    }
+    assert_eq!(group.replica(0).wait(), Some(Wait::Forked), "a revived disk passes for merely old");
+}
