@@ -16,7 +16,7 @@
 //! It can't tell which of two *running* clusters an empty server was meant for, if both have the
 //! same name and both know its address. It prefers the one that `--coordinators` names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
@@ -32,6 +32,8 @@ const HOSTS_ONLY_PERIOD: Duration = Duration::from_secs(1);
 /// How long a call from a member keeps `init` from founding. Guessed: a member calls its hosts
 /// every second, and one that has been stopped shouldn't hold `init` up for long.
 const CALL_MEMORY: Duration = Duration::from_secs(5);
+/// How many empty callers are remembered. Guessed: two hosts, and many spares that start beside them.
+const EMPTY_CALLERS_KEPT: usize = 64;
 
 /// Whether the sender of a message belongs to this server's cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,8 +66,8 @@ pub(crate) struct Identity {
     last_call: Option<(Time, ServerId, ClusterId)>,
     /// Who invited it, if that was in this incarnation.
     invited_by: Option<(ServerId, ClusterId)>,
-    /// The last server that called with an empty folder, and when.
-    empty_caller: Option<(Time, ServerId)>,
+    /// The last few servers that called with an empty folder, and when. The latest is last.
+    empty_callers: VecDeque<(Time, ServerId)>,
 }
 
 impl Identity {
@@ -89,7 +91,7 @@ impl Identity {
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
             invited_by: None,
-            empty_caller: None,
+            empty_callers: VecDeque::new(),
         }
     }
 
@@ -121,13 +123,19 @@ impl Identity {
     }
 
     pub fn note_empty_caller(&mut self, now: Time, server: ServerId) {
-        self.empty_caller = Some((now, server));
+        self.empty_callers.retain(|&(_, caller)| caller != server);
+        self.empty_callers.push_back((now, server));
+        if self.empty_callers.len() > EMPTY_CALLERS_KEPT {
+            self.empty_callers.pop_front();
+        }
     }
 
-    /// A server that has called lately with an empty folder, and that this member may not invite.
-    pub fn uninvited(&self, now: Time) -> Option<ServerId> {
-        let (at, server) = self.empty_caller?;
-        (self.is_member() && !self.was_answered && now - at < CALL_MEMORY).then_some(server)
+    /// The servers that have called lately with an empty folder, and that this member may not invite.
+    pub fn uninvited(&self, now: Time) -> impl Iterator<Item = ServerId> {
+        let may_not = self.is_member() && !self.was_answered;
+        let callers =
+            self.empty_callers.iter().filter(move |it| may_not && now - it.0 < CALL_MEMORY);
+        callers.map(|&(_, server)| server)
     }
 
     /// Whether the coordinator may start from three empty disks.

@@ -49,6 +49,15 @@ impl Witnesses {
         count == servers.len() || (count > 0 && self.rounds > ROUNDS_MAX)
     }
 
+    /// One of `servers` that has answered, if they confirm it.
+    pub fn confirmed_by(&self, servers: &[ServerId]) -> Option<ServerId> {
+        servers
+            .iter()
+            .copied()
+            .find(|it| self.answered.contains(it))
+            .filter(|_| self.confirm(servers))
+    }
+
     /// Those of `servers` that are to be asked now.
     pub fn advance(&mut self, now: Time, mut servers: Vec<ServerId>) -> Vec<ServerId> {
         if now < *self.next_round.get_or_insert(now + INTERVAL) {

@@ -65,6 +65,8 @@ pub struct Node {
     fence: Fence,
     countersigning: Countersigning,
     witnesses: Witnesses,
+    /// Those that it asks before it invites two empty hosts.
+    inviting: Witnesses,
     milestones: Milestones,
     mirror: Mirror,
     relay: Relay,
@@ -101,6 +103,7 @@ impl Node {
             fence: Fence::default(),
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
+            inviting: Witnesses::default(),
             milestones,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -143,6 +146,7 @@ impl Node {
             }
             self.replicas.advance_former_holders(now);
             self.seek_confirmation(now);
+            self.seek_leave_to_invite(now);
             self.exchange_milestones(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
@@ -177,6 +181,7 @@ impl Node {
             self.cell().map(|_| self.roll_call.poll_timeout()),
             self.countersigning_timeout(),
             self.witnesses.poll_timeout(),
+            self.inviting.poll_timeout(),
             Some(self.mirror.poll_timeout()),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),

@@ -118,7 +118,7 @@ impl Node {
                 self.note_greeting(now, sender, map_version);
                 // Earlier formats have no better answer, though this may have been sent long ago.
                 if !self.uses(FormatVersion::is_at_least_0_5) {
-                    self.witnesses.handle_answer(self.membership.map_version(), from, map_version);
+                    self.note_map_version(now, from, map_version, None);
                 }
             }
             PeerMessage::AskMapVersion { server, map_version, nonce } if server.id == from => {
@@ -127,9 +127,7 @@ impl Node {
                 self.send(from, PeerMessage::MapVersion { map_version, nonce });
             }
             PeerMessage::MapVersion { map_version, nonce } => {
-                if self.witnesses.has_asked_at(self.time_of(nonce), now) {
-                    self.witnesses.handle_answer(self.membership.map_version(), from, map_version);
-                }
+                self.note_map_version(now, from, map_version, Some(self.time_of(nonce)));
             }
             PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);

@@ -2,7 +2,7 @@
 
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{Group, Time};
+use huddle_wire::{Group, ServerId, Time};
 
 use super::Node;
 use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};
@@ -17,7 +17,7 @@ impl Node {
                 Group::Coordinator => format!("its replica of the coordinator waits: {wait}"),
             })
         });
-        let uninvited = self.membership.identity.uninvited(now).map(|server| {
+        let uninvited = self.membership.identity.uninvited(now).min().map(|server| {
             format!(
                 "server {server} has an empty folder, and isn't invited: no other server has \
                  answered this one, so its folder may be old"
@@ -47,7 +47,7 @@ impl Node {
             };
             format!(
                 "it keeps its disk of {group}, since no servers have shown that they have \
-                 all its writes: after any upgrade has ended, move that disk aside"
+                 all its writes: see \"A disk that is kept\" in operating.md"
             )
         });
         waits.chain(uninvited).chain(overridden.map(str::to_owned)).chain(kept).collect()
@@ -83,7 +83,46 @@ impl Node {
             return;
         }
         servers.extend(peers);
-        for to in self.witnesses.advance(now, servers) {
+        let unanswered = self.witnesses.advance(now, servers);
+        self.ask_for_later_maps(now, unanswered);
+    }
+
+    /// A host whose two peers are empty has nobody to answer it, and may invite nobody before that.
+    /// So it asks the other servers, as an empty host does.
+    pub(super) fn seek_leave_to_invite(&mut self, now: Time) {
+        let (me, hosts) = (self.id(), self.membership.hosts());
+        let uninvited = self.membership.identity.uninvited(now);
+        let empty_peers = uninvited.filter(|&it| it != me && hosts.servers.contains(&it)).count();
+        let Some(map) = self.membership.map().filter(|_| empty_peers == 2) else {
+            self.inviting = Witnesses::default();
+            return;
+        };
+        let servers = witnesses::servers_to_ask(me, hosts, Some(map));
+        if let Some(witness) = self.inviting.confirmed_by(&servers) {
+            self.inviting = Witnesses::default();
+            return self.membership.identity.note_answer(witness);
+        }
+        let unanswered = self.inviting.advance(now, servers);
+        self.ask_for_later_maps(now, unanswered);
+    }
+
+    /// Takes the answer to a question that was asked at `asked_at`, if the format can show that.
+    pub(super) fn note_map_version(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        map_version: u64,
+        asked_at: Option<Time>,
+    ) {
+        for asker in [&mut self.witnesses, &mut self.inviting] {
+            if asked_at.is_none_or(|at| asker.has_asked_at(at, now)) {
+                asker.handle_answer(self.membership.map_version(), from, map_version);
+            }
+        }
+    }
+
+    fn ask_for_later_maps(&mut self, now: Time, servers: Vec<ServerId>) {
+        for to in servers {
             let server = self.membership.me().clone();
             let (map_version, nonce) = (self.membership.map_version(), self.nonce(now));
             let question = match self.uses(|it| it.is_at_least_0_5()) {

@@ -417,9 +417,7 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     assert!(shop.node(5).waits(now)[0].contains("keeps its disk"));
 }
 
-// Expected to fail: bug 106. Only a peer's answer lets a server invite, and both peers are empty.
 #[test]
-#[should_panic(expected = "waited in vain until every running server is ready")]
 fn a_restarted_holder_invites_an_emptied_peer_and_an_emptied_successor() {
     let mut shop = Shop::open(4, 3);
     shop.kill(1);
@@ -430,4 +428,6 @@ fn a_restarted_holder_invites_an_emptied_peer_and_an_emptied_successor() {
     shop.kill(0);
     (0..4).for_each(|server| shop.start(server));
     shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
 }
