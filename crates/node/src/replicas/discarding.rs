@@ -37,12 +37,13 @@ impl Replicas {
     /// from two old ones.
     fn discard_removed(&mut self, now: Time, group: Group, map: &Map) {
         let Group::Cell(cell) = group else { return };
-        let Some(entry) = map.cell(cell).filter(|_| !self.kept_since.contains_key(&group)) else {
+        let Some(entry) = map.cell(cell).filter(|_| !self.kept_for_good.contains(&cell)) else {
             return;
         };
         self.former_seat.take_if(|(id, _)| *id == cell);
         if self.sealed != Some(cell) && self.open(now, group, entry.seats).was_readmitted() {
-            self.kept_since.insert(group, now);
+            self.kept_since.entry(group).or_insert(now);
+            self.kept_for_good.insert(cell);
         } else {
             self.discard(group);
         }

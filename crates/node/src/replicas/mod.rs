@@ -73,6 +73,8 @@ pub(crate) struct Replicas {
     sealed: Option<CellId>,
     /// Since when each disk has been kept against the coordinator's word.
     kept_since: BTreeMap<Group, Time>,
+    /// The removed cells among those. Nobody is left to release their disks.
+    kept_for_good: BTreeSet<CellId>,
     random: SmallRng,
 }
 
@@ -97,6 +99,7 @@ impl Replicas {
             overridden,
             sealed: None,
             kept_since: BTreeMap::new(),
+            kept_for_good: BTreeSet::new(),
             random,
         }
     }

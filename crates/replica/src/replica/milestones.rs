@@ -16,15 +16,28 @@ impl Replica {
         (self.leads() && is_of_use).then(|| Milestone {
             overrides: self.override_count(),
             generation: self.state.seats.generation,
-            readmissions: records.map(|it| it.readmissions),
+            readmissions: self.readmissions(),
             // After an exclusion the readmission is proof enough, and witnesses need save no more.
             applied: if self.has_excluded_peer() { self.applied } else { Position::default() },
         })
     }
 
-    /// Whether it may go on without an excluded peer, unless it is told of a later milestone first.
+    /// How often each seat has been readmitted, as far as this replica knows.
+    pub fn readmissions(&self) -> [u64; 3] {
+        self.exclusions.records().map(|it| it.readmissions)
+    }
+
+    /// Whether it may go on without an excluded peer, or by the override, and should hear witnesses first.
     pub fn wants_milestone(&self) -> bool {
-        matches!(self.phase, Phase::Asking(_)) && self.has_excluded_peer()
+        matches!(self.phase, Phase::Asking(_))
+            && (self.has_excluded_peer() || self.config.trust_own_disk)
+    }
+
+    /// An override is numbered above these, or witnesses would hold an earlier one's history against it.
+    /// Later seats don't count: a coordinator's term must stay below that of one rebuilt in its place.
+    pub(super) fn overrides_known(&self) -> u64 {
+        let counts = self.witnessed.generation <= self.state.seats.generation;
+        self.override_floor.max(if counts { self.witnessed.overrides } else { 0 })
     }
 
     /// Says that the group once reached `milestone`.

@@ -172,7 +172,7 @@ impl Replica {
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
             return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         }
-        let floor = self.override_floor.saturating_mul(OVERRIDE_TERM_GAP);
+        let floor = self.overrides_known().saturating_mul(OVERRIDE_TERM_GAP);
         // On a history that an earlier override left behind, this one must begin a new one.
         let judge = |replica: &Self, answers: Answers| {
             let plan = (replica.safe_plan(answers, own))

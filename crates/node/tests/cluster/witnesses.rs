@@ -1,0 +1,102 @@
+//! Witnesses and releases must hold up no sound group, and keep no disk without a reason.
+
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, ServerId};
+
+use crate::revivals::back_up;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+fn restart(shop: &mut Shop, servers: [u32; 2]) {
+    servers.into_iter().for_each(|server| shop.kill(server));
+    servers.into_iter().for_each(|server| shop.start(server));
+}
+
+#[track_caller]
+fn assert_both_groups_lead(shop: &mut Shop) {
+    shop.run(seconds(20));
+    let leaders = [shop.coordinator_leader(), shop.leader_of(CellId(0))];
+    let now = shop.now;
+    assert!(!leaders.contains(&None), "{:?}", shop.node(0).waits(now));
+}
+
+#[test]
+fn one_pair_of_backups_can_be_restored_with_the_override_again_and_again() {
+    let mut shop = Shop::open(4, 3);
+    shop.kill(2);
+    shop.run(seconds(10));
+    // Or it would take the dead server's seat.
+    shop.loses = Box::new(|it| {
+        use huddle_wire::peer::PeerMessage::Heartbeat;
+        matches!(it, crate::harness::Packet::Peer { from: ServerId(3), message: Heartbeat(_), .. })
+    });
+    let backups = [(); 3].map(|()| [0, 1].map(|server| back_up(&shop, server)));
+    for backups in backups {
+        (0..2).for_each(|server| shop.kill(server));
+        for (server, backup) in (0..).zip(backups) {
+            shop.servers[server as usize].folder.replace(backup);
+            shop.servers[server as usize].trusts_own_disk = server == 0;
+            shop.start(server);
+        }
+        shop.servers[0].trusts_own_disk = false;
+        assert_both_groups_lead(&mut shop);
+        restart(&mut shop, [0, 1]);
+        assert_both_groups_lead(&mut shop);
+        restart(&mut shop, [0, 1]);
+        assert_both_groups_lead(&mut shop);
+    }
+}
+
+#[test]
+fn a_disk_that_awaited_its_release_when_its_cell_was_drained_is_deleted() {
+    use huddle_wire::peer::{CellMessage, PeerMessage};
+    use huddle_wire::replica::ReplicaMessage::Release;
+    let mut shop = Shop::open(7, 6);
+    shop.loses = Box::new(|packet| {
+        let crate::harness::Packet::Peer { message, .. } = packet else { return false };
+        matches!(message, PeerMessage::Cell { message: CellMessage::Replica(Release(_)), .. })
+    });
+    shop.order(Order::Replace(ServerId(5))).unwrap();
+    shop.run(seconds(10));
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
+    shop.run(seconds(10));
+    assert_eq!([3, 4, 5, 6].map(|it| shop.servers[it].folder.borrow().disks.len()), [0; 4]);
+}
+
+#[test]
+fn servers_that_were_once_readmitted_are_spares_after_a_drain() {
+    let mut shop = Shop::open(6, 6);
+    for server in 3..6 {
+        shop.kill(server);
+        shop.run(seconds(10));
+        shop.start(server);
+        shop.wait_until_ready();
+        shop.run(seconds(1));
+    }
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("the cell is gone", |it| it.is_removed(CellId(1)));
+    shop.run(seconds(10));
+    shop.order(Order::AddCell).unwrap();
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn after_a_rebuild_witnesses_of_the_old_coordinator_hold_nothing_up() {
+    let mut shop = Shop::open(6, 6);
+    shop.kill(2);
+    shop.run(seconds(10));
+    shop.start(2);
+    shop.wait_until_ready();
+    shop.run(seconds(2));
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    crate::recovery::rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.run(seconds(5));
+    shop.kill(5);
+    shop.run(seconds(10));
+    restart(&mut shop, [3, 4]);
+    shop.run(seconds(10));
+    assert!(shop.coordinator_leader().is_some());
+}
