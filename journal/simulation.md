@@ -115,7 +115,7 @@ Each excuse is judged from what happened, and not from what a replica says that 
 |---|---|
 | Two disks of a group are empty. A successor's counts only if its former holder's is bad too, or if it has lost a disk that had claimed the seat. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. After a lost claim, the override must end the wait and lose nothing, if a holder has every write. |
 | The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better (bug 3). | Once all are heard, the older group has stopped, and every sound copy is as it was. Below format 7, nothing. |
-| Two old disks say that the third is excluded, and it stays away (bug 9). | The same. |
+| Two old disks say that the third is excluded, and it stays away (bug 9). Every witness of its return was down, or a question or its answer was lost or late. | The same. |
 
 Open bugs are counted, with `--probes`, and fail no run. One is an older group below format 7. A successor and an empty disk may also wait for good below format 7.
 A backup from the upgrade may take itself for forked; the operator then empties that folder, and the run must end as usual.

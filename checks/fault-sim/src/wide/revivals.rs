@@ -2,7 +2,8 @@
 //!
 //! - An old disk, an emptied former member and a third that never heard are the coordinator, and no
 //!   server that they can ask knows better.
-//! - Two old disks say that the third server is excluded, and it stays away.
+//! - Two old disks say that the third server is excluded, and it stays away. No witness that
+//!   knows of its return can be heard.
 //!
 //! `journal/rejoining.md` shows that each looks like a history in which the group must serve. The
 //! run's answers prove nothing from then on. What is still checked is the end: once everybody is
@@ -17,6 +18,7 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::ExclusionStage;
 use huddle_wire::{Group, Map, Seats, probe};
 
+use super::witnesses::Witnesses;
 use crate::checks::entries::replicas;
 use crate::checks::survival::{answer_in, groups, holders, replica_message};
 use crate::checks::{Checked, Promise, ensure};
@@ -33,6 +35,7 @@ pub(super) struct Revivals {
     answered: BTreeSet<(usize, Group, usize)>,
     /// When each server last ran with a map that has each generation of the coordinator's seats.
     believed_at: BTreeMap<(usize, u64), Micros>,
+    pub witnesses: Witnesses,
     happened: Option<Revival>,
 }
 
@@ -57,10 +60,12 @@ impl World {
             wide.revivals.started_at.insert(machine, self.now);
             wide.revivals.answered.retain(|&(asker, ..)| asker != machine);
         }
+        self.note_start_for_witnesses(machine);
     }
 
     /// Notes a message that is about to reach a machine.
     pub fn note_message_for_revivals(&mut self, from: usize, to: usize, message: &PeerMessage) {
+        self.note_milestone_delivered(from, to, message);
         let Some((group, message)) = replica_message(message).filter(|_| self.wide.is_some())
         else {
             return;
@@ -137,7 +142,8 @@ impl World {
         let wait = self.scenario.timing.exclude_after.as_micros() as Micros * 98 / 100;
         let has_waited = self.now >= revivals.started_at[&machine] + wait;
         let is_replaced = !holders(replica.seats()).contains(&third);
-        ((is_excluded && has_waited) || is_replaced)
+        let is_warned = !self.has_revival() && self.has_witness(machine, group, replica, third);
+        ((is_excluded && has_waited && !is_warned) || is_replaced)
             && !revivals.answered.contains(&(machine, group, third))
     }
 
