@@ -13,7 +13,7 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::vouchers_needed;
-use huddle_wire::replica::{Incarnation, ReplicaMessage, ReplicaStatus};
+use huddle_wire::replica::{Body, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Group, Map, Seats, probe};
 
 use super::{Checked, Promise, Violation};
@@ -34,6 +34,8 @@ pub(crate) struct Survival {
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
     /// Those of them that came in a format without lives.
     without_lives: BTreeSet<(usize, Group, usize)>,
+    /// Below format 7 an answer needs its echo. By the same key: the last that was asked for, and given.
+    echoes: BTreeMap<(usize, Group, usize), [Option<Pull>; 2]>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
@@ -81,6 +83,7 @@ impl World {
                 _ => death.survival.without_lives.remove(&(to, group, from)),
             };
         }
+        death.survival.note_echo(from, group, to, message);
         self.aim_death_at_copy(group, message);
     }
 
@@ -198,6 +201,19 @@ impl World {
 }
 
 impl Survival {
+    fn note_echo(&mut self, from: usize, group: Group, to: usize, message: &ReplicaMessage) {
+        let (key, side, pull) = match *message {
+            ReplicaMessage::Linked { body: Body::Pull(it), .. } => ((from, group, to), 0, it),
+            ReplicaMessage::Linked { body: Body::Pulled(Pulled::Refused(it)), .. } => {
+                ((to, group, from), 1, it)
+            }
+            _ => return,
+        };
+        if matches!(pull, Pull::Entries(after) if after.term == u64::MAX) {
+            self.echoes.entry(key).or_default()[side] = Some(pull);
+        }
+    }
+
     /// Takes the map if it is the latest, and returns the groups in which a seat has moved.
     fn note_map(&mut self, map: &Arc<Map>, now: Micros) -> Vec<Group> {
         if self.map.as_ref().is_some_and(|known| known.version >= map.version) {

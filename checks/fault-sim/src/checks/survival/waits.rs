@@ -73,9 +73,12 @@ impl World {
         let still_needs_dead = |server| {
             let Some(replica) = self.replica(server, group) else { return true };
             // Once the format has lives, only the answer to a claim counts.
-            let is_void = map.format_version.is_at_least_0_5()
-                && survival.without_lives.contains(&(server, group, dead));
-            let answer = survival.answers.get(&(server, group, dead)).filter(|_| !is_void);
+            // Before, one counts only with its echo.
+            let key = (server, group, dead);
+            let is_void = survival.without_lives.contains(&key)
+                && (map.format_version.is_at_least_0_5()
+                    || survival.echoes.get(&key).is_some_and(|[asked, given]| asked != given));
+            let answer = survival.answers.get(&key).filter(|_| !is_void);
             !replica.joined()
                 && answer
                     .is_none_or(|&(to, said)| to != replica.incarnation() || said.last > longest)
