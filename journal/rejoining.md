@@ -59,6 +59,7 @@ until one of these has happened *since it met its peers' present processes*:
 
 And a server that no member has answered invites nobody. 0.4 made [an exception](one-death.md) for three machines, of which one is dead, one restarts and one is empty.
 The one that restarts can't tell that from being a backup beside an emptied former member: its disk and all that it hears are the same. So it now waits for the override.
+A host whose two peers are both empty asks the map's other servers instead, as an empty host does (bug 106).
 
 ## Eras
 
@@ -75,7 +76,7 @@ Two survivors that have *both* restarted first wait 6 s for the excluded third. 
 
 Once a seat has been excluded, the leader tells eight servers outside its group how often each seat was readmitted. While an exclusion holds, it also tells them each second
 what it has applied. They save that. A pair asks every server of the map during its 6 s. If one knows more than both disks, the pair waits for the third, or for the override.
-A pair that has gone on stops when a witness tells it of a readmission that it has missed.
+A pair that has gone on stops when a witness tells it of a readmission that it has missed. An override asks too, and is numbered above the last that a witness knows.
 
 | option | why not |
 |---|---|
@@ -91,7 +92,7 @@ A successor records a *departure* if its former holder has been excluded since a
 If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
 A removed cell has no holders to ask. Its disk stays if it was ever readmitted, unless its server saw the drain end.
 
-No command puts such a disk back into its group. The override on a stopped holder chooses the pair's history.
+The operator [chooses a history](../docs/operating.md#when-things-break): by the override on a stopped holder, with its own disk or with the kept one.
 
 ## During an upgrade
 
@@ -103,7 +104,8 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
   One that greets again after another has is told so by a mark in its token, which a peer forgets when it restarts.
 - Before it joins, a replica has each peer echo a random number, over the token that came with that peer's answer. So of two machines with one id, one came wholly after the other.
   A refused pull is the echo, which every release gives.
-- A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, it rejoins. That needs no mark.
+- A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
+  A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
 - A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
 - One that joins beside an empty disk and no leader begins an era by itself, so that successors in format 7 can tell a revived backup from before the upgrade.

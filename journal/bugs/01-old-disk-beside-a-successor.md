@@ -20,3 +20,4 @@ The floor is saved behind the rest of the replica's state, where earlier release
 **Review.** A review lost a write on real processes while the coordinator still ran 0.3, which names no former holder. That is mended (`upgrades::an_old_disk_beside_a_successor_that_0_3_has_seated…`).
 Over 15,000 random runs in format 7, with one bad disk beside successors and stand-ins, lost nothing. One of some 10,000 with an upgrade did lose a write: the successor crashed before its first sync, and another disk was old.
 That is mended: `revivals::…a_successor_that_crashed_before_its_first_sync`, in `crates/node/tests/cluster`. A successor that still runs 0.4 or 0.3 knows no floor. Only a coordinator as old gives it a seat.
+A second review ran the check's six scenarios of replaced servers, two of them during an upgrade, and found no breach.

@@ -13,7 +13,8 @@ Not so if it runs an old program, joined only after the other two had a leader, 
 A late greeting from a server outside counted as its answer. In format 7 it no longer does.
 
 **Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::they_do_so_during_an_upgrade_too` and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
-`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.
+`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail,
+and so is `upgrades::…hears_of_one_change_at_a_time`.
 
 **Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.
 
@@ -21,3 +22,4 @@ A late greeting from a server outside counted as its answer. In format 7 it no l
 That has a cost: one backup from during an upgrade, made after a start beside an empty disk, may be taken for a fork when it is restored later. In one random run of thousands so was a sound disk, which was paused from the upgrade's end until a seat had moved:
 `upgrades::a_sound_disk_that_was_paused…` is expected to fail.
 The review also made two sound disks stop as forks, by an era that nobody had used. That is mended (`forks::sound_disks_do_not_fork_on_an_era_in_which_nobody_joined`).
+A second review read the numbered questions and the rule of two missed changes, and found no way round them but those above.

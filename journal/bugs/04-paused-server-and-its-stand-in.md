@@ -10,18 +10,18 @@
 During an upgrade no message can carry a life, and [tokens stand in](../rejoining.md#during-an-upgrade). Of two machines that start at once, echoes let only one join.
 A superseded one is found out by its changed tokens, also beside peers that have restarted or run an old program.
 Still open: a machine that itself runs 0.4 or 0.3 does none of this. If it is one of the two, it takes any new token and votes. Its peers of 0.5 can't tell its hello from one after a late message.
-The simulation's old builds are the present code, so only `paused_server_returns_beside_its_successor`, run on 0.4, shows that.
-
-Also open, with two machines of 0.5 below format 7: the first rejoins on its partner's word alone, while the excluded third is being readmitted and still follows the stand-in.
-The simulation lost a write so at `7d0fe7e`, with `--wide --repairs --first 1409810`.
+The case `paused_server_of_0_3_returns_beside_its_successor` shows that, and is expected to fail. There the peer that it meets runs 0.3 too.
 
 **Test.** In `crates/replica/tests/group`: `stand_ins::`, in formats 5 to 7, and the seeded `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
 
 **Cost.** A start takes one more round trip, and one more sync at each peer. Format 7 adds a claim and a longer welcome. During an upgrade, a server that hears no peer for 2.4 s rejoins if a peer has restarted meanwhile.
-Then a start takes one more round trip too, and a restarted peer is counted up to 0.1 s later, once the third has answered.
+Then a start takes one more round trip too, and a restarted peer is counted up to 0.1 s later, once the third has answered. So is a readmitted one.
 
 **What failed.** Checking only what a woken process *sends* wasn't enough. A leader told it to apply what its stand-in had acknowledged.
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.
 
 **Review.** A review's random runs in format 7, with stand-ins on empty and copied disks, lost nothing. During an upgrade it made a lasting outage of one death and a cut of 2.5 s, which is mended (`upgrades::`).
 The wide simulation no longer excuses two machines with one id, in any format.
+A second review mended two holes below format 7. A superseded machine formed a quorum with a server that was just readmitted, and a write was lost (`--wide --repairs --first 1409810` at `7d0fe7e`, and
+`stand_ins::…a_readmission_gives…`). And a survivor that doubted a restarted peer's token waited for the dead third even after the override (`upgrades::…the_override_ends_the_wait…`).
+Beside real programs of 0.3 and 0.4, power cuts, empty disks, a death and restarts beside it held no cell up for longer than the 6 s of bug 9.

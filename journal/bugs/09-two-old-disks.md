@@ -15,7 +15,7 @@ Still open:
 - With no witness up, they serve old values until the third returns: [none can know](../rejoining.md#what-no-running-server-can-know). Witnesses also lack an exclusion's last second of writes.
 - Below format 7 there are no witnesses, and a pair that has restarted again doesn't stop for the third. Programs of 0.4 and 0.3 don't wait at all.
 
-**Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. In `crates/node/tests/cluster`: `revivals::two_old_disks…` and `revivals::the_last_sound_disk…`.
+**Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail, as is `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::two_old_disks…` and `revivals::the_last_sound_disk…`.
 
 **Cost.** If both survivors of a death restart together, their cell is down for 6 s more. During an upgrade so it is if one restarts beside an old program.
 After a fork, or two disks that a witness shows to be old, the cell waits for the operator.
@@ -26,3 +26,6 @@ One sound backup may be taken for a fork: if it was made during an upgrade besid
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended
 (`upgrades::two_backups_from_before_the_upgrade_stop…`, `forks::two_old_disks_stop_even_if…`).
+A second review found two faults in the cure, which are mended (`witnesses::`, in `crates/node/tests/cluster`). After a second override on the same backups, witnesses of the first held a sound pair up at each restart.
+And a disk that awaited its release when its cell was drained was kept until its server restarted. A rebuilt coordinator, and a drain after readmissions, held nothing up.
+The simulation now excuses a revival only if no witness could be heard. The guide's way back to a kept disk is the case `kept_disk_is_put_back`.

@@ -22,3 +22,5 @@ the upgrade's end, asks again. The judge counts a successor's lost disk once it 
 
 **What we left.** The wait isn't always needed: an empty host that has run since before the claim knows that the lost disk never took part. We added no rule for that.
 If only the former holder has the last writes, the override loses them.
+
+**Review.** A review read both fixes, and ran new seeds of the wide simulation. It found no fault in them.

@@ -1,6 +1,6 @@
 # 99. A superseded process witnesses a quorum read, which gives an old value
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** Seed 413987 of the simulation with `--wide --reading-threads`, at `284f8fd`. A stand-in took the seat of a server that was cut off. It and the third server then elected a leader and saved a write.
 A router with `--reads quorum` asked the deposed leader, took the first machine as its witness, and got the old value.
@@ -18,5 +18,5 @@ The witness is still asked, since servers of earlier releases make no check.
 
 **Review.** By reading only, and it found no way round the fix. Reading threads hand a quorum read to the cell, and a listing already had its check. A leader that is deposed while it waits answers only as a checked follower would, or refuses.
 A leader of 0.4 or 0.3 still makes no check, so during an upgrade a witness of 0.5 gives no stamp while it suspects a stand-in (`stand_ins::…witnesses_no_quorum_read`).
-That leaves an old program as the witness, the first 2.4 s in which it hears no peer, and the instant in which it wakes from a pause. The new test doesn't cover the reading threads' part of the fix.
+That leaves an old program as the witness, the first 2.4 s in which it hears no peer, and the instant in which it wakes from a pause. `stand_ins::…was_just_superseded…` shows the last, and is expected to fail. The new test doesn't cover the reading threads' part of the fix.
 Two tests in `leases.rs` now wait for the leader's answer, which no longer comes at once. Their assertions are unchanged, and they are as strict about stamps.

@@ -104,14 +104,14 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
-| [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
+| [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | **fixed in part** |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
 | [103](103-override-outlasts-its-use.md) | The override stays in force on a server that is cut off before its cell serves | fixed |
 | [104](104-old-time-of-day-after-a-freeze.md) | The first write after a freeze gets the time of day from before it | fixed |
 | [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | fixed |
-| [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | **open** |
+| [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | **fixed in part** |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""Cases that were added in 0.5: what is left of bug 4, and the guide's way back to a kept disk.
+
+    restoring.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
+"""
+
+import os, shutil, sys, time
+
+sys.dont_write_bytecode = True
+from known import PREVIOUS, passes, read, require, require_latest, saves, within
+
+
+def paused_server_of_0_3_returns_beside_its_successor(cluster):
+    """As `paused_server_returns_beside_its_successor`, but only server 0 and the successor have been upgraded."""
+    cluster.programs = dict.fromkeys([0, 1, 2, 51], PREVIOUS)
+    client = cluster.found(3)
+    assert saves(client, "k", "old")
+    cluster.stop(0), cluster.programs.pop(0), cluster.start(0), client.wait_for_cells(1), time.sleep(2)
+    cluster.programs[52] = PREVIOUS
+    cluster.pause(2)
+    cluster.ids[3] = 2
+    cluster.start(3)
+    assert within(20, lambda: "ready=true" in open(f"{cluster.folder}/3.log").read())
+    time.sleep(2)
+    cluster.separate([0, 3, 51], [1, 2, 52]), cluster.resume(2)
+    assert saves(client, "k", "new")
+    time.sleep(5)
+    require_latest(cluster.gateway([1, 2]), "k", b"new", "both sides of the partition serve")
+
+
+def kept_disk_is_put_back(cluster):
+    """operating.md, "A disk that is kept". Two old disks have given the last sound one's seat away."""
+    client = cluster.found(6, spares=[6])
+    [key] = client.keys_of(1, 1, cells=2)
+    assert saves(client, key, "old")
+    cluster.stop(5), time.sleep(10), cluster.back_up(3), cluster.back_up(4), cluster.start(5)
+    time.sleep(5)
+    assert saves(client, key, "new")
+    time.sleep(1), cluster.stop(*range(7)), cluster.restore(3), cluster.restore(4)
+    for witness in (0, 1, 2, 6): os.remove(f"{cluster.data(witness)}/milestones")
+    cluster.start(0, 1, 2, 3, 4, 6)
+    assert saves(client, key, "forked", seconds=40)
+    assert within(30, lambda: client("HUDDLE.ADMIN", "REPLACE", 5) == "OK")
+    time.sleep(8), cluster.start(5)
+    assert within(40, lambda: "it keeps its disk" in open(f"{cluster.folder}/5.log").read())
+
+    cluster.stop(3, 4, 5, 6)
+    for holder in (3, 4, 6): shutil.move(f"{cluster.data(holder)}/cell-1", cluster.data(f"aside-{holder}"))
+    shutil.move(f"{cluster.data(5)}/cell-1", f"{cluster.data(6)}/cell-1")
+    cluster.start(6, extra=["--trust-own-disk"]), cluster.start(3, 4, 5)
+    found = read(client, key, seconds=60)
+    require(found == b"new", f"the kept disk is back, and GET gave {found}")
+    require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
+
+
+CASES = [paused_server_of_0_3_returns_beside_its_successor, kept_disk_is_put_back]
+
+if __name__ == "__main__":
+    by_name = {case.__name__: case for case in CASES}
+    sys.exit(not all([passes(by_name[name]) for name in sys.argv[1:] or by_name]))
