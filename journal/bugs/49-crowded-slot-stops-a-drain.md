@@ -17,10 +17,10 @@ A new leader on either side goes on from its border. An overridden source cancel
 `cell/src/state/model` checks every interleaving of a handover in parts with one key's moves and writes, and its `crowded_slot.rs` bounds each entry.
 
 **Cost.** Version 7 has a new decision, two messages, two steps and three sections of the table. Until it is active, the drain waits.
-The slot has no home while its parts travel, so commands on its keys, and scans, may wait or fail: for 35 s with 250,000 keys, and over 100 s with a million, in a debug build on an overloaded machine.
+The slot has no home while its parts travel, so commands on its keys, and scans, may wait or fail: for 35 s with 250,000 keys, and 155 s with a million, in a debug build on an overloaded machine.
 If more keys came during the offer than the reserve has room for, and the target is full, the slot has no home until there is room.
 
 **What failed.** At first only the sending was in parts. The Release and the Settle each touched every key, and took 15 to 25 s of CPU time for a million keys of 32 bytes.
 
-**Review.** With a million keys, that first fix stopped other clients' writes for 46 s in the source, and then for 23 s in both cells. With the borders, no write waited a second.
+**Review.** With a million keys, that first fix stopped other clients' writes for 46 s in the source, and then for 23 s in both cells. With the borders, no write waited a second, and `DBSIZE` then counted every key.
 One run with 250,000 keys had a gap of 2.1 s, which wasn't traced. Deletes, copies of tables and the loss of either cell between parts lost no key in either design.
