@@ -3,6 +3,8 @@
 //! Invariant: an entry is applied only after its keys were noted as `pending`, and its `copies`
 //! have been revoked or have expired. What an entry does is in `state`.
 
+use std::time::Duration;
+
 use huddle_replica::Event;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::CellMessage;
@@ -26,6 +28,9 @@ const MOVED_ITEMS_PER_TURN: usize = 16;
 /// That limit grows by this for each request since the last turn. A busy server has few turns, and
 /// would otherwise fall behind its log. Guessed.
 const MOVED_ITEMS_PER_REQUEST: usize = 4;
+/// A turn that took this long is followed by one that applies nothing. Guessed: several times what the
+/// limits above allow on an idle machine, and little of a lease.
+const LONG_TURN: Duration = Duration::from_millis(10);
 
 impl Cell {
     /// Advances the replica, and marks the keys of new entries as pending before any message is
@@ -58,6 +63,11 @@ impl Cell {
     }
 
     pub(crate) fn apply_entries(&mut self, now: Time) -> bool {
+        // Nothing is sent before its turn ends. So a long turn is followed by one that only talks, or
+        // each ping and each answer would wait for a second long one, and leases would lapse.
+        if self.full_turn_began.take().is_some_and(|began| now - began >= LONG_TURN) {
+            return false;
+        }
         let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
         let limit_index = limit_index.min(self.context.fetching.apply_limit());
         let requests = std::mem::take(&mut self.requests);
@@ -104,6 +114,7 @@ impl Cell {
             self.has_backlog =
                 bytes >= APPLY_BYTES_PER_TURN || items >= items_max || writes >= WRITES_PER_TURN;
         }
+        self.full_turn_began = self.has_backlog.then_some(now);
         applied_any
     }
 

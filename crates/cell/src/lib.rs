@@ -168,6 +168,8 @@ pub struct Cell {
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
+    /// If so, when that turn began.
+    full_turn_began: Option<Time>,
     /// Requests since the last turn.
     requests: usize,
 }
@@ -190,6 +192,7 @@ impl Cell {
             reachability: Reachability::default(),
             leader: None,
             has_backlog: false,
+            full_turn_began: None,
             requests: 0,
         };
         cell.set_map(map);
@@ -253,6 +256,9 @@ impl Cell {
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
         if self.copies.has_waiting_changes() || self.backlog.has_waiting_writes() {
             self.reachability.note_waiting_write(now);
+        }
+        if self.backlog.has_waiting_writes() {
+            self.reachability.note_strain(now);
         }
         self.feed.advance(now, &mut self.context);
     }

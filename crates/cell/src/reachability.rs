@@ -21,6 +21,8 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(400);
 /// How long a router must have gone unanswered while others reach the leader. Guessed: longer than
 /// an overloaded machine keeps a process waiting.
 const ONE_ROUTER_SILENCE: Duration = Duration::from_secs(2);
+/// The same, if the leader has lately kept writes waiting. Derived: longer than a router waits for one.
+const STRAINED_SILENCE: Duration = Duration::from_secs(4);
 /// The least time between two of one server's handovers, when no router reaches it. Guessed.
 const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
 /// The same, when some do. Routers that each reach another server would otherwise move the
@@ -29,6 +31,8 @@ const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
 /// An entry that takes this long to be applied explains a router's wait. Derived: a little less than
 /// a router waits before it complains.
 const SLOW_ENTRY: Duration = ISOLATED_AFTER;
+/// A leader that hasn't advanced for this long was held up. Derived: two pings.
+const HELD_UP_AFTER: Duration = Duration::from_millis(200);
 
 /// What a router says of a leader.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,13 +44,16 @@ pub(crate) enum Complaint {
 #[derive(Default)]
 pub(crate) struct Reachability {
     request_at: Time,
+    advanced_at: Time,
     handed_over_at: Option<Time>,
-    /// An unapplied entry's index, and when it was first seen.
+    /// An entry that is not yet applied, and when it was first seen.
     timed_entry: Option<(u64, Time)>,
-    /// Until then, a silence may be due to a slow entry.
+    /// Until then, a silence may be due to a slow entry or a long turn.
     slow_until: Time,
     /// Until then, a short one may be due to a write that waits outside the log.
     waiting_until: Time,
+    /// Until then, a part of a long one may have been due to any of those.
+    strained_until: Time,
 }
 
 impl Reachability {
@@ -60,24 +67,40 @@ impl Reachability {
         self.waiting_until = now + SLOW_ENTRY;
     }
 
+    /// The log is so full that writes wait for room, which may take most of a long silence.
+    pub fn note_strain(&mut self, now: Time) {
+        self.strained_until = now + ONE_ROUTER_SILENCE;
+    }
+
     /// Times one entry after another, from the log to the state.
     pub fn note_progress(&mut self, now: Time, applied_index: u64, last_index: u64) {
-        if self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY) {
+        let is_entry_slow = self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY);
+        if is_entry_slow || self.was_held_up(now) {
             self.slow_until = now + SLOW_ENTRY;
+            self.note_strain(now);
         }
+        self.advanced_at = now;
         self.timed_entry.take_if(|(index, _)| last_index.min(*index) <= applied_index);
         if applied_index < last_index {
             self.timed_entry.get_or_insert((last_index, now));
         }
     }
 
+    /// If so, as by a long turn, requests may lie unread behind a complaint.
+    fn was_held_up(&self, now: Time) -> bool {
+        now - self.advanced_at >= HELD_UP_AFTER
+    }
+
     fn should_hand_over(&self, now: Time, complaint: Complaint) -> bool {
-        let is_brief = matches!(complaint, Complaint::SilentFor(it) if it < ONE_ROUTER_SILENCE);
+        let is_under = |limit| matches!(complaint, Complaint::SilentFor(it) if it < limit);
+        let is_brief = is_under(ONE_ROUTER_SILENCE);
+        let is_slow = now < self.slow_until || self.was_held_up(now);
         let interval = match now - self.request_at >= ISOLATED_AFTER {
-            _ if now < self.slow_until && complaint != Complaint::LosesPackets => return false,
+            _ if is_slow && complaint != Complaint::LosesPackets => return false,
             _ if now < self.waiting_until && is_brief => return false,
             true => ISOLATED_INTERVAL,
             false if is_brief => return false,
+            false if now < self.strained_until && is_under(STRAINED_SILENCE) => return false,
             false => ONE_ROUTER_INTERVAL,
         };
         self.handed_over_at.is_none_or(|at| now - at >= interval)
@@ -115,8 +138,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_leader_that_was_held_up_is_cut_off_only_once_it_has_listened_in_vain() {
+        let (mut reachability, mut now) = (Reachability::default(), Time::ZERO + ISOLATED_AFTER);
+        let complaint = Complaint::SilentFor(ISOLATED_AFTER);
+        for _ in 0..4 {
+            assert!(!reachability.should_hand_over(now, complaint));
+            reachability.note_progress(now, 0, 0);
+            now = now + ISOLATED_AFTER / 4;
+        }
+        assert!(reachability.should_hand_over(now, complaint));
+    }
+
+    #[test]
+    fn a_write_that_waited_for_room_and_then_for_its_entry_deposes_nobody() {
+        let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
+        reachability.advanced_at = now;
+        reachability.note_strain(now);
+        reachability.note_request(now);
+        assert!(!reachability.should_hand_over(now, Complaint::SilentFor(ONE_ROUTER_SILENCE)));
+        assert!(reachability.should_hand_over(now, Complaint::SilentFor(STRAINED_SILENCE)));
+    }
+
+    #[test]
     fn writes_that_wait_for_copies_excuse_only_a_short_silence() {
         let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
+        reachability.advanced_at = now;
         reachability.note_waiting_write(now);
         assert!(!reachability.should_hand_over(now, Complaint::SilentFor(ONE_ROUTER_SILENCE / 2)));
         reachability.note_request(now);

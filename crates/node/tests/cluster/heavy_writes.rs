@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_router::{Change, Output, Ticket, Written};
-use huddle_wire::CellId;
 use huddle_wire::data::Edit;
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
+use huddle_wire::limits::VALUE_BYTES_MAX;
+use huddle_wire::CellId;
 
 use crate::shop::Shop;
 
@@ -90,4 +91,29 @@ fn a_restart_has_little_of_such_work_to_do_again() {
     let replica = shop.node(leader).cell().unwrap().replica();
     let entries = replica.last_index() - replica.applied();
     assert!(entries < 100, "{entries} entries must be applied again");
+}
+
+#[test]
+fn a_flood_of_entries_that_each_take_almost_half_a_lease_elects_nobody() {
+    let mut shop = Shop::open(3, 3);
+    let term = shop.status_of(CellId(0)).term;
+    for (server, millis) in shop.servers.iter_mut().zip([250, 290, 270]) {
+        server.apply_time = Duration::from_millis(millis);
+    }
+    let value = Bytes::from(vec![0; VALUE_BYTES_MAX]);
+    for number in 0..100 {
+        begin(&mut shop, Change::set(format!("large{}", number % 8), value.clone()));
+        shop.run(Duration::from_millis(100));
+    }
+    shop.servers.iter_mut().for_each(|server| server.apply_time = Duration::ZERO);
+    shop.run(Duration::from_secs(3));
+    assert_eq!(shop.status_of(CellId(0)).term, term);
+}
+
+#[test]
+fn a_write_of_very_many_keys_becomes_entries_that_are_soon_applied() {
+    let mut shop = Shop::open(3, 3);
+    let before = shop.status_of(CellId(0)).applied;
+    shop.change((0..4096).map(|number| Change::set(format!("many{number}"), "1")).collect());
+    assert!(shop.status_of(CellId(0)).applied - before >= 8);
 }

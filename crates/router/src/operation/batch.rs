@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::item::Value;
-use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
+use huddle_wire::limits::{WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, RequestId, Time, probe};
 
@@ -40,6 +40,9 @@ const LARGE_RESULT_BYTES: usize = 16 << 10;
 /// A batch that waits for a cell's window looks over its keys only this often. Guessed: it may have
 /// 65,536.
 const WAITING_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// A request becomes one log entry, and a server answers no ping while it applies one. Derived: this
+/// many take a few milliseconds, and the most that a server accepts take a tenth of a lease.
+const REQUEST_CHANGES_MAX: usize = 512;
 
 pub(crate) struct Batch {
     pub(super) search: Search,
@@ -185,7 +188,7 @@ impl Batch {
     /// How many of `keys` fit in one request, and what that weighs.
     fn fitting(&self, keys: &[(CellId, u32)]) -> (usize, usize) {
         let (mut count, mut bytes) = (0, 0);
-        for &(_, position) in keys.iter().take(REQUEST_KEYS_MAX) {
+        for &(_, position) in keys.iter().take(REQUEST_CHANGES_MAX) {
             let Change { key, edit } = &self.changes[position as usize];
             let more_bytes = bytes + key.len() + edit.size_bytes();
             if count > 0 && more_bytes > WRITE_BYTES_MAX {
