@@ -39,6 +39,8 @@ pub(crate) struct Context {
     /// How many commits each has made durable, over all incarnations. Each append to the log is one.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
+    /// How many pairs, and KiB of them, the table's writer has handled.
+    pub table_steps: Arc<AtomicU64>,
     /// The folder's lock.
     pub lock: File,
 }
@@ -59,6 +61,7 @@ impl Context {
             log_file_bytes,
             log_commits: 0.into(),
             table_commits: 0.into(),
+            table_steps: Arc::default(),
             lock,
         }
     }

@@ -239,6 +239,10 @@ pub trait Table: Lookup {
     fn synced(&mut self) -> Ticket;
     /// Bytes of changes and snapshot pages that are still only in memory. The caller bounds this.
     fn unsynced_bytes(&self) -> usize;
+    /// It rises while a checkpoint is long for its many changes, and not while one waits for the disk.
+    fn strides(&self) -> u64 {
+        0
+    }
     /// Whether the table should stop growing, so that its disk keeps the room for checkpoints, the
     /// log and a replacement.
     fn is_short_of_space(&self) -> bool {

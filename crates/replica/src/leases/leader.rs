@@ -32,8 +32,9 @@ pub(crate) struct LeaderLeases {
     /// When it decided to hand over.
     handover_since: Option<Time>,
     preferred_successor: Option<Seat>,
-    /// Since when its table has had no room to apply entries.
+    /// Since when its table has had no room to apply entries, and has made no stride.
     table_full_since: Option<Time>,
+    table_strides: u64,
     /// The last applied entry that the followers were told of.
     announced_index: u64,
 }
@@ -70,6 +71,7 @@ impl LeaderLeases {
             handover_since: None,
             preferred_successor: None,
             table_full_since: None,
+            table_strides: 0,
             announced_index: 0,
         }
     }
@@ -222,7 +224,12 @@ impl LeaderLeases {
         std::mem::replace(&mut self.announced_index, applied_index) < applied_index
     }
 
-    pub fn note_table(&mut self, now: Time, is_full: bool) {
+    /// A flood fills the leader's table first, since followers apply after it. If its checkpoint is
+    /// making strides, another leader would fare no better.
+    pub fn note_table(&mut self, now: Time, is_full: bool, strides: u64) {
+        if std::mem::replace(&mut self.table_strides, strides) != strides {
+            self.table_full_since = None;
+        }
         self.table_full_since = is_full.then(|| self.table_full_since.unwrap_or(now));
     }
 
@@ -240,5 +247,22 @@ impl LeaderLeases {
 
     fn holders(&self, now: Time) -> impl Iterator<Item = &Follower> {
         self.followers.iter().chain(&self.fenced).filter(move |holder| now < holder.lease_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_blocks_its_leader_only_while_its_checkpoint_makes_no_strides() {
+        let (mut leases, mut now) = (LeaderLeases::new(Time::ZERO, Timing::default()), Time::ZERO);
+        leases.followers[1..].iter_mut().for_each(|follower| follower.lease_until = Time::NEVER);
+        for strides in [1, 2, 3, 4, 4] {
+            leases.note_table(now, true, strides);
+            assert!(!leases.is_blocked_by_own_table(now));
+            now = now + leases.timing.disk_stall / 2;
+        }
+        assert!(leases.is_blocked_by_own_table(now));
     }
 }

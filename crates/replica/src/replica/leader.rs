@@ -77,7 +77,7 @@ impl Replica {
         let is_stuck = table_is_full || read_is_late;
         let has_no_more_to_apply = is_stuck || self.applied.index == self.last_index();
         let Some(leases) = &mut self.leader_leases else { return };
-        leases.note_table(now, table_is_full);
+        leases.note_table(now, table_is_full, self.table.strides());
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
             return self.step_down(0);

@@ -4,6 +4,7 @@
 //! the digest is the sum of the checksums of all keys and values, wherever those lie.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
@@ -53,6 +54,8 @@ pub(super) struct Commit<'f> {
     deleted: SeededSet<u64>,
     /// The keys whose old frames in packs have become holes.
     outdated: HashedKeys,
+    /// It shows another thread that this one is busy, and not stuck.
+    steps: &'f AtomicU64,
 }
 
 impl<'f> Commit<'f> {
@@ -61,6 +64,7 @@ impl<'f> Commit<'f> {
         tree: Database<Raw, Raw>,
         contents: &'f mut Contents,
         before: Option<&'f View>,
+        steps: &'f AtomicU64,
     ) -> Self {
         Self {
             transaction,
@@ -71,6 +75,7 @@ impl<'f> Commit<'f> {
             before,
             deleted: SeededSet::default(),
             outdated: Vec::new(),
+            steps,
         }
     }
 
@@ -112,6 +117,7 @@ impl<'f> Commit<'f> {
         let checksum = match value {
             None => {
                 self.deleted.insert(key_hash);
+                self.steps.fetch_add(1, Ordering::Relaxed);
                 return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?);
             }
             Some(value) if packs => {
@@ -176,6 +182,7 @@ impl<'f> Commit<'f> {
         kind: Kind,
         body: &[u8],
     ) -> Result<u64, DiskError> {
+        self.steps.fetch_add(1 + (body.len() >> 10) as u64, Ordering::Relaxed);
         let checksum = checksum(kind, xxh3_64(key), body);
         let (name, trailer) = (space.name(key), trailer(kind, checksum));
         self.tree.put_reserved(

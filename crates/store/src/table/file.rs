@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use heed::types::Bytes as Raw;
@@ -43,6 +44,7 @@ pub(super) struct TableFile {
     contents: Contents,
     file: File,
     location_cache: Arc<LocationCache>,
+    steps: Arc<AtomicU64>,
     /// The last commit. There is one once the file has been created or opened.
     view: Option<View>,
 }
@@ -98,7 +100,16 @@ impl TableFile {
         transaction.commit()?;
         let file = File::open(path)?;
         let location_cache = Arc::new(LocationCache::new(environment.info().last_txn_id as u64));
-        Ok(Self { manifest, environment, tree, contents, file, location_cache, view: None })
+        Ok(Self {
+            manifest,
+            environment,
+            tree,
+            contents,
+            file,
+            location_cache,
+            steps: context.table_steps.clone(),
+            view: None,
+        })
     }
 
     /// Returns once the changes are durable, with the keys that the location cache has had to drop.
@@ -130,7 +141,8 @@ impl TableFile {
     ) -> Result<HashedKeys, DiskError> {
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
         let transaction = self.environment.write_txn()?;
-        let mut commit = Commit::new(transaction, self.tree, &mut self.contents, before);
+        let mut commit =
+            Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps);
         make_changes(&mut commit)?;
         let mut outdated = commit.finish(commits)?;
         let pages = self.last_pages()?;

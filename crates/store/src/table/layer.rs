@@ -2,6 +2,7 @@
 //! the file.
 
 use std::collections::{BTreeMap, btree_map, hash_map};
+use std::mem::take;
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use huddle_wire::SeededMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Entry;
+use super::freeing::{MANY_CHANGES, free_elsewhere};
 use super::view::View;
 use crate::{DiskError, Head, Visitor};
 
@@ -39,9 +41,28 @@ impl RetiredLayer {
     }
 }
 
+/// In a flood of writes, the next layer is retired before this one has been freed.
+impl Drop for RetiredLayer {
+    fn drop(&mut self) {
+        if self.changes.len() >= MANY_CHANGES {
+            free_elsewhere((take(&mut self.changes), take(&mut self.by_hash)));
+        }
+    }
+}
+
+/// One that a frozen table still shared is never retired.
+impl Drop for Layer {
+    fn drop(&mut self) {
+        if self.changes.len() >= MANY_CHANGES {
+            free_elsewhere((take(&mut self.changes), take(&mut self.by_hash)));
+        }
+    }
+}
+
 impl Layer {
-    pub fn into_retired(self) -> RetiredLayer {
-        RetiredLayer { changes: self.changes.into_iter(), by_hash: self.by_hash.into_values() }
+    pub fn into_retired(mut self) -> RetiredLayer {
+        let (changes, by_hash) = (take(&mut self.changes), take(&mut self.by_hash));
+        RetiredLayer { changes: changes.into_iter(), by_hash: by_hash.into_values() }
     }
 
     pub fn set(&mut self, key: Bytes, value: Option<Bytes>) {
@@ -130,6 +151,43 @@ fn merge<'a>(
         }
         if next_stored.as_ref().is_some_and(|(other, _)| other == key) {
             next_stored = stored.next_entry()?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread::{ThreadId, current};
+
+    use super::*;
+
+    struct Reporter(mpsc::Sender<ThreadId>);
+
+    impl AsRef<[u8]> for Reporter {
+        fn as_ref(&self) -> &[u8] {
+            &[]
+        }
+    }
+
+    impl Drop for Reporter {
+        fn drop(&mut self) {
+            self.0.send(current().id()).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_large_layer_is_never_freed_at_once_by_the_thread_that_drops_it() {
+        for is_retired in [false, true] {
+            let (mut layer, (sender, freed_by)) = (Layer::default(), mpsc::channel());
+            (0..MANY_CHANGES).for_each(|key| layer.set(key.to_string().into(), None));
+            layer.set("last".into(), Some(Bytes::from_owner(Reporter(sender))));
+            if is_retired {
+                drop(layer.into_retired())
+            } else {
+                drop(layer)
+            }
+            assert_ne!(freed_by.recv().unwrap(), current().id());
         }
     }
 }

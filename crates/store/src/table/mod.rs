@@ -18,10 +18,12 @@
 //! | `snapshot` | the same, for a peer that is catching up |
 //! | `space` | whether the disk has the room to let it grow |
 //! | `layer` | changes that the file does not hold yet |
+//! | `freeing` | a thread that frees large layers |
 
 mod commit;
 mod file;
 mod format;
+mod freeing;
 mod frozen;
 mod grouping;
 mod inspect;
@@ -40,6 +42,7 @@ mod view;
 mod writer;
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -47,6 +50,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::TableFile;
+use self::freeing::free_elsewhere;
 use self::frozen::{Frozen, OpenChanges};
 pub use self::inspect::check_table_file;
 use self::layer::{Layer, RetiredLayer};
@@ -66,6 +70,8 @@ use crate::{
 
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
 const REPACK_WAIT: Duration = Duration::from_secs(1);
+/// Guessed: a starved processor takes so many steps in a second, and a failing disk doesn't.
+const STEPS_PER_STRIDE: u64 = 4096;
 
 pub(crate) struct FileTable {
     shared: Arc<Shared>,
@@ -75,6 +81,8 @@ pub(crate) struct FileTable {
     open: Layer,
     /// The same changes for other threads, if the table has ever been frozen.
     open_changes: Option<OpenChanges>,
+    /// Those of the sealed layers. Freed at once, they would be left to whoever drops a frozen table.
+    sealed_changes: Vec<OpenChanges>,
     /// The last freeze, until something changes.
     frozen: Option<FrozenTable>,
     /// The last layer that was dropped, which a frozen table may still share.
@@ -115,7 +123,7 @@ impl FileTable {
 
     pub fn open(context: Arc<Context>, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
         let (file, commits) = TableFile::open(&context, manifest)?;
-        context.table_commits.store(commits.table, std::sync::atomic::Ordering::Release);
+        context.table_commits.store(commits.table, Ordering::Release);
         Ok((Self::start(context, file)?, commits))
     }
 
@@ -132,6 +140,7 @@ impl FileTable {
             sealed: VecDeque::new(),
             open: Layer::default(),
             open_changes: None,
+            sealed_changes: Vec::new(),
             frozen: None,
             dropped: None,
             retired: None,
@@ -175,7 +184,7 @@ impl FileTable {
             self.sealed.push_back((Ticket(self.issued.0 + 1), layer));
             self.frozen = None;
             if let Some(changes) = &mut self.open_changes {
-                self.worker.send(Job::Free(std::mem::replace(changes, OpenChanges::new())));
+                self.sealed_changes.push(std::mem::replace(changes, OpenChanges::new()));
             }
         }
     }
@@ -293,6 +302,9 @@ impl Table for FileTable {
         }
         while let Some((_, layer)) = self.sealed.pop_front_if(|(due, _)| *due <= self.synced) {
             self.dropped = Some(layer);
+            if !self.sealed_changes.is_empty() {
+                free_elsewhere(std::mem::take(&mut self.sealed_changes));
+            }
         }
         self.repack_if_due();
         self.synced
@@ -300,6 +312,10 @@ impl Table for FileTable {
 
     fn unsynced_bytes(&self) -> usize {
         self.replacement_bytes + self.layers().map(Layer::bytes).sum::<usize>()
+    }
+
+    fn strides(&self) -> u64 {
+        self.shared.context.table_steps.load(Ordering::Relaxed) / STEPS_PER_STRIDE
     }
 
     fn is_short_of_space(&self) -> bool {

@@ -11,7 +11,6 @@ use huddle_wire::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;
-use super::frozen::OpenChanges;
 use super::layer::Layer;
 use super::lending::Shared;
 use super::view::View;
@@ -27,8 +26,6 @@ pub(super) enum Job {
     Checkpoint(Ticket, Vec<Arc<Layer>>),
     /// Packs the groups that reads have made, without a change to any pair.
     Repack,
-    /// Freeing this takes milliseconds, which the caller can't spare.
-    Free(OpenChanges),
     BeginReplacement,
     ExtendReplacement(Vec<(Bytes, Option<Bytes>)>),
     FinishReplacement(Ticket),
@@ -88,7 +85,6 @@ impl Writer {
                     self.context.table_commits.fetch_add(1, Ordering::Release);
                     self.tell(Done::Repacked(self.file.view()));
                 }
-                Job::Free(changes) => drop(changes),
                 Job::BeginReplacement => {
                     self.replacement.take().map(TableFile::remove).transpose()?;
                 }
@@ -141,6 +137,7 @@ impl Writer {
                 places.extend(after.locate(key, *key_hash)?.map(|place| (*key_hash, place)));
             }
             after.remember(&places);
+            self.context.table_steps.fetch_add(keys.len() as u64, Ordering::Relaxed);
         }
         Ok(())
     }
