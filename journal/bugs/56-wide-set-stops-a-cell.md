@@ -15,3 +15,8 @@ where items take turns, so other keys' writes pass. A checkpoint starts after 64
 
 **Cost.** One more look-up at the leader for each edit that reads its item. A write may wait at the leader for 1.5 s. It is then refused, and sent again only if as much of its deadline is left.
 Writes that overlap may change places there. For each sync of the log, a cell takes at most about 8 changes to items of 1 MiB, or 30,000 keys. Waiting writes take up to 64 MiB.
+
+**Review.** A review found that a light write could overtake a heavy one to the same key. Fences make that harmless, but a gateway of 0.4 has none, nor has any during an upgrade: a write that it had given up could undo the next.
+Such writes now keep their order in a lane, and are refused if they would pass one in the other (`heavy_writes.rs`). Until the upgrade ends, heavy writes to other keys therefore wait their turn.
+It found no way past a fence, a revocation or a change of leader, since each is judged when the write is proposed. Beside floods of changes to 24 wide sets or hashes, transactions of 1,000 changes, scripts, deletes and flushes,
+another key's writes took at most 0.7 s, and none failed. The leader changed twice in that run, on a machine with six times too much to do. One entry may still take 0.2 s of CPU.

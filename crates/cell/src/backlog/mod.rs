@@ -5,7 +5,7 @@
 //! the replica has no room. Light writes have a lane of their own, and within a lane the items take
 //! turns (`fair_queue`). So a flood of writes to one item keeps only that item's writers waiting.
 //!
-//! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
+//! Invariants: this changes only the order of writes that overlap, or that a fence would stop. A write
 //! waits at most [`WAIT_MAX`]. Nothing that waits has been proposed, so it can still be refused.
 
 mod fair_queue;
@@ -31,12 +31,15 @@ const BACKED_UP_WORK_BYTES: usize = 2 << 20;
 /// A write is light up to this much work. Derived: as for the replica's throttle.
 const LIGHT_WORK_BYTES_MAX: usize = 16 << 10;
 /// After this long a write is refused, and its router sends it again if there is time. Derived: half
-/// of a router's deadline, and less than the silence after which a leader hands over.
+/// of a router's deadline.
 const WAIT_MAX: Duration = Duration::from_millis(1500);
 /// The most memory that one lane's waiting writes take. Guessed: the windows of eight routers.
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// How often waiting writes are looked at when nothing else happens. Guessed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Writes that can't be fenced all take their turns as this one item.
+const IN_ORDER: KeyHash = KeyHash(0);
 
 const LIGHT: usize = 0;
 const HEAVY: usize = 1;
@@ -58,6 +61,7 @@ impl Weighed {
 #[derive(Default)]
 struct Lane {
     waiting: FairQueue<Weighed>,
+    waiting_items: Counts,
     waiting_bytes: usize,
     logged_work_bytes: usize,
 }
@@ -65,7 +69,6 @@ struct Lane {
 #[derive(Default)]
 pub(crate) struct Backlog {
     lanes: [Lane; 2],
-    waiting_items: Counts,
     /// This leader's unapplied writes, by index.
     logged: VecDeque<(u64, Work)>,
     growth: Growth,
@@ -85,14 +88,21 @@ impl Backlog {
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
         let work = Work::of(context.replica.table(), &self.growth, &writes, &items);
         let (lane, request) = (lane_of(&work), Weighed { requester, writes, items, work });
+        // Without fences, only its connection's order keeps a write that was given up from undoing
+        // the next. So such writes keep their order in a lane, and pass none in the other.
+        let keeps_order = requester.writer.is_none();
+        if keeps_order && self.lanes[1 - lane].waiting_items.has_any(&request.items) {
+            context.refuse(requester, Refusal::Overloaded);
+            return None;
+        }
         if self.lanes[lane].waiting.is_empty() && self.has_room(context, &request.work) {
             return Some(request);
         }
         probe::hit("cell: a write waited for room in the log");
-        self.waiting_items.add(&request.items);
+        self.lanes[lane].waiting_items.add(&request.items);
         self.lanes[lane].waiting_bytes += request.work.own_bytes;
-        let (item, work_bytes) = (request.work.heaviest_item, request.work.bytes);
-        self.lanes[lane].waiting.push(now, item, work_bytes, request);
+        let item = if keeps_order { IN_ORDER } else { request.work.heaviest_item };
+        self.lanes[lane].waiting.push(now, item, request.work.bytes, request);
         while self.lanes[lane].waiting_bytes > WAITING_BYTES_MAX
             && let Some(last) = self.lanes[lane].waiting.pop_last()
         {
@@ -157,7 +167,7 @@ impl Backlog {
     }
 
     pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
-        self.waiting_items.has_any(&[item])
+        self.lanes.iter().any(|lane| lane.waiting_items.has_any(&[item]))
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -176,8 +186,9 @@ impl Backlog {
     }
 
     fn note_left(&mut self, request: &Weighed) {
-        self.waiting_items.remove(&request.items);
-        self.lanes[lane_of(&request.work)].waiting_bytes -= request.work.own_bytes;
+        let lane = &mut self.lanes[lane_of(&request.work)];
+        lane.waiting_items.remove(&request.items);
+        lane.waiting_bytes -= request.work.own_bytes;
     }
 }
 

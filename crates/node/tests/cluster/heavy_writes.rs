@@ -4,12 +4,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_router::{Change, Output, Ticket, Written};
-use huddle_wire::data::Edit;
+use huddle_router::{Change, Found, Output, Ticket, Want, Written};
+use huddle_wire::data::{Edit, ReplyBody, Request, RequestBody, Write};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::limits::VALUE_BYTES_MAX;
-use huddle_wire::CellId;
+use huddle_wire::{CellId, ConnectionId, RequestId};
 
+use crate::harness::Packet;
 use crate::shop::Shop;
 
 const LARGE_BYTES: usize = 1_000_000;
@@ -116,4 +117,36 @@ fn a_write_of_very_many_keys_becomes_entries_that_are_soon_applied() {
     let before = shop.status_of(CellId(0)).applied;
     shop.change((0..4096).map(|number| Change::set(format!("many{number}"), "1")).collect());
     assert!(shop.status_of(CellId(0)).applied - before >= 8);
+}
+
+/// A router of 0.4 has no fences. If it gives a write up, only the order of its connection keeps
+/// that from undoing the next.
+#[test]
+fn a_write_that_cannot_be_fenced_is_not_overtaken_by_a_later_one_to_its_key() {
+    let set = |key: &str, value: Vec<u8>| {
+        let Change { key, edit } = Change::set(key.to_owned(), value);
+        Write { key, proof: None, edit }
+    };
+    // The later one is light, or else takes its turn as another item.
+    for later_bytes in [1, 20_000] {
+        let mut shop = Shop::open(3, 3);
+        let (now, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
+        let mut requests = vec![vec![set("filler", vec![0; LARGE_BYTES])]; 12];
+        requests.push(vec![set("key", "first".into()), set("filler", vec![0; LARGE_BYTES])]);
+        requests.push(vec![set("key", vec![2; later_bytes])]);
+        for (id, writes) in (1..).map(RequestId).zip(requests) {
+            let request = Request { id, cell: CellId(0), body: RequestBody::Write(writes) };
+            shop.node(leader).handle_request(now, ConnectionId(0), request);
+        }
+        let mut is_later_applied = false;
+        for _ in 0..200 {
+            shop.step();
+            is_later_applied |= shop.network.iter().any(|packet| {
+                matches!(packet, Packet::Reply(ConnectionId(0), reply)
+                    if reply.id == RequestId(14) && matches!(reply.body, ReplyBody::Write(_)))
+            });
+        }
+        let found = shop.query_keys(vec!["key".into()], Want::Values).found;
+        assert_eq!(found == [Found::Value("first".into())], !is_later_applied);
+    }
 }
