@@ -12,3 +12,5 @@ A time to live that such a write set would have been short by the length of the 
 **Test.** `the_first_write_after_a_freeze_gets_the_new_time_of_day` in `node`.
 
 **Cost.** Three more readings of a clock for each such request.
+
+**Review.** A review read the other paths. A write that waits at its leader gets its time in an advance, which reads the offset first. Reading threads keep the old offset until then, but answer only routers that trust clocks.

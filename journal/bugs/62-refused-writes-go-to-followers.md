@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 
@@ -19,13 +19,28 @@
 **Test.** `writing.rs` in `router` (a busy leader; oldest first), `siblings.rs` there, and `heavy_loads.rs` in `replica`. The cases `large_writes_fail_with_no_fault` and `rebuild_beside_large_writes` pass.
 In `flood`, on a crowded machine, a server caught up 11 and 21 s after pauses of 3.5 and 10 s, and 7 s after it was emptied.
 
-**Not shown.** The audit's `huge_writes` and `huge_writes_and_faults` have not passed. We ran them only with a debug build, on 32 cores with a load average of 50 to 900. The paused leader now caught up,
-but leases kept lapsing, so the six servers were never seen ready at once, and the later faults weren't reached. With no fault, each cell had 16 to 18 elections, and 9 to 19 without this fix.
-Run both on a quiet machine.
+**Review.** A review timed each turn and each ping in the audit's `huge_writes`, and found five more causes of its elections and lapsed leases.
+
+| cause | fix | test |
+|---|---|---|
+| An entry of 4,096 keys took up to 70 ms of CPU. | A router puts at most 512 keys in a request. | `heavy_writes.rs` in `node` |
+| Nothing leaves before its turn ends, so a ping and its answer waited for four such turns. | A full turn of over 10 ms is followed by one that applies nothing (`cell/src/applying.rs`). | the same |
+| The node's thread freed a checkpoint's changes all at once, in up to 180 ms of CPU. | Another thread frees large ones (`store/src/table/freeing.rs`). | `layer.rs` in `store` |
+| A leader took the silence that it had caused itself for a cut, and handed over. | A long turn excuses a silence. After one, or a wait for room, one router's must last 4 s (`cell/src/reachability.rs`). | there |
+| A flood fills the leader's table before its followers', and it handed over after 1 s. | That second counts from the checkpoint's last *stride*: 4,096 pairs or 4 MiB. | `leases/leader.rs` in `replica` |
+
+It also tried a router's windows beside a paused leader, and the throttles beside a follower that is slow or keeps restarting, but only by reading. It found nothing there.
+
+**What is left.** Neither of the audit's scenarios has passed. We had only 32 cores with a load average of 80 to 190, where a server got about a fifth of a core, and one shared disk. Run both on a quiet machine.
+- `huge_writes`: in the last runs, a leader handed over only when its table was full and its checkpoint made no stride for a second, as in its sync, or when its disk was far behind. That happened 2 and 10 times in a minute.
+  It can't tell that from a hung disk, and must replace one within 2 s. Smaller checkpoints would shorten the sync.
+- `huge_writes_and_faults`: one run reached all five faults, and recovered from four. A server that is away for 3.5 s of this flood needs the whole table, of about 1 GB. That travels at 256 KiB for each round trip,
+  which took more than the 60 s allowed. Several pages in flight would help. Another run, in which checkpoints took over 10 s, never had all servers ready after its first fault.
 
 **Cost.** Version 7 has a new message, `Behind`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace. One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
 One gateway sends a cell at most 8 MiB for each round trip and sync.
+A write of many keys takes more entries. An overloaded leader that one router can't reach hands over after 4 s, not 2. One whose checkpoint is slow but moving may keep a full table for up to 10 s.
 
 **What failed.** A window for each of a gateway's threads. The clients of the more crowded thread waited longer than the others, and 16 of 328 writes failed.
 Logging heavy writes one at a time while pings are slow prevented none of those elections.

@@ -14,3 +14,5 @@ from the size that it then has, and not from 256 MiB.
 **Cost.** In the last part of a rebuild, changes to large items may get only half of the rate of the copy. Clients that wait are slowed, and others' writes may run out of time.
 
 **What failed.** We didn't keep one view and replay the log, which would slow nobody. While a view is kept, the giver's disk can't reuse space, and 200 such changes a second would take 200 MB a second.
+
+**Review.** A review read the throttle and the transfer's allowance for a load that they miss, and found none. For floods of large writes, see [bug 62](62-refused-writes-go-to-followers.md).
