@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -35,11 +36,17 @@ pub struct Shared {
     pub allowed: Mutex<Allowed>,
     /// The first error that the store gave. A server would exit at that moment.
     failure: Mutex<Option<DiskError>>,
+    /// How many writes to the log's files have begun.
+    pub log_writes: AtomicUsize,
 }
 
 impl Shared {
     pub fn expecting(allowed: &Allowed) -> Arc<Self> {
-        Arc::new(Self { allowed: allowed.clone().into(), failure: Mutex::default() })
+        Arc::new(Self {
+            allowed: allowed.clone().into(),
+            failure: Mutex::default(),
+            log_writes: 0.into(),
+        })
     }
 
     pub fn failure(&self) -> Option<DiskError> {
@@ -141,7 +148,7 @@ impl Incarnation {
         match step {
             Step::Append(bytes) => self.write_entry(end, bytes, false),
             Step::AppendThreeWithOneSync(bytes) => {
-                (end..end + 2).for_each(|index| self.append_without_sync(index, bytes));
+                (end..end + 2).try_for_each(|index| self.append_without_sync(index, bytes))?;
                 self.write_entry(end + 2, bytes, false)
             }
             Step::Overwrite(bytes) => self.write_entry(end - 1, bytes, false),
@@ -177,13 +184,15 @@ impl Incarnation {
         self.write_log(LogWrite { clear, entries, state, discard_through: None })
     }
 
-    fn append_without_sync(&mut self, index: u64, bytes: usize) {
+    fn append_without_sync(&mut self, index: u64, bytes: usize) -> Outcome {
         let entries = vec![LogEntry { index, term: 1, command: self.random_bytes(bytes) }];
         self.log.entries.extend(entries.clone());
         self.begin();
+        let shared = self.shared.clone();
+        let before = shared.log_writes.load(Ordering::SeqCst);
         self.disk().log.write_without_sync(LogWrite { entries, ..Default::default() });
-        // So that the next write usually doesn't share its append.
-        thread::sleep(Duration::from_millis(5));
+        // The next write must not share its append, or runs would differ in their operations.
+        self.wait(|_| shared.log_writes.load(Ordering::SeqCst) > before)
     }
 
     fn write_log(&mut self, write: LogWrite) -> Outcome {
