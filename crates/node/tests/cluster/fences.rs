@@ -73,15 +73,15 @@ fn its_key_alone_is_held_back_until_the_fence_holds() {
 }
 
 #[test]
-fn keys_of_healthy_cells_are_not_held_back_by_all_the_writes_that_can_be_in_flight() {
+fn keys_of_healthy_cells_are_not_held_back_by_100_000_in_doubt() {
     let mut shop = Shop::open(6, 6);
     let other = shop.native_of(CellId(0));
     shop.loses = Box::new(|it| matches!(it, Packet::Request(_, it) if it.cell == CELL));
     let (now, map) = (shop.now, shop.map());
     let is_native = |key: &Bytes| map.home(KeyHash::of(key)) == CELL;
     let mut keys = (0..).map(|it: u32| Bytes::from(it.to_string())).filter(is_native);
-    for _ in 0..3 {
-        let changes = keys.by_ref().take(60_000).map(|key| Change::set(key, "")).collect();
+    for _ in 0..2000 {
+        let changes = keys.by_ref().take(50).map(|key| Change::set(key, "")).collect();
         shop.router().write(now, changes).unwrap();
     }
     shop.run(seconds(4));
