@@ -105,13 +105,10 @@ impl Replica {
             Phase::Forked => return Some(Wait::Forked),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
             Phase::Joined if self.leader().is_none() => {
-                return self
-                    .state
-                    .contested_by
-                    .into_iter()
-                    .flatten()
-                    .next()
-                    .map(Wait::FormerHolder);
+                let former = self.state.contested_by.into_iter().flatten().next();
+                let voucher = self.peers().into_iter().find(|&it| self.guards.wants_welcome(it));
+                let voucher = voucher.map(|it| Wait::Answer(self.server(it)));
+                return former.map(Wait::FormerHolder).or(voucher);
             }
             _ => return None,
         };

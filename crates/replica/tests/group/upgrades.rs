@@ -273,6 +273,7 @@ fn during_an_upgrade_the_override_ends_the_wait_of_a_restart_beside_a_death() {
     group.crash(2);
     group.start(1);
     group.run(10_000);
+    assert_eq!(group.replica(0).wait(), Some(Wait::Answer(huddle_wire::ServerId(2))));
     group.servers[1].config.trust_own_disk = true;
     group.start(1);
     group.write(1);
