@@ -16,6 +16,7 @@ The case `paused_server_of_0_3_returns_beside_its_successor` shows that, and is 
 
 **Cost.** A start takes one more round trip, and one more sync at each peer. Format 7 adds a claim and a longer welcome. During an upgrade, a server that hears no peer for 2.4 s rejoins if a peer has restarted meanwhile.
 Then a start takes one more round trip too, and a restarted peer is counted up to 0.1 s later, once the third has answered. So is a readmitted one.
+If the third dies in that time, the two wait for it or for the override, and say so (seeds 792 and 827 of `--death`).
 
 **What failed.** Checking only what a woken process *sends* wasn't enough. A leader told it to apply what its stand-in had acknowledged.
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.

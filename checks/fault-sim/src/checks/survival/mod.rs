@@ -13,7 +13,7 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::vouchers_needed;
-use huddle_wire::replica::{Body, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus};
+use huddle_wire::replica::{Body, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus, Token};
 use huddle_wire::{Group, Map, Seats, probe};
 
 use super::{Checked, Promise, Violation};
@@ -36,10 +36,18 @@ pub(crate) struct Survival {
     without_lives: BTreeSet<(usize, Group, usize)>,
     /// Below format 7 an answer needs its echo. By the same key: the last that was asked for, and given.
     echoes: BTreeMap<(usize, Group, usize), [Option<Pull>; 2]>,
+    /// Likewise, the token of the last welcome.
+    tokens: BTreeMap<(usize, Group, usize), LastToken>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
     map: Option<Arc<Map>>,
+}
+
+struct LastToken {
+    token: Token,
+    heard_at: Micros,
+    changed_at: Option<Micros>,
 }
 
 struct SeatMove {
@@ -77,7 +85,8 @@ impl World {
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
             match message {
-                ReplicaMessage::Welcome { .. } => {
+                &ReplicaMessage::Welcome { token, .. } => {
+                    death.survival.note_token((to, group, from), token, self.now);
                     death.survival.without_lives.insert((to, group, from))
                 }
                 _ => death.survival.without_lives.remove(&(to, group, from)),
@@ -201,6 +210,19 @@ impl World {
 }
 
 impl Survival {
+    fn note_token(&mut self, key: (usize, Group, usize), token: Token, now: Micros) {
+        let last = self.tokens.get(&key);
+        let changed_at =
+            last.and_then(|it| if it.token == token { it.changed_at } else { Some(now) });
+        self.tokens.insert(key, LastToken { token, heard_at: now, changed_at });
+    }
+
+    /// Below format 7: whether `dead` hasn't answered `server` since its partner's token changed.
+    fn lacks_voucher(&self, group: Group, [server, partner]: [usize; 2], dead: usize) -> bool {
+        let [partner, dead] = [partner, dead].map(|it| self.tokens.get(&(server, group, it)));
+        partner.zip(dead).is_some_and(|(partner, dead)| partner.changed_at >= Some(dead.heard_at))
+    }
+
     fn note_echo(&mut self, from: usize, group: Group, to: usize, message: &ReplicaMessage) {
         let (key, side, pull) = match *message {
             ReplicaMessage::Linked { body: Body::Pull(it), .. } => ((from, group, to), 0, it),

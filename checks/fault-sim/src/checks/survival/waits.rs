@@ -68,6 +68,14 @@ impl World {
         if exclusions.is_empty() && survival.is_handed_over(group, survivors) {
             return None;
         }
+        let [one, other] = survivors;
+        if !map.format_version.is_at_least_0_5()
+            && [[one, other], [other, one]]
+                .iter()
+                .any(|&it| survival.lacks_voucher(group, it, dead))
+        {
+            return Some(Wait::RestartBeforeExclusion);
+        }
         // The dead server never answered a survivor's latest start, or took entries with it.
         let longest = replicas().map(Replica::last).max()?;
         let still_needs_dead = |server| {
