@@ -7,6 +7,8 @@
 pub struct Countersigns {
     is_needed: bool,
     wanted: u64,
+    /// The same, without what peers have asked for.
+    wanted_here: u64,
     asked: u64,
     signed: u64,
 }
@@ -15,7 +17,7 @@ impl Countersigns {
     /// A late answer to an earlier process must not count, so each starts at a random number.
     pub(crate) fn new(seed: u64) -> Self {
         let start = seed / 2;
-        Self { is_needed: false, wanted: start, asked: start, signed: start }
+        Self { is_needed: false, wanted: start, wanted_here: start, asked: start, signed: start }
     }
 
     pub(crate) fn set_needed(&mut self, is_needed: bool) {
@@ -24,6 +26,12 @@ impl Countersigns {
 
     /// The round that a request arriving now must wait for.
     pub fn request(&mut self) -> u64 {
+        self.wanted_here = self.request_for_peer();
+        self.wanted_here
+    }
+
+    /// The same, for a peer that reaches no other cell.
+    pub fn request_for_peer(&mut self) -> u64 {
         self.wanted = self.asked + 1;
         self.wanted
     }
@@ -36,6 +44,11 @@ impl Countersigns {
     /// Whether a request is waiting.
     pub fn is_wanted(&self) -> bool {
         !self.has(self.wanted)
+    }
+
+    /// Whether one of this server's own is.
+    pub fn is_wanted_here(&self) -> bool {
+        !self.has(self.wanted_here)
     }
 
     /// Whether the last round is unanswered.

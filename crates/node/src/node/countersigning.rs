@@ -21,17 +21,26 @@ use super::Node;
 /// A round that is unanswered for this long is followed by a wider one. Guessed: less than a
 /// router's shortest hedge.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// While signatures are slow it waits twice as long as the last took, up to this. Guessed: a read
+/// still has time for several tries.
+const RETRY_AFTER_MAX: Duration = Duration::from_millis(100);
 /// How many other cells a wider round asks. Guessed.
 const RETRY_CELLS: usize = 2;
-/// A write's outcome is reported as unknown after this long. Derived: as long as a read may wait.
-const HOLD_MAX: Duration = Duration::from_millis(600);
+/// A write's outcome is reported as unknown after this long. Derived: as long as one server's fault
+/// may stall a cell. A read gives up sooner, but it can be sent again.
+const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Or when so many wait behind it. Guessed: more than a leader has in flight.
 const HELD_MAX: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct Countersigning {
     retry_at: Time,
-    retries: usize,
+    /// How many times it has turned to other cells.
+    turns: usize,
+    /// A round that isn't signed yet, and when it was asked.
+    timed: Option<(u64, Time)>,
+    /// How long the one before took.
+    last_wait: Duration,
     /// The two that signed last, who are asked first.
     signers: Option<[ServerId; 2]>,
     /// Whether a peer was quicker than any of those.
@@ -52,21 +61,26 @@ impl Countersigning {
     }
 
     /// Whom to ask. Servers start with different cells and seats, which spreads the work.
-    fn choose(&mut self, map: &Map, me: ServerId, cell: CellId, is_retry: bool) -> Vec<ServerId> {
-        self.retries += usize::from(is_retry);
+    fn choose(&self, map: &Map, me: ServerId, cell: CellId, is_retry: bool) -> Vec<ServerId> {
         let mut asked = Vec::from_iter(self.signers.into_iter().flatten());
         if is_retry || asked.is_empty() {
             let others = map.live_cells().filter(|(id, it)| *id != cell && !it.is_being_added());
             let others = Vec::from_iter(others.map(|(_, entry)| entry.seats.servers));
-            let first = me.0 as usize + self.retries * RETRY_CELLS;
+            let first = me.0 as usize + self.turns * RETRY_CELLS;
             let cells = (first..).take(RETRY_CELLS.min(others.len()));
             asked.extend(cells.flat_map(|it| others[it % others.len()]));
         }
-        let own = map.cell(cell).filter(|_| is_retry || self.needs_peers);
-        asked.extend(own.into_iter().flat_map(|it| it.seats.servers).filter(|&it| it != me));
         asked.sort_unstable();
         asked.dedup();
         asked
+    }
+
+    /// Notes that `round` is being asked. A first retry goes to the same cells as the last did, so
+    /// that mere delays don't connect every server to every other.
+    fn note_asked(&mut self, now: Time, round: u64) {
+        let (first, _) = *self.timed.get_or_insert((round, now));
+        self.turns += usize::from(round > first + 1);
+        self.retry_at = now + (2 * self.last_wait).clamp(RETRY_AFTER, RETRY_AFTER_MAX);
     }
 }
 
@@ -132,6 +146,9 @@ impl Node {
         };
         let (cell, overrides) = (seat.id, seat.cell.replica().override_count());
         let (rounds, state) = (seat.cell.countersigns_mut(), &mut self.countersigning);
+        if let Some((_, asked_at)) = state.timed.take_if(|(round, _)| !rounds.awaits(*round)) {
+            state.last_wait = now - asked_at;
+        }
         let is_retry = rounds.is_under_way();
         if !rounds.is_wanted()
             || (is_retry && now < state.retry_at)
@@ -140,31 +157,46 @@ impl Node {
             return;
         }
         let round = rounds.begin();
-        state.retry_at = now + RETRY_AFTER;
+        state.note_asked(now, round);
         if self.roll_call.is_overridden() {
             rounds.sign(round);
             return self.advance_cell(now);
         }
-        for to in state.choose(map, me, cell, is_retry) {
+        // Peers that asked each other on each other's behalf would never stop.
+        let asks_peers = rounds.is_wanted_here() && (is_retry || state.needs_peers);
+        let peers =
+            map.cell(cell).filter(|_| asks_peers).into_iter().flat_map(|it| it.seats.servers);
+        let mut asked = state.choose(map, me, cell, is_retry);
+        asked.extend(peers.filter(|&it| it != me));
+        for to in asked {
             self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
         }
     }
 
-    /// An old disk has an old map, so it signs only once it has rejoined.
-    pub(super) fn countersign(&mut self, from: ServerId, cell: CellId, overrides: u64, round: u64) {
+    /// An old disk has an old map, so it signs only once it has rejoined. A server without a pass
+    /// may be of a cell that was written off together with the asker's.
+    pub(super) fn countersign(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        (cell, overrides): (CellId, u64),
+        round: u64,
+    ) {
         let Some((seat, map)) = self.replicas.seat.as_mut().zip(self.membership.map()) else {
             return;
         };
         let Some(seats) = map.seats(Group::Cell(cell)) else { return };
-        let is_given_up = overrides < map.losses.override_count(cell);
-        if is_given_up || !seat.cell.replica().joined() || seat.cell.is_left_behind() {
+        let is_given_up =
+            overrides < map.losses.override_count(cell) || seat.cell.has_written_off(cell);
+        let is_current = seat.cell.replica().joined() && self.roll_call.has_pass(now);
+        if is_given_up || !is_current || seat.cell.is_left_behind() {
             return;
         }
         if seat.id != cell {
             self.send(from, PeerMessage::Countersign { cell, round });
         } else if seats.servers.contains(&from) {
             // The first is kept, or a slow round would never be in time for any.
-            let own = seat.cell.countersigns_mut().request();
+            let own = seat.cell.countersigns_mut().request_for_peer();
             self.countersigning.relayed.entry(from).or_insert((round, own));
         }
     }

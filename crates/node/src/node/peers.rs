@@ -137,7 +137,7 @@ impl Node {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
             }
             PeerMessage::AskCountersign { cell, overrides, round } => {
-                self.countersign(from, cell, overrides, round);
+                self.countersign(now, from, (cell, overrides), round);
             }
             PeerMessage::Countersign { cell, round } => self.handle_countersign(from, cell, round),
             PeerMessage::SharedPass { cell, nonce, left } => {
