@@ -54,6 +54,8 @@ pub(crate) struct RollCall {
     is_overridden: bool,
     /// The latest answer of each server of the map, while it can count.
     answers: BTreeMap<ServerId, Answer>,
+    /// The last question that each server of the map has ever answered as a leader.
+    led_at: BTreeMap<ServerId, Time>,
     /// When it asked the last question that a server of its own cell has answered.
     peer_asked_at: Option<Time>,
     /// How many times it has asked since it last had a fresh pass.
@@ -97,6 +99,9 @@ impl RollCall {
         if self.answers.get(&from).is_none_or(|last| last.asked_at <= answer.asked_at) {
             self.answers.insert(from, answer);
         }
+        if answer.is_leaders {
+            self.led_at.insert(from, answer.asked_at);
+        }
     }
 
     pub fn handle_peers_answer(&mut self, asked_at: Time) {
@@ -129,8 +134,13 @@ impl RollCall {
             && vouchers_needed(others.len() + 1) > WINDOW_CELLS
             && self.rounds % ROUNDS_PER_WINDOW == 1
             && (leads || self.rounds > FOLLOWERS_PATIENCE_ROUNDS);
-        let asked = self.cells_to_ask(now, cell, &others, asks_all).chain(map.cell(cell));
-        asked.flat_map(|entry| entry.seats.servers).collect()
+        // Only leaders vouch, so its first try spares a large cluster the calls to all others.
+        let is_first_try = asks_all && self.rounds == 1 && self.has_pass(now);
+        let asked = self.cells_to_ask(now, cell, &others, asks_all).flat_map(|entry| {
+            let leader = self.last_leader(entry).filter(|_| is_first_try);
+            entry.seats.servers.into_iter().filter(move |&it| leader.is_none_or(|one| one == it))
+        });
+        asked.chain(map.cell(cell).into_iter().flat_map(|it| it.seats.servers)).collect()
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -162,6 +172,11 @@ impl RollCall {
             self.extend_pass(since + PASS_SPAN);
         }
         self.is_overridden &= renewed.is_none();
+    }
+
+    fn last_leader(&self, cell: &CellEntry) -> Option<ServerId> {
+        let led = cell.seats.servers.into_iter().filter_map(|it| Some((self.led_at.get(&it)?, it)));
+        led.max().map(|(_, server)| server)
     }
 
     /// What a cell has said, if it vouches.

@@ -1,5 +1,6 @@
 //! A cell that was written off never answers again, and what that costs the others.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -146,6 +147,24 @@ fn a_large_cluster_keeps_its_passes_though_a_leader_reaches_no_other_cell() {
         shop.step();
         assert!(shop.nodes().all(|(_, node)| !node.awaits_roll_call()));
     }
+}
+
+#[test]
+fn in_a_large_cluster_a_leader_renews_its_pass_without_calling_every_server() {
+    let mut shop = Shop::open(48, 48);
+    shop.run(seconds(10));
+    let leader = ServerId(shop.leader_of(CellId(15)).unwrap());
+    let mut called = BTreeSet::new();
+    for _ in 0..5000 {
+        shop.step();
+        called.extend(shop.network.iter().filter_map(|packet| match *packet {
+            Packet::Peer { from, to, message: PeerMessage::RollCall { .. } } => {
+                (from == leader).then_some(to)
+            }
+            _ => None,
+        }));
+    }
+    assert!(called.len() <= 24, "it called {} servers", called.len());
 }
 
 #[test]
