@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub countersigns: Countersigns,
+    /// How many overrides its history had had when its map was last known to be the latest.
+    pub overrides_compared: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -54,6 +56,7 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             countersigns: Countersigns::new(config.seed),
+            overrides_compared: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,

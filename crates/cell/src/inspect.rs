@@ -62,6 +62,14 @@ impl Cell {
         self.context.state.is_lost(cell)
     }
 
+    /// The cells of a rebuilt map whose write-off the leader has applied.
+    pub fn revived_cells(&self) -> impl Iterator<Item = CellId> {
+        let map = &self.context.map;
+        let is_possible = self.leader.is_some() && map.is_rebuilt();
+        let cells = is_possible.then(|| map.live_cells()).into_iter().flatten();
+        cells.map(|(cell, _)| cell).filter(|&cell| self.has_written_off(cell))
+    }
+
     /// Whether the cell was overridden, and may still hold items or slots that it had given away.
     pub fn may_hold_given_keys(&self) -> bool {
         let reconciling = self.context.state.reconciling;
@@ -71,7 +79,24 @@ impl Cell {
 
     /// Whether the map has given up this replica's history, for that of a later override.
     pub fn is_left_behind(&self) -> bool {
-        self.context.replica.override_count() < self.context.map.losses.override_count(self.id())
+        self.context.map.losses.has_left_behind(self.id(), self.context.replica.term())
+    }
+
+    /// Whether it leads a history whose override got the number of another, and so can't go on.
+    pub fn leads_with_taken_number(&self) -> bool {
+        self.leader.is_some() && self.context.is_override_number_taken()
+    }
+
+    /// Whether an override waits to hear that this server's map is the latest.
+    pub fn needs_latest_map(&self) -> bool {
+        let count = self.context.replica.override_count();
+        count > self.context.state.reconciling.override_count.max(self.context.overrides_compared)
+    }
+
+    /// The coordinator's leader has just said that it is.
+    pub fn confirm_map(&mut self) {
+        self.context.replica.confirm_seats();
+        self.context.overrides_compared = self.context.replica.override_count();
     }
 
     /// The rounds in which another cell countersigns this one's answers.

@@ -210,7 +210,6 @@ impl Cell {
         if overrides > self.context.map.losses.override_count(self.id()) {
             self.context.replica.withdraw_override();
         }
-        self.context.replica.set_override_floor(overrides);
         // Before 0.5 no recovery could take from it what it had given to another cell.
         let has_others = map.live_cells().nth(1).is_some();
         self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
@@ -218,6 +217,8 @@ impl Cell {
         let is_needed = map.format_version.is_at_least_0_5() && vouchers_needed(started) > 0;
         self.context.countersigns.set_needed(is_needed);
         self.context.map = map;
+        let floor = overrides + u64::from(self.context.is_override_number_taken());
+        self.context.replica.set_override_floor(floor);
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);
         }

@@ -16,6 +16,11 @@ pub const PASS_SPAN: Duration = Duration::from_secs(8);
 /// copies. Derived from those.
 pub const PASS_WAIT: Duration = PASS_SPAN.saturating_add(Duration::from_millis(1500));
 
+/// An override raises the term by this much. The missing peer may hold entries of terms that the
+/// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
+/// group that held an election every second would need twelve days for so many.
+pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
+
 /// How many other cells must keep vouching for one of `cell_count`, if it is to go on serving. So
 /// this many can be written off together while they run, and are sure to stop.
 pub fn vouchers_needed(cell_count: usize) -> usize {
@@ -56,6 +61,11 @@ impl Losses {
     /// How many overrides the present history of `cell` has had. One with fewer was left behind.
     pub fn override_count(&self, cell: CellId) -> u64 {
         self.cells.iter().filter(|&&it| it == Self::history_of(cell)).count() as u64
+    }
+
+    /// Whether `term` is of a history of `cell` that an override has left behind.
+    pub fn has_left_behind(&self, cell: CellId, term: u64) -> bool {
+        term / OVERRIDE_TERM_GAP < self.override_count(cell)
     }
 
     /// Begins a recovery with a serial above `serial`, in place of any that is under way. It gives

@@ -9,6 +9,7 @@ use std::time::Duration;
 use huddle_wire::coordination::Report;
 use huddle_wire::moves::Decision;
 use huddle_wire::planted::{self, Bug};
+use huddle_wire::recovery::{Progress, RecoveryStep};
 use huddle_wire::{CellStage, Time};
 
 use super::Leader;
@@ -126,6 +127,10 @@ impl Leader {
         // Whatever it is granted before the coordinator's answer will count as spent.
         let lacking = if context.is_marked() { 0 } else { lacking };
         demand.permits = if context.is_marked() { 0 } else { demand.permits };
+        // A rebuilt coordinator must not give a later recovery the serial of one that it forgot.
+        let serial = totals.recovery.serial;
+        let is_forgotten = context.map.is_rebuilt() && serial > context.map.losses.serial();
+        let forgotten = is_forgotten.then_some(Progress { serial, finished: RecoveryStep::Stop });
         Report {
             cell: context.state.id,
             applied: context.replica.applied(),
@@ -140,7 +145,7 @@ impl Leader {
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,
             slots: context.state.slots.held().collect(),
-            recovery: totals.recovery.progress,
+            recovery: totals.recovery.progress.or(forgotten),
         }
     }
 }

@@ -18,6 +18,13 @@ impl Context {
         self.replica.override_count() > reconciling.override_count || reconciling.mark.is_some()
     }
 
+    /// Whether the map counts an override that this history has told nobody of. That was another.
+    pub fn is_override_number_taken(&self) -> bool {
+        let count = self.replica.override_count();
+        count > self.state.reconciling.override_count
+            && count == self.map.losses.override_count(self.state.id)
+    }
+
     /// Whether the cell has been overridden, and the recovery after that has yet to end.
     pub fn is_reconciling(&self) -> bool {
         self.is_marked() || self.state.reconciling.is_under_way()
@@ -35,7 +42,10 @@ pub(super) fn opening(
     if override_count > reconciling.override_count {
         let mark =
             ReconcileCommand::Mark { override_count, mark: context.config.seed ^ override_count };
-        return context.map.format_version.is_at_least_0_5().then_some(mark);
+        // Two histories with one number would both serve.
+        let is_free =
+            context.overrides_compared == override_count && !context.is_override_number_taken();
+        return (is_free && context.map.format_version.is_at_least_0_5()).then_some(mark);
     }
     if let Some(mark) = cleared.filter(|_| cleared == reconciling.mark && !reconciling.is_cleared) {
         return Some(ReconcileCommand::Clear { mark });

@@ -1,5 +1,6 @@
 //! Confirms the seats of replicas whose disks are empty, and says what the server is waiting for.
 
+use huddle_cell::Cell;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{Group, ServerId, Time};
@@ -31,6 +32,11 @@ impl Node {
                 "--trust-own-disk is ignored, since this folder is from before its cell's last \
                  override: to use it even so, first start once without it",
             )
+        } else if self.cell().is_some_and(Cell::leads_with_taken_number) {
+            Some(
+                "two overrides of its cell got the same number: to keep this disk, use the \
+                 override again",
+            )
         } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
             Some("the override waits for the upgrade to end: upgrade and start every server")
         } else {
@@ -50,13 +56,24 @@ impl Node {
                  all its writes: see \"A disk that is kept\" in operating.md"
             )
         });
-        waits.chain(uninvited).chain(overridden.map(str::to_owned)).chain(kept).collect()
+        let revived = self.cell().into_iter().flat_map(Cell::revived_cells).map(|cell| {
+            format!(
+                "cell {cell} was written off, but a rebuilt coordinator has it: stop its servers, \
+                 and write it off again"
+            )
+        });
+        waits
+            .chain(uninvited)
+            .chain(overridden.map(str::to_owned))
+            .chain(kept)
+            .chain(revived)
+            .collect()
     }
 
     /// The coordinator's leader has just said that this server's map is the latest.
     pub(super) fn confirm_seats(&mut self) {
         if let Some(cell) = self.cell_mut() {
-            cell.replica_mut().confirm_seats();
+            cell.confirm_map();
         }
         if let Some(coordinator) = &mut self.replicas.coordinator {
             coordinator.replica_mut().confirm_seats();
@@ -65,7 +82,9 @@ impl Node {
 
     /// A cell's replica asks the coordinator, and the coordinator's asks all other servers.
     pub(super) fn seek_confirmation(&mut self, now: Time) {
-        let is_needed = self.cell().is_some_and(|cell| cell.replica().needs_confirmation());
+        let is_needed = self
+            .cell()
+            .is_some_and(|cell| cell.replica().needs_confirmation() || cell.needs_latest_map());
         self.membership.want_reply(is_needed);
         // Before the founding no seat has ever changed hands.
         let is_founding = matches!(self.affiliation(), Affiliation::Founding(_));

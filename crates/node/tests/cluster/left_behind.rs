@@ -1,11 +1,12 @@
 //! Two servers that were only out of reach during an override serve nothing of their old history.
 
+use huddle_router::{Change, Found, Options, Want, Written};
 use huddle_wire::{CellId, ServerId};
 
 use crate::harness::Packet;
 use crate::overrides::{kill_one_of_cell_1, override_with_old_disk};
 use crate::seconds;
-use crate::shop::{ITEMS, Shop};
+use crate::shop::{ITEMS, Shop, key};
 use crate::write_offs::{assert_serve_nothing, cut_off};
 
 /// Overrides cell 1 beside servers 4 and 5, which are only cut off. A new machine stands in for 4.
@@ -110,10 +111,25 @@ fn two_servers_that_are_left_behind_have_stopped_before_the_new_history_serves()
     }
 }
 
+#[test]
+fn a_router_that_knows_of_an_override_takes_no_answer_from_the_old_pair() {
+    let mut shop = override_in_a_cluster_of_two_cells();
+    let item = shop.native_of(CellId(1));
+    shop.restart_router(Options::default());
+    shop.deaf_to_router = vec![ServerId(3)];
+    assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
+    let written = shop.try_change(vec![Change::delete(key(item))]);
+    assert!(!matches!(written[0], Written::Applied { .. }));
+}
+
 // Expected to fail: bug 97. They can't tell this from the death of all others, in which they go on.
 #[test]
 #[should_panic(expected = "written-off server 4 serves")]
 fn two_servers_that_hear_from_nobody_stop_in_a_cluster_of_two_cells_too() {
+    assert_serve_nothing(&mut override_in_a_cluster_of_two_cells(), 4..6);
+}
+
+fn override_in_a_cluster_of_two_cells() -> Shop {
     let mut shop = Shop::open(7, 6);
     shop.wipe(6);
     kill_one_of_cell_1(&mut shop);
@@ -122,7 +138,7 @@ fn two_servers_that_hear_from_nobody_stop_in_a_cluster_of_two_cells_too() {
     shop.servers[6].borrowed_id = Some(ServerId(4));
     [3, 6].into_iter().for_each(|server| shop.start(server));
     shop.run(seconds(25));
-    assert_serve_nothing(&mut shop, 4..6);
+    shop
 }
 
 #[test]
@@ -141,4 +157,47 @@ fn the_override_brings_back_a_disk_that_an_earlier_one_left_behind() {
     assert!(shop.map().losses.override_count(CellId(1)) > count);
     shop.write(ITEMS);
     shop.read(ITEMS);
+}
+
+/// The option acts again only after a start without it.
+fn override_again(shop: &mut Shop, server: u32) {
+    for trusts_own_disk in [false, true] {
+        shop.kill(server);
+        shop.servers[server as usize].trusts_own_disk = trusts_own_disk;
+        shop.start(server);
+    }
+}
+
+#[test]
+fn a_second_override_that_never_heard_of_the_first_serves_only_once_that_is_left_behind() {
+    let mut shop = Shop::open(10, 9);
+    shop.wipe(9);
+    kill_one_of_cell_1(&mut shop);
+    (4..6).for_each(|server| shop.kill(server));
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[9].borrowed_id = Some(ServerId(4));
+    shop.run(seconds(4));
+    [3, 9].into_iter().for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    [3, 9].into_iter().for_each(|server| shop.kill(server));
+    let count = shop.map().losses.override_count(CellId(1));
+
+    // The first may have raised the count by more than one.
+    cut_off(&mut shop, 4..6);
+    for _ in 0..count {
+        shop.kill(4);
+        override_again(&mut shop, 5);
+        shop.start(4);
+        shop.run(seconds(15));
+    }
+    assert_eq!(shop.node(5).cell().unwrap().replica().override_count(), count);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(30));
+    let now = shop.now;
+    assert!(!shop.node(5).is_ready(now), "two histories have one number");
+    assert!(shop.nodes().flat_map(|it| it.1.waits(now)).any(|it| it.contains("same number")));
+
+    override_again(&mut shop, 5);
+    shop.wait_until_ready();
+    assert!(shop.map().losses.override_count(CellId(1)) > count);
 }

@@ -331,3 +331,23 @@ fn the_override_comes_at_a_random_moment_among_moves_and_handovers() {
         });
     }
 }
+
+// Expected to fail: bug 31. It can't tell this from a cluster of one cell, which must come back.
+#[test]
+#[should_panic(expected = "server 0 serves")]
+fn a_disk_from_when_there_was_one_cell_serves_nothing_that_a_later_cell_took() {
+    let mut shop = Shop::open(6, 3);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_for(seconds(10));
+    shop.gather(ITEMS, CellId(1));
+    shop.write(ITEMS);
+
+    (1..3).for_each(|server| shop.wipe(server));
+    (3..6).for_each(|server| shop.kill(server));
+    shop.servers[0].trusts_own_disk = true;
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    assert_serve_nothing(&mut shop, 0..1);
+}

@@ -18,6 +18,7 @@
 use std::time::Duration;
 
 use huddle_wire::planted::{self, Bug};
+pub(crate) use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
 use huddle_wire::{Time, probe};
 
@@ -30,11 +31,6 @@ const OVERRIDE_WAIT_LEASES: u32 = 2;
 /// How many leases a replica waits for the second answer before it relies on its seat's former
 /// holder. Guessed, as above.
 const PREDECESSOR_WAIT_LEASES: u32 = 1;
-/// An override raises the term by this much. The missing peer may hold entries of terms that the
-/// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
-/// group that held an election every second would need twelve days for so many.
-pub(crate) const OVERRIDE_TERM_GAP: u64 = 1 << 20;
-
 /// Whether a replica counts toward quorums, and if not, what it is waiting for.
 #[allow(clippy::large_enum_variant, reason = "a replica has only one")]
 pub(crate) enum Phase {

@@ -79,6 +79,11 @@ impl Router {
             }
             return self.fail(now, reply.id, Failure::Refused);
         }
+        // Servers that an override left behind may not have heard so.
+        if cluster.map().losses.has_left_behind(sent.cell, reply.term) {
+            cluster.server(server).fail(now);
+            return self.fail(now, reply.id, Failure::Lost);
+        }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
         if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
             self.handle_fenced(now, sent.cell, reply.id);
