@@ -35,7 +35,7 @@ followers send readers to the leader, which checks with a ping. An old *program*
 ## A whole cell that was frozen
 
 Its servers vouch for each other, though the cell may have been [written off](bugs/98-frozen-written-off-cell-serves.md) meanwhile. By the argument above, word from outside must reach the request after it began.
-So two servers of one other cell *countersign*: their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
+So two servers of one other cell *countersign*: they have passes, and their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
 
 The question goes out beside the read check, and all that wait share it. A write's reply waits likewise. The signers get no keys, and don't count in the fan-out. The coordinator has no part in it.
 

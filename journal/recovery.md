@@ -74,7 +74,7 @@ The coordinator *clears* it to serve sooner if it can't have given anything away
 No slot may have changed hands, or have been about to. A coordinator that was itself rebuilt or overridden clears nobody.
 
 The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off.
-A later override is numbered above the map's count, so any disk can still be chosen.
+A later override is numbered above the map's count, so any disk can still be chosen. One that acted on an older map may repeat a number: it is then never reported, and must be given again.
 
 ## Written-off servers that come back
 

@@ -13,3 +13,5 @@ It also lapses when a replica that has joined learns that a stand-in has had its
 **Test.** `an_override_that_both_peers_have_used_does_not_act_again` and `an_override_lapses_when_a_stand_in_has_had_the_seat`, in `crates/replica/tests/group/rejoining.rs`.
 
 **Cost.** A new wait. If both peers restart before either has caught up, the operator must give the override again.
+
+**Review.** A review saw the test fail without the fix, and overrode cells on real processes beside dead, paused and cut-off peers. It found nothing here.

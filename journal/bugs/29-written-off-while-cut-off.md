@@ -13,10 +13,12 @@ Refusing that order wouldn't help: the cell holds the upgrade up until it is wri
 
 **Test.** `a_cell_that_is_only_cut_off_…`, `four_cells_of_nine_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left.
 
-**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to every server. Format 7 adds `SharedPass`.
+**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to every other leader, and to every server if too few answer. Format 7 adds `SharedPass`.
 
 **Review.** A review found a hole. In a cluster of two cells, one server that was only cut off kept its pass for ever, and shared it when its written-off peers booted. Now a pass is renewed only
 while a server of the same cell answers (`one_server_that_was_only_cut_off_keeps_no_pass_…`). So a cell that has had two servers down for 8 s needs the other cells' word again, as after a restart.
 On real processes under load, a cell of three was written off while dead, paused and cut off, and then came back. No answer was wrong.
 A second review restarted and emptied servers in turn, in a lone cell and beside a dead one, and the cell went on. It confirmed the cost: if the only other cell is dead too, a cell that had two servers
 down for 8 s waits for a write-off or the override.
+A third review saw `four_cells_of_nine_…` fail without the fix. It found that the fix connected every leader to every server: 150 idle servers had 21,000 sockets, where they had had 4,400.
+A leader now first asks only those that led last time (`in_a_large_cluster_a_leader_renews_…`). The traffic still grows with the square of the cells, and has not been tried with 1,000 servers.

@@ -16,7 +16,7 @@ unless the coordinator can show that it has given nothing away since its disk wa
 
 A server that still runs 0.4 overrides as 0.4 did.
 
-**Test.** `crates/node/tests/cluster/overrides.rs`. `a_key_that_was_deleted_elsewhere_…` is expected to fail.
+**Test.** `crates/node/tests/cluster/overrides.rs`. `a_key_that_was_deleted_elsewhere_…` and `a_disk_from_when_there_was_one_cell_…` are expected to fail.
 
 **Cost.** A new wait: an overridden cell needs the coordinator and every other cell, or a rebuild and write-offs. No item moves meanwhile. A cell that was overridden under an earlier release waits so once, for about 12 s,
 when the format becomes 7. Each later recovery passes over the keys twice. Format 7 adds five log entries, a record, and the messages `Overridden`, `Reconcile`, `Clear`, `Verify` and `Verified`.
@@ -25,3 +25,5 @@ The map lists an override as the loss of cell 65535, which earlier gateways show
 **What failed.** The first version kept the old disk's epochs. The random test then lost an item: its home kept a later pointer, of a forgotten move. The second waited for 8 s at most, and then gave old values.
 
 **Review.** A review followed the guide through that second version on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. It found bug 97, and nothing else.
+A later review did the same with two cells at once, with the coordinator's hosts, beside a dead cell, and during an upgrade from 0.4. Every wait said why, and ended as the guide says.
+The only wrong answers were those that are left of bugs 29 and 97.

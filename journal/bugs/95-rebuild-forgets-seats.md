@@ -18,3 +18,4 @@ the rebuilt cell, and ends only a drain that the rebuild knew of.
 **Cost.** Such a server counts as down for a few seconds more, or until there is a spare. If none of a drained cell's servers returns, nobody can tell it from a cell that is down: it must be written off, which loses nothing.
 
 **Review.** A second review let a spare return late with a change that its cell had never heard of, also after another change of the same cell. Nothing broke. It showed two waits, which have since been mended.
+A third saw the tests of those two fail without their fixes. It showed that a rebuild can also forget a write-off, which is [bug 109](109-stray-rebuild-undoes-write-off.md).

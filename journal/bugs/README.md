@@ -114,4 +114,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | **fixed in part** |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
+| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
