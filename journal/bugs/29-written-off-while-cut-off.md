@@ -21,4 +21,4 @@ On real processes under load, a cell of three was written off while dead, paused
 A second review restarted and emptied servers in turn, in a lone cell and beside a dead one, and the cell went on. It confirmed the cost: if the only other cell is dead too, a cell that had two servers
 down for 8 s waits for a write-off or the override.
 A third review saw `four_cells_of_nine_…` fail without the fix. It found that the fix connected every leader to every server: 150 idle servers had 21,000 sockets, where they had had 4,400.
-A leader now first asks only those that led last time (`in_a_large_cluster_a_leader_renews_…`). The traffic still grows with the square of the cells, and has not been tried with 1,000 servers.
+A leader now first asks only those that led last time (`in_a_large_cluster_a_leader_renews_…`), which leaves 5,100, once those of the start have closed. The traffic still grows with the square of the cells, and has not been tried with 1,000 servers.
