@@ -29,3 +29,5 @@ miss keys, and it gets an error. `a_router_that_asks_as_before_0_5_lists_a_crowd
 **Review.** It found a wrong answer that the fix had caused. Real gateways of 0.3 and 0.4 took a cursor from within a crowd, which is above 2^48, for the end of the scan.
 Such a cursor is now given out only if memory is short, and with a minus sign (`gateway/src/scan_cursor.rs`): both answer `ERR invalid cursor`, and `redis-cli --scan` still ends.
 The test on real processes checks every cursor for that. Only a program that hands an old gateway or library such a cursor as an unsigned number still sees an early end.
+A second review found that a gateway of 0.4, given a newer one's mark, left out of a backup the keys that sort below the mark, such as the empty key.
+Now only keys of nothing but zeros do, and the first page of their cursor has them (`a_gateway_of_0_4_that_is_given_a_mark_leaves_no_key_out`, which applies 0.4's comparison). It may still repeat keys.

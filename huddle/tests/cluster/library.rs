@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::support::{TestCluster, eventually, keys, succeeds, wait_until};
 
-fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
+pub fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) -> Client {
     let seeds: Vec<_> =
         cluster.manifest.servers.iter().map(|server| &server.peer_address).collect();
     let mut options = Options::default();

@@ -1,9 +1,12 @@
 //! Keys that a client has made to share one hash.
 
 use huddle_wire::KeyHash;
+use huddle_wire::keyspace::Cursor;
 use redis::{Commands, Connection, cmd};
+use tokio::runtime::Runtime;
 
 use super::{entries_of, report};
+use crate::library::connect;
 use crate::support::*;
 
 /// Eight bytes of XXH3's public secret make it ignore the next eight.
@@ -107,4 +110,40 @@ fn a_gateway_with_the_memory_scans_a_crowd_with_cursors_that_any_client_and_gate
         wait_until("the keys are written", || redis.mset::<_, _, ()>(&pairs).is_ok());
     }
     assert!(scan(std::slice::from_mut(&mut redis)) == (all, 54_000));
+}
+
+#[test]
+fn a_gateway_of_0_4_that_is_given_a_mark_leaves_no_key_out() {
+    // These share the empty key's cursor, and are listed before it.
+    let numbers = [
+        0x4b30975db3bc49ac,
+        0x9aeb52ecb9a24aa0,
+        0x1184d320e99f2947,
+        0xab268954e0cd87c4,
+        0x82b8bf8723505a83,
+    ];
+    let mut keys = Vec::from(numbers.map(|number: u64| number.to_be_bytes().to_vec()));
+    keys.push(Vec::new());
+    keys.sort();
+    let cursor = Cursor::of(KeyHash::of(b""));
+    assert!(keys.iter().all(|key| Cursor::of(KeyHash::of(key)) == cursor));
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let (mut redis, value) = (cluster.redis(), vec![7_u8; 1 << 20]);
+    for key in &keys {
+        wait_until("it is written", || redis.set::<_, _, ()>(key, &value).is_ok());
+    }
+    let client = connect(&cluster, &runtime, Default::default());
+    let (mut dumped, mut after, mut pages) = (Vec::new(), None, 0);
+    while pages == 0 || after.is_some() {
+        let dump = || client.dump(cursor..Cursor(cursor.0 + 1), after.as_ref(), 10, 2 << 20);
+        let page = eventually("a page", || runtime.block_on(dump()).ok());
+        dumped.extend(page.entries.into_iter().map(|entry| entry.key.to_vec()));
+        // It goes on with the keys whose bytes sort after the mark.
+        let is_left_out = |key: &[u8]| page.after.as_deref().is_some_and(|mark| key <= mark);
+        assert!(keys.iter().all(|key| !is_left_out(key) || dumped.contains(key)), "one is lost");
+        (after, pages) = (page.after, pages + 1);
+    }
+    dumped.sort();
+    assert!(pages > 1);
+    assert_eq!(dumped, keys);
 }
