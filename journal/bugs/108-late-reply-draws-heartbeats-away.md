@@ -13,3 +13,5 @@ So its heartbeats went to a server without a seat, and it asked for no answer fo
 **Test.** `a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead`, in `crates/node/tests/cluster/seats.rs`.
 
 **Cost.** A few more heartbeats, after such a reply.
+
+**Review.** By reading only. If a server knows no leader, the real one's reply is lost, and a former one's comes late, its heartbeats can still go astray for 4 s. That wasn't tried.
