@@ -137,6 +137,7 @@ impl Client {
             answers.extend(self.ask_servers(added.cloned().collect()).await);
             map = newer;
         }
+        let is_map_old = answers.values().flatten().any(|it| it.map_version > map.version);
         let mut waits = self.ask_for_waits(&map, &answers).await;
         let state = |&ServerEntry { id, .. }: &ServerEntry| {
             let answer = answers.remove(&id).flatten();
@@ -147,7 +148,7 @@ impl Client {
         let mut servers: Vec<_> = map.servers.iter().map(state).collect();
         servers.sort_unstable_by_key(|server| server.id);
         let moves = lock(&self.inner.moves).update(&servers, overview.as_ref());
-        ClusterStatus { map, moves, servers, overview }
+        ClusterStatus { map, moves, servers, overview, is_map_old }
     }
 
     async fn ask_servers(&self, servers: Vec<ServerEntry>) -> Answers {

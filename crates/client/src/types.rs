@@ -9,6 +9,7 @@ use huddle_router::Rejected;
 use huddle_wire::control::CellStatus;
 use huddle_wire::coordination::Overview;
 use huddle_wire::founding::ClusterId;
+use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::{CellId, Map, ServerId};
 
 use crate::Unsaved;
@@ -150,9 +151,33 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerState>,
     /// The coordinator's view; none if it didn't answer.
     pub overview: Option<Overview>,
+    /// Whether a server that answered has a newer map, which couldn't be fetched.
+    pub is_map_old: bool,
 }
 
 impl ClusterStatus {
+    /// Whether it shows every write-off and override that has made a key absent. A cell that was
+    /// written off would not be ready, or another's server would have a newer map.
+    pub fn shows_all_losses(&self) -> bool {
+        let mut cells = self.map.live_cells().filter(|(_, entry)| !entry.is_being_added());
+        !self.is_map_old && cells.all(|(cell, _)| self.replicas_of(cell).any(|it| it.ready))
+    }
+
+    /// How many overrides all cells have had. The only cell serves before the map has its override,
+    /// and the terms of a drained cell are gone, so it takes both.
+    pub fn overrides(&self) -> u64 {
+        let count = |cell| {
+            let shown = self.replicas_of(cell).map(|it| it.term / OVERRIDE_TERM_GAP);
+            shown.fold(self.map.losses.override_count(cell), u64::max)
+        };
+        (0..).map(CellId).take(self.map.cells.len()).map(count).sum()
+    }
+
+    fn replicas_of(&self, cell: CellId) -> impl Iterator<Item = &CellStatus> {
+        let seated = self.servers.iter().filter(move |server| server.cell == Some(cell));
+        seated.flat_map(|server| &server.replica).filter(move |replica| replica.id == cell)
+    }
+
     /// The capacity that is promised. A server may know of a higher one sooner than the map does.
     pub fn capacity_bytes(&self) -> u64 {
         let replicas = self.servers.iter().flat_map(|server| &server.replica);

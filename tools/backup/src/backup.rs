@@ -4,7 +4,8 @@
 //! by page. A page that fails is asked for again from the same cursor, at no risk of a gap.
 //!
 //! Invariant: the file is marked complete only if every range was read to its end, from one cluster,
-//! and no cell was written off meanwhile. It is not a snapshot: each key is read at its own instant.
+//! and no cell was written off or overridden meanwhile. It is not a snapshot: each key is read at its
+//! own instant.
 
 use std::fmt::{self, Display};
 use std::fs::File;
@@ -14,7 +15,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use huddle_net::clock;
 use huddle_wire::dump::entries;
@@ -66,9 +67,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
     let (started, cluster) = (Instant::now(), Cluster::find(options)?);
     let draft = Draft::create(to)?;
+    let Losses { lost_cells, overrides, .. } = cluster.link().status()?;
     let origin = Origin {
         cluster_id: cluster.id.clone(),
-        lost_cells: lost_cells(&cluster)?,
+        lost_cells,
+        overrides,
         started_unix_millis: clock::wall_clock().at(clock::now()).0,
     };
     let job = Job {
@@ -77,10 +80,7 @@ fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
         bar: progress::bar("backing up", Cursor::END.0),
     };
     cluster.in_parallel(|link| job.copy_ranges(link))?;
-    ensure!(
-        lost_cells(&cluster)?.iter().all(|cell| origin.lost_cells.contains(cell)),
-        "a cell was written off meanwhile, so some of its items would be missing"
-    );
+    check_nothing_was_lost(&mut cluster.link(), &origin)?;
     let items = job.writer.into_inner().expect("no thread panics").finish()?;
     let bytes = draft.file.metadata()?.len();
     let kept = draft.commit(&origin)?;
@@ -94,12 +94,34 @@ fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
     })
 }
 
-fn lost_cells(cluster: &Cluster) -> anyhow::Result<Vec<u16>> {
-    #[derive(serde::Deserialize)]
-    struct Status {
-        lost_cells: Vec<u16>,
+/// A part of the status. A gateway before 0.5 gives only `lost_cells`.
+#[derive(serde::Deserialize)]
+struct Losses {
+    lost_cells: Vec<u16>,
+    #[serde(default)]
+    overrides: u64,
+    #[serde(default)]
+    may_miss_losses: bool,
+}
+
+/// It needs every cell, as the reading did, but not the coordinator.
+fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let Losses { lost_cells, overrides, may_miss_losses } = link.status()?;
+        ensure!(
+            lost_cells.iter().all(|cell| origin.lost_cells.contains(cell)),
+            "a cell was written off meanwhile, so some of its items would be missing"
+        );
+        if !may_miss_losses {
+            ensure!(
+                overrides == origin.overrides,
+                "a cell may have been overridden meanwhile, so some items could be missing or old"
+            );
+            return Ok(());
+        }
+        link.pause(started, anyhow!("a cell is out of reach, and may have been written off"))?;
     }
-    Ok(cluster.link().status::<Status>()?.lost_cells)
 }
 
 /// What the connections share.
@@ -167,7 +189,7 @@ impl Display for Report {
             write!(
                 output,
                 "\nthe earlier backup is kept as {kept}: it is of another cluster, from before a \
-                 cell was written off, or unreadable"
+                 cell was written off or overridden, or unreadable"
             )?;
         }
         Ok(())

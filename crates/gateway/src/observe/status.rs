@@ -55,6 +55,12 @@ pub struct Status {
     pub lost_cells: Vec<CellId>,
     /// The step that the recovery from the last of those, or from an override, has reached; none once it is over.
     pub recovery: Option<RecoveryStep>,
+    /// How often `--trust-own-disk` has decided a cell's history.
+    #[serde(default)]
+    pub overrides: u64,
+    /// Whether `lost_cells` or `overrides` may be out of date, since a cell or a map is out of reach.
+    #[serde(default)]
+    pub may_miss_losses: bool,
     pub cells: Vec<Cell>,
     pub servers: Vec<Server>,
 }
@@ -121,7 +127,7 @@ pub struct Server {
 
 impl Status {
     pub fn new(cluster: ClusterStatus) -> Self {
-        let ClusterStatus { map, moves, servers, overview } = &cluster;
+        let ClusterStatus { map, moves, servers, overview, .. } = &cluster;
         let settings = &map.settings;
         let accounts = overview.as_ref().map(|overview| overview.accounts);
         Self {
@@ -150,6 +156,8 @@ impl Status {
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
+            overrides: cluster.overrides(),
+            may_miss_losses: !cluster.shows_all_losses(),
             cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),
         }

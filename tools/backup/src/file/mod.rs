@@ -33,6 +33,9 @@ pub struct Origin {
     pub cluster_id: String,
     /// The cells that had been written off.
     pub lost_cells: Vec<u16>,
+    /// How many overrides its cells had had. Files from before 0.5 don't say.
+    #[serde(default)]
+    pub overrides: u64,
     pub started_unix_millis: i64,
 }
 

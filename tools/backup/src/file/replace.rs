@@ -52,7 +52,7 @@ impl Draft {
         Ok(kept)
     }
 
-    /// A backup of another cluster, or from before a cell was written off, may be the only copy of
+    /// A backup of another cluster, or from before a write-off or override, may be the only copy of
     /// some items. A nightly job must not replace it with what is left, so it gets a second name.
     /// So does a file that can't be read, since it may be either.
     fn keep_if_irreplaceable(&self, new: &Origin) -> anyhow::Result<Option<PathBuf>> {
@@ -60,8 +60,10 @@ impl Draft {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
+        let has_same_losses =
+            |old: &Origin| old.lost_cells == new.lost_cells && old.overrides == new.overrides;
         let started = match Reader::new(&earlier).map(|(_, old)| old) {
-            Ok(old) if old.cluster_id == new.cluster_id && old.lost_cells == new.lost_cells => {
+            Ok(old) if old.cluster_id == new.cluster_id && has_same_losses(&old) => {
                 return Ok(None);
             }
             Ok(old) => old.started_unix_millis,

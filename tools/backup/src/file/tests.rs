@@ -10,7 +10,8 @@ use huddle_wire::keyspace::Database;
 use super::*;
 
 fn origin(cluster_id: &str, lost_cells: &[u16], started_unix_millis: i64) -> Origin {
-    Origin { cluster_id: cluster_id.into(), lost_cells: lost_cells.into(), started_unix_millis }
+    let (cluster_id, lost_cells) = (cluster_id.into(), lost_cells.into());
+    Origin { cluster_id, lost_cells, overrides: 0, started_unix_millis }
 }
 
 fn sample() -> Vec<Entry> {

@@ -9,6 +9,8 @@
 mod address;
 mod nodes;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};

@@ -164,7 +164,7 @@ mod tests {
                     {
                         _ = match line.as_str() {
                             "NODES" => write!(socket, "${}\r\n{listing}\r\n", listing.len()),
-                            "DBSIZE" | "INFO" | "PEXPIRETIME" | "SELECT" => {
+                            "DBSIZE" | "INFO" | "PEXPIRETIME" | "HPEXPIRETIME" | "SELECT" => {
                                 write!(socket, ":0\r\n")
                             }
                             _ => Ok(()),

@@ -47,6 +47,8 @@ pub enum Skip {
     KeyTooLong,
     ValueTooLong,
     DatabaseAbove15,
+    /// A field of the hash has an expiry of its own. A copy of it would live for ever.
+    FieldExpiry,
 }
 
 /// A value, which may be an error reply, and its expiry.
@@ -68,6 +70,8 @@ pub struct Source {
     info: String,
     /// `PEXPIRETIME` is exact, but came with Redis 7.
     has_expiry_times: bool,
+    /// Single fields can expire from Redis 7.4.
+    has_field_expiries: bool,
     /// Whether it is, or may be, a node of a Redis Cluster.
     pub is_cluster_node: bool,
     /// A Redis that is over its `maxmemory` answers reads, but not inside `MULTI`.
@@ -89,8 +93,13 @@ impl Source {
             connection.call::<()>(cmd("AUTH").arg(credentials))?;
         }
         connection.call::<u64>(&cmd("DBSIZE"))?;
-        let probes = [cmd("INFO"), on_key("PEXPIRETIME", b""), on_key("SELECT", b"1")];
-        let [info, expiry_time, selected] =
+        let probes = [
+            cmd("INFO"),
+            on_key("PEXPIRETIME", b""),
+            field_expiries(b"", &[Default::default()]),
+            on_key("SELECT", b"1"),
+        ];
+        let [info, expiry_time, field_expiry, selected] =
             connection.pipeline(probes)?.try_into().expect("each command has a reply");
         let is_refused_by_cluster =
             |error: anyhow::Error| error.to_string().contains("cluster mode");
@@ -101,6 +110,7 @@ impl Source {
         Ok(Self {
             connection,
             has_expiry_times: matches!(error_code(&expiry_time), None | Some("MOVED" | "ASK")),
+            has_field_expiries: error_code(&field_expiry) != Some("ERR"),
             is_cluster_node: info.contains("cluster_enabled:1")
                 || is_unknown
                 || convert::<()>(selected).is_err_and(is_refused_by_cluster),
@@ -191,7 +201,7 @@ impl Source {
                 return Ok(());
             }
         }
-        bail!("the type or the expiry of \"{}\" keeps changing", keys[0].escape_ascii())
+        bail!("the type, the expiry or a field of \"{}\" keeps changing", keys[0].escape_ascii())
     }
 
     fn learn_types(&mut self, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
@@ -252,7 +262,7 @@ impl Source {
             false => self.read_in_transactions(&wanted)?,
             true => self.read_between_expiries(&wanted)?,
         };
-        let mut changed = Vec::new();
+        let (mut changed, mut hashes) = (Vec::new(), Vec::new());
         for (Wanted { key, kind, .. }, reading) in wanted.into_iter().zip(readings) {
             let is_same_type = |(value, _): &Reading| error_code(value) != Some("WRONGTYPE");
             let Some((value, expiry)) = reading.filter(is_same_type) else {
@@ -264,9 +274,43 @@ impl Source {
                 let entry = Entry { database, key, item: Item { contents, expires_at } };
                 visit(match entry.is_within_limits() {
                     true if expiry < -1 => continue, // It expired between the two commands.
+                    true if kind == Kind::Hash && self.has_field_expiries => {
+                        hashes.push(entry);
+                        continue;
+                    }
                     true => Found::Entry(entry),
                     false => Found::Skipped(entry.key, Skip::ValueTooLong),
                 })?;
+            }
+        }
+        changed.extend(self.check_field_expiries(hashes, visit)?);
+        Ok(changed)
+    }
+
+    /// Skips the hashes in which a field has an expiry. It returns the keys of those that have lost
+    /// a field since they were read, for that may have had one.
+    fn check_field_expiries(
+        &mut self,
+        hashes: Vec<Entry>,
+        visit: Visit,
+    ) -> anyhow::Result<Vec<Bytes>> {
+        let command = |entry: &Entry| match &entry.item.contents {
+            Contents::Hash(pairs) => field_expiries(&entry.key, pairs),
+            _ => unreachable!("it is a hash"),
+        };
+        let replies = self.connection.pipeline(hashes.iter().map(command))?;
+        let mut changed = Vec::new();
+        for (entry, reply) in hashes.into_iter().zip(replies) {
+            let expiries: Vec<i64> = match error_code(&reply) {
+                Some("WRONGTYPE") => Vec::new(),
+                _ => convert(reply)?,
+            };
+            if expiries.iter().any(|&it| it >= 0) {
+                visit(Found::Skipped(entry.key, Skip::FieldExpiry))?;
+            } else if expiries.iter().min() == Some(&-1) {
+                visit(Found::Entry(entry))?;
+            } else {
+                changed.push(entry.key);
             }
         }
         Ok(changed)
@@ -324,6 +368,14 @@ fn on_key(name: &str, key: &[u8]) -> Cmd {
     command
 }
 
+/// Its reply has -1 for a field without an expiry, and -2 for one that is gone.
+fn field_expiries(key: &[u8], pairs: &[(Bytes, Bytes)]) -> Cmd {
+    let mut command = on_key("HPEXPIRETIME", key);
+    command.arg("FIELDS").arg(pairs.len());
+    pairs.iter().for_each(|(field, _)| _ = command.arg(&field[..]));
+    command
+}
+
 fn for_kind(kind: Kind, [on_string, on_hash, on_set]: [&str; 3]) -> &str {
     match kind {
         Kind::String => on_string,
@@ -361,6 +413,7 @@ impl Display for Skip {
             Self::KeyTooLong => output.write_str("key_too_long"),
             Self::ValueTooLong => output.write_str("value_too_long"),
             Self::DatabaseAbove15 => output.write_str("database_above_15"),
+            Self::FieldExpiry => output.write_str("field_expiry"),
         }
     }
 }

@@ -1,0 +1,96 @@
+//! No backup passes for whole, or replaces an earlier one, because it didn't hear of a loss.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Output;
+use std::sync::{Arc, mpsc};
+
+use huddle_launch::{Process, Signal};
+
+use super::faults::members;
+use super::*;
+
+/// Backs up through a proxy, which holds the check at the end back until `meanwhile` has run.
+fn back_up_around(address: &str, words: &str, path: &Path, meanwhile: impl FnOnce()) -> Output {
+    let (proxy, gateway) = (TcpListener::bind("127.0.0.1:0").unwrap(), address.to_owned());
+    let backup = begin(&proxy.local_addr().unwrap().to_string(), words, path);
+    let (sender, checks) = mpsc::channel::<mpsc::Sender<()>>();
+    std::thread::spawn(move || {
+        for near in proxy.incoming().flatten().map(Arc::new) {
+            let far = Arc::new(TcpStream::connect(&gateway).unwrap());
+            let (replies, back, sender) = (far.clone(), near.clone(), sender.clone());
+            std::thread::spawn(move || std::io::copy(&mut &*replies, &mut &*back));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(count @ 1..) = (&*near).read(&mut buffer) {
+                    if buffer[..count].ends_with(b"HUDDLE.STATUS\r\n") {
+                        let (hold, held) = mpsc::channel();
+                        _ = sender.send(hold);
+                        _ = held.recv();
+                    }
+                    _ = (&*far).write_all(&buffer[..count]);
+                }
+            });
+        }
+    });
+    let next_check = || checks.recv_timeout(std::time::Duration::from_secs(120)).unwrap();
+    drop(next_check());
+    let last = next_check();
+    meanwhile();
+    drop((last, checks));
+    backup.wait_with_output().unwrap()
+}
+
+/// Server 0 alone keeps its disk of the cell. The coordinator is lost, so no map tells of this.
+fn override_the_only_cell(cluster: &mut TestCluster) {
+    (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+    for (id, server) in cluster.manifest.servers.iter().enumerate() {
+        fs::remove_dir_all(server.dir.join("coordinator")).unwrap();
+        if id > 0 {
+            fs::remove_dir_all(server.dir.join("cell-0")).unwrap();
+        }
+    }
+    cluster.manifest.servers[0].command.push("--trust-own-disk".into());
+    (0..3).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    wait_until("it serves", || cluster.redis().exists::<_, bool>("k").is_ok());
+}
+
+#[test]
+fn a_backup_from_before_an_override_is_kept() {
+    let mut cluster = TestCluster::start(3);
+    let path = cluster.scratch.path().join("shop");
+    wait_until("the upgrade is over", || cluster.status()["format_version"] == 7);
+    cluster.kill(Process::Server(0));
+    wait_until("it is saved", || cluster.redis().set::<_, _, ()>("k", "v").is_ok());
+    assert_eq!(report(&cluster, "backup --to", &path)["items"], 1);
+
+    let address = cluster.address().to_owned();
+    let spanning = back_up_around(&address, "backup --retry-for 600 --to", &path, || {
+        override_the_only_cell(&mut cluster)
+    });
+    let nightly = report(&cluster, "backup --to", &path);
+    assert_eq!(nightly["items"], 0);
+    let kept = nightly["earlier_backup_kept_as"].as_str().expect("the only copy is gone");
+    assert_eq!(entries_of(Path::new(kept)).len(), 1);
+    fails_saying(spanning, "overridden meanwhile");
+    assert!(report(&cluster, "backup --to", &path)["earlier_backup_kept_as"].is_null());
+}
+
+#[test]
+fn a_backup_fails_if_its_gateway_cant_learn_of_a_write_off() {
+    let mut cluster = TestCluster::start_with(6, |options, _| options.gateways = 2);
+    fill(&mut cluster.redis(), &keys("item", 100));
+    let path = cluster.scratch.path().join("shop");
+    let address = cluster.manifest.gateways[1].address.clone();
+    let (survivors, lost) = (members(&cluster, 0), members(&cluster, 1));
+    let output = back_up_around(&address, "backup --retry-for 10 --to", &path, || {
+        cluster.signal(Process::Gateway(1), Signal::STOP);
+        lost.iter().for_each(|&server| cluster.kill(server));
+        wait_until("the cell is written off", || {
+            cluster.command("admin write-off 1 --accept-data-loss").status.success()
+        });
+        survivors.iter().for_each(|&server| cluster.kill(server));
+        cluster.signal(Process::Gateway(1), Signal::CONT);
+    });
+    assert!(!output.status.success() && !path.exists(), "it passed for whole");
+}
