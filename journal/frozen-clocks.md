@@ -53,17 +53,17 @@ The question goes out beside the read check, and all that wait share it. A write
 
 ## What it costs
 
-These are rough: one run each, of a debug build, side by side on one overloaded machine, with 18 servers and one gateway.
+These are medians of three short runs of release builds, with 18 servers and one gateway on a quiet machine. They are of `cdafb98`, so they include what the other fixes of 0.5 cost.
 
-| `tallow` | fan-out | p50 and p99 at 1,500 a second (ms) | rate of 32 clients that wait | their p99 (ms) |
+| `tallow` | fan-out at 2,000 a second | p50 and p99 then (ms) | rate of 32 clients that wait | its range |
 |---|---|---|---|---|
-| before | 1.39 | 1.1, 18 | 5,200 | 29 |
-| now | 1.45 | 1.7, 20 | 3,000 | 37 |
-| now, with `--trust-clocks` | 1.41 | 1.1, 19 | 5,800 | 29 |
+| 0.4 | 1.69 | 0.8, 1.7 | 20,400 | 18,200 to 23,400 |
+| 0.5 | 1.78 | 1.7, 4.8 | 3,600 | 3,400 to 4,000 |
+| 0.5 with `--trust-clocks` | 1.77 | 0.9, 2.0 | 18,200 | 17,400 to 20,000 |
 
     huddle up --servers 18 --dir shop --port 6400 [--gateway-arg=--trust-clocks]
-    huddle bench builtin:tallow,scale=0.1 --gateway 127.0.0.1:6400 --rate 1500 --warmup 30 --seconds 10
-    huddle bench builtin:tallow,scale=0.1 --gateway 127.0.0.1:6400 --warmup 2 --seconds 10
+    huddle bench builtin:tallow,scale=0.03 --gateway 127.0.0.1:6400 --rate 2000 --warmup 15 --seconds 5
+    huddle bench builtin:tallow,scale=0.03 --gateway 127.0.0.1:6400 --load none --warmup 2 --seconds 6
 
 - A read waits for one or two round trips inside its cell. A copy waits for twice that, and so needs its cell's leader to be up. With `--domain`, these cross zones.
 - Reads that share a check are answered together. A router with 6 MiB of replies unsent is refused the rest, and asks again.

@@ -13,7 +13,8 @@ for up to 8 s, and in a cluster of four for as long as they are cut off (bug 29)
 
 **Test.** `a_cell_that_was_frozen_and_written_off_answers_nothing`, in `crates/node/tests/cluster/frozen_clocks.rs`. `two_cells_that_were_frozen_…` is expected to fail.
 
-**Cost.** Four more small messages for each read check, and for each batch of writes. In one run on an overloaded machine (`tallow`, scale 0.03, 18 servers), 32 clients that wait got 810 queries a second, not 920.
+**Cost.** Four more small messages for each read check, and for each batch of writes. On a quiet machine, this and the other fixes of its time took [the rate](../frozen-clocks.md#what-it-costs) from 5,600 queries a second to 3,600.
+In one run on an overloaded machine (`tallow`, scale 0.03, 18 servers), 32 clients that wait got 810 queries a second, not 920.
 At 500 a second the median wait rose from 4.8 to 8.5 ms. Fan-out is the same. If a signer dies, answers wait 20 to 100 ms for each try. A cell that reaches no other stops at once, not after 6 to 8 s, and its writes end as `UNKNOWN` after 2 s.
 Format 7 adds `AskCountersign` and `Countersign`.
 
