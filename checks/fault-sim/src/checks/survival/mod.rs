@@ -2,7 +2,7 @@
 //! of the waits that `docs/promises.md` names.
 //!
 //! Whether a group may wait is judged from what happened to it: which servers restarted, and which
-//! answers were delivered. A replica's own account of what it still needs is not asked for.
+//! answers were delivered. A replica's own account of what it still needs is never enough.
 
 mod waits;
 
@@ -45,6 +45,8 @@ pub(crate) struct Survival {
 }
 
 struct LastToken {
+    /// The asker's. Its own restart changes its tokens too, and that raises no doubt.
+    incarnation: Incarnation,
     token: Token,
     heard_at: Micros,
     changed_at: Option<Micros>,
@@ -86,7 +88,7 @@ impl World {
             death.survival.answers.insert((to, group, from), (incarnation, status));
             match message {
                 &ReplicaMessage::Welcome { token, .. } => {
-                    death.survival.note_token((to, group, from), token, self.now);
+                    death.survival.note_token((to, group, from), incarnation, token, self.now);
                     death.survival.without_lives.insert((to, group, from))
                 }
                 _ => death.survival.without_lives.remove(&(to, group, from)),
@@ -210,11 +212,17 @@ impl World {
 }
 
 impl Survival {
-    fn note_token(&mut self, key: (usize, Group, usize), token: Token, now: Micros) {
-        let last = self.tokens.get(&key);
+    fn note_token(
+        &mut self,
+        key: (usize, Group, usize),
+        incarnation: Incarnation,
+        token: Token,
+        now: Micros,
+    ) {
+        let last = self.tokens.get(&key).filter(|it| it.incarnation == incarnation);
         let changed_at =
             last.and_then(|it| if it.token == token { it.changed_at } else { Some(now) });
-        self.tokens.insert(key, LastToken { token, heard_at: now, changed_at });
+        self.tokens.insert(key, LastToken { incarnation, token, heard_at: now, changed_at });
     }
 
     /// Below format 7: whether `dead` hasn't answered `server` since its partner's token changed.
