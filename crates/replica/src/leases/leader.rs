@@ -32,9 +32,10 @@ pub(crate) struct LeaderLeases {
     /// When it decided to hand over.
     handover_since: Option<Time>,
     preferred_successor: Option<Seat>,
-    /// Since when its table has had no room to apply entries, and has made no stride.
+    /// Since when its table has had no room to apply entries.
     table_full_since: Option<Time>,
     table_strides: u64,
+    last_stride_at: Time,
     /// The last applied entry that the followers were told of.
     announced_index: u64,
 }
@@ -72,6 +73,7 @@ impl LeaderLeases {
             preferred_successor: None,
             table_full_since: None,
             table_strides: 0,
+            last_stride_at: now,
             announced_index: 0,
         }
     }
@@ -225,17 +227,21 @@ impl LeaderLeases {
     }
 
     /// A flood fills the leader's table first, since followers apply after it. If its checkpoint is
-    /// making strides, another leader would fare no better.
+    /// making strides, it may soon have room again.
     pub fn note_table(&mut self, now: Time, is_full: bool, strides: u64) {
         if std::mem::replace(&mut self.table_strides, strides) != strides {
-            self.table_full_since = None;
+            self.last_stride_at = now;
         }
         self.table_full_since = is_full.then(|| self.table_full_since.unwrap_or(now));
     }
 
     /// Whether its table has long been full while both followers have room, as their leases show.
     pub fn is_blocked_by_own_table(&self, now: Time) -> bool {
-        self.table_full_since.is_some_and(|since| now - since >= self.timing.disk_stall)
+        let stall = self.timing.disk_stall;
+        // Strides earn only half as long again: the fault may be its own, and must end within 2 s.
+        let ends =
+            |since: Time| (since.max(self.last_stride_at) + stall).min(since + stall * 3 / 2);
+        self.table_full_since.is_some_and(|since| now >= ends(since))
             && self.are_followers_sound(now)
     }
 
@@ -255,14 +261,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_full_table_blocks_its_leader_only_while_its_checkpoint_makes_no_strides() {
-        let (mut leases, mut now) = (LeaderLeases::new(Time::ZERO, Timing::default()), Time::ZERO);
-        leases.followers[1..].iter_mut().for_each(|follower| follower.lease_until = Time::NEVER);
-        for strides in [1, 2, 3, 4, 4] {
-            leases.note_table(now, true, strides);
-            assert!(!leases.is_blocked_by_own_table(now));
-            now = now + leases.timing.disk_stall / 2;
+    fn strides_let_a_leader_keep_a_full_table_a_little_longer() {
+        for all_strides in [&[1, 1, 1, 1][..], &[1, 2, 2, 2, 2], &[1, 2, 3, 4, 5, 6]] {
+            let (mut leases, mut now) =
+                (LeaderLeases::new(Time::ZERO, Timing::default()), Time::ZERO);
+            leases.followers[1..].iter_mut().for_each(|it| it.lease_until = Time::NEVER);
+            for &strides in all_strides {
+                leases.note_table(now, true, strides);
+                assert!(!leases.is_blocked_by_own_table(now));
+                now = now + leases.timing.disk_stall / 4;
+            }
+            assert!(leases.is_blocked_by_own_table(now));
         }
-        assert!(leases.is_blocked_by_own_table(now));
     }
 }

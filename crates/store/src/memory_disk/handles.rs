@@ -158,6 +158,10 @@ impl Table for MemoryTable {
         Arc::make_mut(&mut self.pairs).remove(key);
     }
 
+    fn strides(&self) -> u64 {
+        self.link.disk.0.borrow().strides
+    }
+
     fn is_short_of_space(&self) -> bool {
         self.link.disk.0.borrow().is_short_of_space
     }

@@ -51,6 +51,7 @@ struct Hardware {
     syncs_at_once: bool,
     is_cold: bool,
     is_short_of_space: bool,
+    strides: u64,
     incarnation: u64,
     value_bytes_read: u64,
 }
@@ -88,6 +89,11 @@ impl MemoryDisk {
     /// Sets what [`crate::Table::is_short_of_space`] says.
     pub fn set_short_of_space(&self, is_short: bool) {
         self.0.borrow_mut().is_short_of_space = is_short;
+    }
+
+    /// Raises what [`crate::Table::strides`] says.
+    pub fn make_stride(&self) {
+        self.0.borrow_mut().strides += 1;
     }
 
     /// Starts a new incarnation on what is durable. An earlier incarnation ends, losing its
