@@ -26,3 +26,4 @@ The wide simulation no longer excuses two machines with one id, in any format.
 A second review mended two holes below format 7. A superseded machine formed a quorum with a server that was just readmitted, and a write was lost (`--wide --repairs --first 1409810` at `7d0fe7e`, and
 `stand_ins::…a_readmission_gives…`). And a survivor that doubted a restarted peer's token waited for the dead third even after the override (`upgrades::…the_override_ends_the_wait…`).
 Beside real programs of 0.3 and 0.4, power cuts, empty disks, a death and restarts beside it held no cell up for longer than the 6 s of bug 9.
+A third review checked the two waits beside a death. Each stands where a superseded machine gets the same messages, and would lose a write. The judge of deaths excused a doubt after a server's own restart too, and no longer does.

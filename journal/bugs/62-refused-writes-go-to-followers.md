@@ -38,6 +38,7 @@ A second review found that strides let a leader whose own table was slow stop it
 - `huge_writes_and_faults`: one run reached all five faults, and recovered from four. A server that is away for 3.5 s of this flood needs the whole table, of about 1 GB. That travels at 256 KiB for each round trip,
   which took more than the 60 s allowed. Several pages in flight would help. Another run, in which checkpoints took over 10 s, never had all servers ready after its first fault.
   The last run recovered from all five kinds of fault, in 7 to 45 s. After the seventh fault, a gateway's pause, the six servers were never seen ready at once. We didn't trace that.
+- A flooded leader that one router can't hear hands over after 4.5 s, where about 3 s are promised. `stalls::…writes_wait_for_room` in `node` shows that, and is expected to fail.
 
 **Cost.** Version 7 has a new message, `Behind`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace. One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.

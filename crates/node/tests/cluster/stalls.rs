@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_router::{Change, Port, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::data::{Read, Request, RequestBody};
+use huddle_wire::data::{Read, Request, RequestBody, Write};
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
 use crate::harness::Packet;
@@ -64,6 +64,41 @@ fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reac
 #[should_panic(expected = "it still leads")]
 fn and_so_does_one_whose_replies_are_lost() {
     lose_one_routers_packets(false);
+}
+
+#[test]
+fn a_leader_that_one_router_cannot_hear_hands_over_in_about_three_seconds() {
+    lose_one_routers_replies(0);
+}
+
+// Expected to fail: bug 62. It takes the silence for its own doing, and hands over after 4.5 s.
+#[test]
+#[should_panic(expected = "it still leads")]
+fn and_so_does_one_at_which_other_routers_writes_wait_for_room() {
+    lose_one_routers_replies(12);
+}
+
+fn lose_one_routers_replies(large_writes_a_second: usize) {
+    let mut shop = Shop::open(3, 3);
+    let (leader, began) = (shop.leader_of(CellId(0)).unwrap(), shop.now);
+    cut_from_router(&mut shop, leader, &[Port::Data]);
+    let Change { key: large, edit } = Change::set("large", vec![0; 1_000_000]);
+    let large = RequestBody::Write(vec![Write { key: large, proof: None, edit }]);
+    let (mut ids, mut burst_at) = ((1..).map(RequestId), began);
+    while shop.leader_of(CellId(0)).is_none_or(|it| it == leader) {
+        let (now, mut bodies) = (shop.now, vec![RequestBody::Read(Read::witness(RouterId(0)))]);
+        if now >= burst_at {
+            burst_at = now + seconds(1);
+            bodies.extend(vec![large.clone(); large_writes_a_second]);
+            shop.router().write(now, vec![Change::set("small", "")]).unwrap();
+        }
+        for (body, id) in bodies.into_iter().zip(&mut ids) {
+            let other_routers = Request { id, cell: CellId(0), body };
+            shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
+        }
+        shop.step();
+        assert!(now - began < Duration::from_millis(3500), "it still leads");
+    }
 }
 
 fn lose_one_routers_packets(does_router_see_it: bool) {
