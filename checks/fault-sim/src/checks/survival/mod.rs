@@ -34,14 +34,28 @@ pub(crate) struct Survival {
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
     /// Those of them that came in a format without lives.
     without_lives: BTreeSet<(usize, Group, usize)>,
-    /// Below format 7 an answer needs its echo. By the same key: the last that was asked for, and given.
-    echoes: BTreeMap<(usize, Group, usize), [Option<Pull>; 2]>,
+    /// Below format 7 an answer needs its echo. By the same key: the last.
+    echoes: BTreeMap<(usize, Group, usize), Echo>,
     /// Likewise, the token of the last welcome.
     tokens: BTreeMap<(usize, Group, usize), LastToken>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
     map: Option<Arc<Map>>,
+}
+
+#[derive(Default)]
+struct Echo {
+    asked: Option<Pull>,
+    given: Option<(Pull, Token)>,
+    /// That of the asker's last hello. It drops an echo that comes with an earlier one.
+    token: Option<Token>,
+}
+
+impl Echo {
+    fn is_lacking(&self) -> bool {
+        self.asked.is_some() && self.given != self.asked.zip(self.token)
+    }
 }
 
 struct LastToken {
@@ -232,15 +246,20 @@ impl Survival {
     }
 
     fn note_echo(&mut self, from: usize, group: Group, to: usize, message: &ReplicaMessage) {
-        let (key, side, pull) = match *message {
-            ReplicaMessage::Linked { body: Body::Pull(it), .. } => ((from, group, to), 0, it),
-            ReplicaMessage::Linked { body: Body::Pulled(Pulled::Refused(it)), .. } => {
-                ((to, group, from), 1, it)
+        let is_echo = |pull| matches!(pull, Pull::Entries(after) if after.term == u64::MAX);
+        match *message {
+            ReplicaMessage::Hello { token, .. } => {
+                self.echoes.entry((from, group, to)).or_default().token = Some(token);
             }
-            _ => return,
-        };
-        if matches!(pull, Pull::Entries(after) if after.term == u64::MAX) {
-            self.echoes.entry(key).or_default()[side] = Some(pull);
+            ReplicaMessage::Linked { body: Body::Pull(it), .. } if is_echo(it) => {
+                self.echoes.entry((from, group, to)).or_default().asked = Some(it);
+            }
+            ReplicaMessage::Linked { token, body: Body::Pulled(Pulled::Refused(it)), .. }
+                if is_echo(it) =>
+            {
+                self.echoes.entry((to, group, from)).or_default().given = Some((it, token));
+            }
+            _ => {}
         }
     }
 

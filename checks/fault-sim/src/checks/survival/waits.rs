@@ -4,7 +4,7 @@ use huddle_replica::Replica;
 use huddle_wire::replica::ExclusionStage;
 use huddle_wire::{CellStage, Group, Map, SeatChange, Seats, ServerId};
 
-use super::{SeatMove, Survival, holders};
+use super::{Echo, SeatMove, Survival, holders};
 use crate::world::World;
 
 /// Why a group may wait for its dead server.
@@ -89,7 +89,7 @@ impl World {
             let key = (server, group, dead);
             let is_void = survival.without_lives.contains(&key)
                 && (map.format_version.is_at_least_0_5()
-                    || survival.echoes.get(&key).is_some_and(|[asked, given]| asked != given));
+                    || survival.echoes.get(&key).is_some_and(Echo::is_lacking));
             let answer = survival.answers.get(&key).filter(|_| !is_void);
             !replica.joined()
                 && answer
