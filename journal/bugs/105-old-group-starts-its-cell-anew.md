@@ -1,6 +1,6 @@
 # 105. A disk of a cell that an old group started anew passes for merely old
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** In the wide simulation. [Bug 3's old group](../rejoining.md#what-no-running-server-can-know) came from backups of the founding, whose map calls the cell new. It started the cell again,
 and saved writes. When it met the successors, its one server that still had a seat caught up as if it were only behind. Both histories have entries of term 1, so it can keep the wrong ones, and serve them.
@@ -12,3 +12,8 @@ and saved writes. When it met the successors, its one server that still had a se
 **Test.** `a_disk_of_a_cell_that_an_old_group_started_anew_…`, in `crates/node/tests/cluster/revivals.rs`.
 
 **Cost.** During an upgrade, a cell that has never started waits for the upgrade's end if two of its servers have restarted. It holds nothing.
+
+**What is left.** Three *emptied* servers of a cell start it anew below format 7, if a revived coordinator calls it new and a dead server holds the format back. The one that still has its seat then joins the successors
+as if it were only behind, and the writes that the old group confirmed vanish unseen. No wrong entry was seen to stay. `so_does_one_of_a_cell_that_three_emptied_servers_…` is expected to fail. Left to try: no server of 0.5 starts any cell below format 7. Founding would wait for the raise, and `add-cell` for an upgrade's end.
+
+**Review.** A review found that remainder. It read the raise of the format, which doesn't wait for any cell, so the new wait has an end.

@@ -12,3 +12,5 @@ Most disks are opened before they are deleted, which fails in the same way. Two 
 **Test.** `a_disk_whose_owner_cant_be_read_is_not_deleted`.
 
 **Cost.** A server that can't read the manifest of a disk that it is to delete stops, as at any other failure of its disk.
+
+**Review.** A review read `delete` for a crash at each step. A half-deleted disk has no manifest, which counts as damage, so it stops no server. An unneeded disk of an unknown format stops its server until it is moved away.

@@ -12,3 +12,5 @@ isn't ready, or the others have the newer map. The backup asks again until the f
 **Test.** `a_backup_fails_if_its_gateway_cant_learn_of_a_write_off`. The test of bug 111 backs up without a coordinator.
 
 **Cost.** A backup waits for a cell that fails after it was read, and gives up after `--retry-for`. It needs a gateway of 0.5.
+
+**Review.** A review backed up beside a dead spare, a dead server, two dead hosts of the coordinator and after an order to drain. Each backup ended within a second.

@@ -110,12 +110,12 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
 | [103](103-override-outlasts-its-use.md) | The override stays in force on a server that is cut off before its cell serves | fixed |
 | [104](104-old-time-of-day-after-a-freeze.md) | The first write after a freeze gets the time of day from before it | fixed |
-| [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | fixed |
+| [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | **fixed in part** |
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | **fixed in part** |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
 | [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
-| [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | fixed |
+| [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | **fixed in part** |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
 | [113](113-import-drops-field-expiries.md) | `import` drops the expiries of single fields, and doesn't say so | fixed |

@@ -55,7 +55,7 @@ pub struct Status {
     pub lost_cells: Vec<CellId>,
     /// The step that the recovery from the last of those, or from an override, has reached; none once it is over.
     pub recovery: Option<RecoveryStep>,
-    /// How often `--trust-own-disk` has decided a cell's history.
+    /// Rises whenever `--trust-own-disk` decides a cell's history.
     #[serde(default)]
     pub overrides: u64,
     /// Whether `lost_cells` or `overrides` may be out of date, since a cell or a map is out of reach.

@@ -136,6 +136,50 @@ fn a_disk_of_a_cell_that_an_old_group_started_anew_stops_when_it_meets_the_succe
     assert!(!has_joined, "the old group's disk takes part");
 }
 
+// Expected to fail: bug 105.
+#[test]
+#[should_panic(expected = "the old group's disk takes part")]
+fn so_does_one_of_a_cell_that_three_emptied_servers_started_anew_under_an_old_coordinator() {
+    let mut cluster = Cluster::unfounded(6, 6, hashed());
+    cluster.wait_until("there is a map", |it| {
+        it.init(Duration::ZERO);
+        it.nodes().take(3).all(|(_, node)| node.map().is_some())
+    });
+    let backups = [0, 1].map(|server| back_up(&cluster, server));
+    cluster.found();
+    let mut shop = Shop::stock(cluster);
+    for spare in 6..10 {
+        shop.servers.push(Default::default());
+        shop.start(spare);
+    }
+    shop.run(seconds(3));
+    [1, 2, 4, 5].into_iter().for_each(|server| replace(&mut shop, server));
+    shop.write(ITEMS);
+
+    // Bug 3: the old coordinator goes on. A dead server keeps it below format 7.
+    (0..10).for_each(|server| shop.kill(server));
+    (2..6).for_each(|server| shop.wipe(server));
+    for (server, backup) in backups.into_iter().enumerate() {
+        shop.servers[server].folder.replace(backup);
+    }
+    (0..5).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    shop.kill(2);
+    shop.run(seconds(5));
+    shop.start(5);
+    shop.run(seconds(20));
+    shop.restart_router(Options::default());
+    for item in 0..10 {
+        shop.try_change(vec![Change::set(key(item), "forked")]);
+    }
+    let has_started = shop.node(3).cell().unwrap().replica().last_index() > 0;
+
+    (6..10).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    let has_joined = shop.node(3).cell().unwrap().replica().joined();
+    assert!(!(has_started && has_joined), "the old group's disk takes part");
+}
+
 #[test]
 fn an_emptied_host_does_not_rely_on_the_older_of_its_peers_maps() {
     let mut shop = Shop::open(3, 3);

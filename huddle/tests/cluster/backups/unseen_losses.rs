@@ -52,6 +52,8 @@ fn override_the_only_cell(cluster: &mut TestCluster) {
     }
     cluster.manifest.servers[0].command.push("--trust-own-disk".into());
     (0..3).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    cluster.manifest.servers[0].command.pop();
+    wait_until("all have joined", || cluster.status()["cells"][0]["health"] == "healthy");
     wait_until("it serves", || cluster.redis().exists::<_, bool>("k").is_ok());
 }
 
@@ -74,6 +76,38 @@ fn a_backup_from_before_an_override_is_kept() {
     assert_eq!(entries_of(Path::new(kept)).len(), 1);
     fails_saying(spanning, "overridden meanwhile");
     assert!(report(&cluster, "backup --to", &path)["earlier_backup_kept_as"].is_null());
+}
+
+// Expected to fail: bug 111.
+#[test]
+#[should_panic(expected = "the only copy is gone")]
+fn so_is_one_from_between_two_overrides_that_have_one_number() {
+    let mut cluster = TestCluster::start(3);
+    wait_until("the upgrade is over", || cluster.status()["format_version"] == 7);
+    (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    let dirs: Vec<_> = cluster.manifest.servers.iter().map(|it| it.dir.clone()).collect();
+    dirs.iter().for_each(|dir| copy(dir, &dir.with_extension("old")));
+
+    // One order may count twice, so it can take three to get the same number again.
+    for round in 0..5 {
+        // Every folder goes back, so no server knows of an earlier override.
+        (0..3).for_each(|id| cluster.kill(Process::Server(id)));
+        for dir in &dirs {
+            fs::remove_dir_all(dir).unwrap();
+            copy(&dir.with_extension("old"), dir);
+        }
+        override_the_only_cell(&mut cluster);
+        wait_until("it is saved", || cluster.redis().set::<_, _, ()>(round, "v").is_ok());
+        let path = cluster.scratch.path().join(format!("shop-{}", cluster.status()["overrides"]));
+        let has_earlier = path.exists();
+        let nightly = report(&cluster, "backup --to", &path);
+        assert_eq!(nightly["items"], 1);
+        let is_kept = nightly["earlier_backup_kept_as"].is_string();
+        assert!(is_kept || !has_earlier, "the only copy is gone");
+    }
 }
 
 #[test]
