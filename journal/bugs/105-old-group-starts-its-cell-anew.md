@@ -14,6 +14,9 @@ and saved writes. When it met the successors, its one server that still had a se
 **Cost.** During an upgrade, a cell that has never started waits for the upgrade's end if two of its servers have restarted. It holds nothing.
 
 **What is left.** Three *emptied* servers of a cell start it anew below format 7, if a revived coordinator calls it new and a dead server holds the format back. The one that still has its seat then joins the successors
-as if it were only behind, and the writes that the old group confirmed vanish unseen. No wrong entry was seen to stay. `so_does_one_of_a_cell_that_three_emptied_servers_…` is expected to fail. Left to try: no server of 0.5 starts any cell below format 7. Founding would wait for the raise, and `add-cell` for an upgrade's end.
+as if it were only behind, and the writes that the old group confirmed vanish unseen. No wrong entry was seen to stay. `so_does_one_of_a_cell_that_three_emptied_servers_…` is expected to fail.
+
+**What failed.** Starting no cell at all below format 7 cures that test. But five other tests of the node then fail, three of them in `left_behind.rs`, and they were not traced.
+It is still the fix to try. Founding would wait for the raise, and `add-cell` for an upgrade's end.
 
 **Review.** A review found that remainder. It read the raise of the format, which doesn't wait for any cell, so the new wait has an end.
