@@ -27,10 +27,10 @@ In `flood`, on a crowded machine, a server caught up 11 and 21 s after pauses of
 | Nothing leaves before its turn ends, so a ping and its answer waited for four such turns. | A full turn of over 10 ms is followed by one that applies nothing (`cell/src/applying.rs`). | the same |
 | The node's thread freed a checkpoint's changes all at once, in up to 180 ms of CPU. | Another thread frees large ones (`store/src/table/freeing.rs`). | `layer.rs` in `store` |
 | A leader took the silence that it had caused itself for a cut, and handed over. | A long turn excuses a silence. After one, or a wait for room, one router's must last 4 s (`cell/src/reachability.rs`). | there |
-| A flood fills the leader's table before its followers', and it handed over after 1 s. | That second counts from the checkpoint's last *stride*: 4,096 pairs or 4 MiB. It ends after 1.5 s in any case. | `leases/leader.rs` in `replica` |
+| A flood fills the leader's table before its followers', and it handed over after 1 s. | That second counts from the checkpoint's last *stride*: 4,096 pairs or 4 MiB. It ends after 1.25 s in any case. | `leases/leader.rs` in `replica` |
 
 It also tried a router's windows beside a paused leader, and the throttles beside a follower that is slow or keeps restarting, but only by reading. It found nothing there.
-A second review found that strides let a leader whose own table was slow stop its cell for 10 s. So they now earn only half a second (`replication::…alone_crawls…` in `replica`). The runs below are from before that.
+A second review found that strides let a leader whose own table was slow stop its cell for 10 s. So they now earn only a quarter of a second, which leaves time for the handover (`replication::…alone_crawls…` in `replica`). The runs below are from before that.
 
 **What is left.** Neither of the audit's scenarios has passed. We had only 32 cores with a load average of 80 to 190, where a server got about a fifth of a core, and one shared disk. Run both on a quiet machine.
 - `huge_writes`: in the last runs, a leader handed over only when its table was full and its checkpoint made no stride for a second, as in its sync, or when its disk was far behind. That happened 2 and 10 times in a minute.
@@ -43,7 +43,7 @@ A second review found that strides let a leader whose own table was slow stop it
 **Cost.** Version 7 has a new message, `Behind`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace. One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
 One gateway sends a cell at most 8 MiB for each round trip and sync.
-A write of many keys takes more entries. An overloaded leader that one router can't reach hands over after 4 s, not 2. One whose checkpoint is slow but moving may keep a full table for 1.5 s, not 1.
+A write of many keys takes more entries. An overloaded leader that one router can't reach hands over after 4 s, not 2. One whose checkpoint is slow but moving may keep a full table for 1.25 s, not 1.
 
 **What failed.** A window for each of a gateway's threads. The clients of the more crowded thread waited longer than the others, and 16 of 328 writes failed.
 Logging heavy writes one at a time while pings are slow prevented none of those elections.

@@ -238,9 +238,10 @@ impl LeaderLeases {
     /// Whether its table has long been full while both followers have room, as their leases show.
     pub fn is_blocked_by_own_table(&self, now: Time) -> bool {
         let stall = self.timing.disk_stall;
-        // Strides earn only half as long again: the fault may be its own, and must end within 2 s.
+        // Strides earn only a quarter more. The fault may be its own, and must end within 2 s, of
+        // which the handover takes up to a lease.
         let ends =
-            |since: Time| (since.max(self.last_stride_at) + stall).min(since + stall * 3 / 2);
+            |since: Time| (since.max(self.last_stride_at) + stall).min(since + stall * 5 / 4);
         self.table_full_since.is_some_and(|since| now >= ends(since))
             && self.are_followers_sound(now)
     }
@@ -262,14 +263,14 @@ mod tests {
 
     #[test]
     fn strides_let_a_leader_keep_a_full_table_a_little_longer() {
-        for all_strides in [&[1, 1, 1, 1][..], &[1, 2, 2, 2, 2], &[1, 2, 3, 4, 5, 6]] {
+        for all_strides in [vec![1; 8], [vec![1], vec![2; 8]].concat(), Vec::from_iter(1..=10)] {
             let (mut leases, mut now) =
                 (LeaderLeases::new(Time::ZERO, Timing::default()), Time::ZERO);
             leases.followers[1..].iter_mut().for_each(|it| it.lease_until = Time::NEVER);
-            for &strides in all_strides {
+            for strides in all_strides {
                 leases.note_table(now, true, strides);
                 assert!(!leases.is_blocked_by_own_table(now));
-                now = now + leases.timing.disk_stall / 4;
+                now = now + leases.timing.disk_stall / 8;
             }
             assert!(leases.is_blocked_by_own_table(now));
         }

@@ -334,18 +334,25 @@ fn a_leader_whose_table_stalls_gives_way() {
 
 #[test]
 fn a_leader_whose_checkpoint_alone_crawls_stops_writes_for_less_than_two_seconds() {
-    let mut group = Group::started();
-    group.servers[0].table_stalled = true;
-    let (mut applied, mut stopped_for) = (group.replica(0).applied(), 0);
-    while group.leader().is_none_or(|leader| leader == 0) {
-        _ = group.replica_mut(0).propose(Bytes::from(vec![7; 20_000]));
-        group.servers[0].disk.make_stride();
-        group.run(20);
-        let before = std::mem::replace(&mut applied, group.replica(0).applied());
-        stopped_for = if applied == before { stopped_for + 20 } else { 0 };
-        assert!(stopped_for < 2000, "one slow table stops its cell");
+    // The handover waits for the last grant, so it matters when between two pings the table fills.
+    for delay in (0..100).step_by(5) {
+        let mut group = Group::started();
+        group.run(delay);
+        group.servers[0].table_stalled = true;
+        let (mut applied, mut applied_at) = (group.replica(0).applied(), group.millis);
+        while group.leader().is_none_or(|leader| leader == 0) {
+            _ = group.replica_mut(0).propose(Bytes::from(vec![7; 20_000]));
+            group.servers[0].disk.make_stride();
+            let began = group.millis;
+            group.run(20);
+            if std::mem::replace(&mut applied, group.replica(0).applied()) != applied {
+                applied_at = began;
+            }
+            assert!(group.millis - applied_at < 2000, "one slow table stops its cell");
+        }
+        group.write(1);
+        assert!(group.millis - applied_at < 2000, "one slow table stops its cell");
     }
-    group.write(1);
 }
 
 #[test]
