@@ -119,3 +119,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | **fixed in part** |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
 | [113](113-import-drops-field-expiries.md) | `import` drops the expiries of single fields, and doesn't say so | fixed |
+| [114](114-unsent-fence-spins.md) | A fence that can't be sent hangs a gateway's thread | fixed |

@@ -13,6 +13,8 @@ use crate::{Output, Ticket};
 
 /// The pause between tries is one part in this many of the time that they have taken. Guessed.
 const PAUSE_DIVISOR: u32 = 50;
+/// The shortest pause. Derived: with none, a fence that can't leave would be tried for ever in one turn.
+const PAUSE_MIN: Duration = Duration::from_micros(1);
 /// The longest pause. Guessed: a cell that stays down then costs little.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
@@ -47,7 +49,8 @@ impl Router {
                 common.doubts.write().end_fence(*writer, cell);
                 return true;
             }
-            fencing.next_at = now + PAUSE_MAX.min((now - fencing.began_at) / PAUSE_DIVISOR);
+            let pause = (now - fencing.began_at) / PAUSE_DIVISOR;
+            fencing.next_at = now + pause.clamp(PAUSE_MIN, PAUSE_MAX);
             let Some(server) = cluster.pick(now, cell, Need::Leader, None) else { return true };
             // No operation has this ticket.
             let (ticket, positions, purpose) = (Ticket(0), Vec::new(), Purpose::Fence);

@@ -1,7 +1,7 @@
 //! Writes: each is applied at most once, and "not applied" is certain.
 
 use bytes::Bytes;
-use huddle_router::{Change, Rejected, Written};
+use huddle_router::{Change, Output, Rejected, Written};
 use huddle_wire::data::{Condition, RequestBody};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ServerId};
@@ -139,4 +139,28 @@ fn large_writes_go_a_few_at_a_time_and_oldest_first_while_small_ones_pass() {
         _ => unreachable!(),
     });
     assert!(later.eq(&keys[8..]));
+}
+
+/// A driver advances again, at the same time, for as long as some request is unsent.
+#[test]
+fn a_fence_that_never_left_is_not_sent_again_at_the_same_instant() {
+    let mut cluster = connected();
+    cluster.paused.extend(seats(CELL));
+    cluster.begin_write(vec![Change::set("a", "1")]);
+    let (router, now) = (&mut cluster.router, cluster.now + plain().deadline);
+    for _ in 0..100 {
+        router.advance(now);
+        let outputs = Vec::from_iter(std::iter::from_fn(|| router.poll_output()));
+        let mut has_failed = false;
+        for output in outputs {
+            if let Output::Request(_, request) = output {
+                router.handle_unsent(now, request.id);
+                has_failed = true;
+            }
+        }
+        if !has_failed {
+            return;
+        }
+    }
+    panic!("the router's turn never ends");
 }
