@@ -120,3 +120,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
 | [113](113-import-drops-field-expiries.md) | `import` drops the expiries of single fields, and doesn't say so | fixed |
 | [114](114-unsent-fence-spins.md) | A fence that can't be sent hangs a gateway's thread | fixed |
+| [115](115-superseded-former-holder.md) | A superseded machine stands in for a seat's successor, and a write is lost | **open** |
+| [116](116-two-old-disks-and-old-messages.md) | Beside two old disks and repeated messages, a server takes part without all that it had applied | **open** |
+| [117](117-waits-beside-former-members.md) | A cell keeps waiting after bad disks beside its former members | **open** |
