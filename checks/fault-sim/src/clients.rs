@@ -61,7 +61,7 @@ impl Clients {
         open.filter(|attempt| attempt.key == key).count() < WRITERS_PER_KEY
     }
 
-    fn tick(&mut self) -> u64 {
+    pub fn tick(&mut self) -> u64 {
         self.instant += 1;
         self.instant
     }
@@ -78,6 +78,15 @@ impl Clients {
             key: self.keys[attempt.key].clone(),
             edit: data::Edit::Replace { value: attempt.value.map(bytes_of), condition },
         }
+    }
+
+    /// The number of a value that is being written, its key, and when that write began.
+    pub fn open_write_of(&self, value: &Bytes) -> Option<(u64, usize, u64)> {
+        let number = self.number_of(value)?;
+        self.writes.values().find_map(|(start, attempts)| {
+            let attempt = attempts.iter().find(|it| it.value == Some(number))?;
+            Some((number, attempt.key, *start))
+        })
     }
 
     fn number_of(&self, value: &Bytes) -> Option<u64> {
@@ -186,6 +195,7 @@ impl World {
                     continue;
                 }
             };
+            self.stalls.iter_mut().for_each(|it| it.note_progress(router, key, start, end));
             self.record(key, Call { start, end, action });
         }
         Ok(())
@@ -209,6 +219,13 @@ impl World {
                 (Written::Unknown, _) => Action::Unknown(value),
                 (Written::Full | Written::NotApplied, _) => continue,
             };
+            match (&mut self.stalls, action) {
+                (None, _) | (_, Action::Unknown(None)) => {}
+                (Some(it), Action::Unknown(Some(value))) => {
+                    it.note_unknown(router, key, value, end)
+                }
+                (Some(it), _) => it.note_progress(router, key, start, end),
+            }
             self.record(key, Call { start, end, action });
             if self.random.random() {
                 self.schedule_within(50, Event::FollowUpRead(key));
@@ -264,7 +281,9 @@ impl World {
 
     pub fn check_histories(&self) -> Checked {
         self.clients.keys.iter().zip(&self.clients.histories).try_for_each(|(key, history)| {
-            ensure(is_linearizable(history), Promise::Latest, || {
+            let mut history = history.clone();
+            self.stalls.iter().for_each(|it| it.tighten(&mut history));
+            ensure(is_linearizable(&history), Promise::Latest, || {
                 history.iter().for_each(|call| self.note(format_args!("{call:?}")));
                 format!("the history of {key:?} isn't linearizable")
             })

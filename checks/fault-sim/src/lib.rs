@@ -35,6 +35,7 @@ mod scenario;
 mod seat_moves;
 mod servers;
 mod stale_exclusion;
+mod stalls;
 mod surge;
 mod trace;
 mod upgrading;
@@ -110,6 +111,8 @@ pub struct Options {
     pub mirrors: bool,
     /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
     pub freezes: bool,
+    /// Whether routers' connections stall, and operations follow unknown writes. Not beside `death`.
+    pub stalls: bool,
     /// Whether one server dies for good.
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.

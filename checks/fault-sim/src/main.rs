@@ -29,6 +29,9 @@ struct Args {
     /// Pause servers, mirrors and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
+    /// Stall routers' connections, and require that nothing overtake a write of unknown outcome.
+    #[arg(long, conflicts_with = "death")]
+    stalls: bool,
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
@@ -73,6 +76,7 @@ fn main() -> ExitCode {
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
         freezes: args.freezes,
+        stalls: args.stalls,
         death: args.death,
         wide: args.wide,
         repairs: args.repairs,

@@ -7,9 +7,12 @@ use huddle_wire::control::Notice;
 use huddle_wire::{RouterId, ServerId, Time};
 use rand::Rng;
 
-use crate::checks::{Checked, Promise, Violation};
+use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::network::{Process, ToRouter, ToServer};
 use crate::world::{Clock, Event, MILLISECOND, Micros, World};
+
+/// A router that takes this many turns at one instant is spinning.
+const TURNS_MAX: u32 = 100;
 
 pub(crate) struct RouterHost {
     /// None while the process is down.
@@ -56,6 +59,7 @@ impl World {
             self.send_to_server(link, ToServer::Close);
         }
         self.abandon_operations(router);
+        self.stalls.iter_mut().for_each(|it| it.forget(router));
         self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
     }
 
@@ -76,25 +80,35 @@ impl World {
         self.run_router(router)
     }
 
-    pub fn run_router(&mut self, router: usize) -> Checked {
+    /// Advances a router, and carries out what it asks. Says whether some request was left unsent.
+    fn turn_router(&mut self, router: usize) -> Result<bool, Violation> {
         self.give_router(router, Router::advance);
         let mut unsent = Vec::new();
         while let Some(Some(output)) = self.give_router(router, |running, _| running.poll_output())
         {
             match output {
                 // Its socket was full.
-                Output::Request(_, request)
-                    if self.should_inject(self.scenario.loss_odds / 4.0) =>
+                Output::Request(server, request)
+                    if self.should_inject(self.scenario.loss_odds / 4.0)
+                        || self.is_blocked(router, server) =>
                 {
                     unsent.push(request.id);
                 }
                 output => self.carry_out_for_router(router, output)?,
             }
         }
-        if !unsent.is_empty() {
-            return self.step_router(router, |running, now| {
-                unsent.into_iter().for_each(|id| running.handle_unsent(now, id));
-            });
+        self.give_router(router, |running, now| {
+            unsent.iter().for_each(|&id| running.handle_unsent(now, id));
+        });
+        Ok(!unsent.is_empty())
+    }
+
+    /// Like the real shell, it goes on at the same instant while anything is unsent.
+    pub fn run_router(&mut self, router: usize) -> Checked {
+        let mut turns = 0;
+        while self.turn_router(router)? {
+            turns += 1;
+            ensure(turns < TURNS_MAX, Promise::Rest, || format!("router {router} spins"))?;
         }
         let host = &mut self.routers[router];
         let due = host.router.as_ref().and_then(|running| host.clock.when(running.poll_timeout()));
@@ -108,6 +122,9 @@ impl World {
     }
 
     fn carry_out_for_router(&mut self, router: usize, output: Output) -> Checked {
+        if let Output::Written(_, results) = &output {
+            self.follow_unknown_writes(router, results);
+        }
         let links = &mut self.routers[router].links;
         match output {
             Output::Connect(server, port) => {
@@ -126,7 +143,11 @@ impl World {
                 if self.surge.is_none() {
                     self.checks.fanout.saw(router, server, &request)?;
                 }
+                let breaks = self.stall_write(router, link, &request);
                 self.send_to_server(link, ToServer::Request(request));
+                if breaks {
+                    self.reset_link(link);
+                }
             }
             Output::Control(server, control) => {
                 let link = *links.get(&(server, Port::Peer)).expect("controls go on open links");

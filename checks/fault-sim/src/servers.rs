@@ -318,6 +318,10 @@ impl World {
     }
 
     pub fn deliver_to_server(&mut self, link: usize) -> Checked {
+        if let Some(at) = self.held_until(link) {
+            self.schedule(at, Event::AtServer(link));
+            return Ok(());
+        }
         if self.has_reading_threads && self.answer_on_reading_thread(link) {
             return Ok(());
         }

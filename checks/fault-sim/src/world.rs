@@ -24,6 +24,7 @@ use crate::routers::RouterHost;
 use crate::scenario::Scenario;
 use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
+use crate::stalls::Stalls;
 use crate::surge::{SEEDS_PER_SURGE, Surge};
 use crate::wide::Wide;
 use crate::{Options, Tally, Workload};
@@ -131,6 +132,7 @@ pub(crate) struct World {
     pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub has_freezes: bool,
+    pub stalls: Option<Stalls>,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
     pub is_injecting_founding_faults: bool,
@@ -183,6 +185,7 @@ impl World {
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
             has_freezes: options.freezes,
+            stalls: options.stalls.then(Stalls::default),
             death,
             wide,
             is_injecting_founding_faults: false,
