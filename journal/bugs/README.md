@@ -123,3 +123,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [115](115-superseded-former-holder.md) | A superseded machine stands in for a seat's successor, and a write is lost | **open** |
 | [116](116-two-old-disks-and-old-messages.md) | Beside two old disks and repeated messages, a server takes part without all that it had applied | **open** |
 | [117](117-waits-beside-former-members.md) | A cell keeps waiting after bad disks beside its former members | **open** |
+| [118](118-copies-of-a-history-left-behind.md) | A gateway that knows of an override still answers from the old history's copies | fixed |

@@ -88,6 +88,9 @@ impl Background {
 
 fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Shared) {
     match notice {
+        // Servers that an override left behind may not have heard so.
+        Notice::CopyLease { cell, stamp, .. }
+            if shared.cluster.map().losses.has_left_behind(cell, stamp.term) => {}
         Notice::CopyLease { cell, stamp, asked_at, span } => {
             let has_missed =
                 shared.common.copies().handle_lease(now, cell, stamp, (asked_at, span));

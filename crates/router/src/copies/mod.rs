@@ -29,6 +29,7 @@ use bytes::Bytes;
 use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
+use huddle_wire::recovery::Losses;
 use huddle_wire::{CellId, KeyHash, Time, probe};
 
 use crate::common::{Lock, Signal};
@@ -99,6 +100,15 @@ impl Copies {
 
     pub fn drop_all(&mut self) {
         let cells: Vec<_> = self.leases.keys().copied().collect();
+        cells.into_iter().for_each(|cell| self.flush(cell));
+    }
+
+    /// Drops the copies from histories that an override has ended. No write will revoke them.
+    pub fn drop_left_behind(&mut self, losses: &Losses) {
+        let is_left_behind = |(&cell, lease): (&CellId, &Lease)| {
+            losses.has_left_behind(cell, lease.stamp?.term).then_some(cell)
+        };
+        let cells: Vec<_> = self.leases.iter().filter_map(is_left_behind).collect();
         cells.into_iter().for_each(|cell| self.flush(cell));
     }
 

@@ -293,3 +293,18 @@ fn a_fill_that_is_lost_is_asked_for_again() {
     cluster.wait(millis(20));
     assert_eq!(cluster.read(&key).fanout, 0);
 }
+
+#[test]
+fn a_leader_that_an_override_has_left_behind_confirms_no_copy() {
+    let (mut cluster, key) = awaiting_a_refill();
+    assert_eq!(cluster.router.counters().copies, 1);
+    cluster.map.version += 1;
+    cluster.map.losses.begin_after_override(0, &[CELL]);
+    cluster.notify(CELL, Notice::Map(cluster.map.clone().into()));
+    assert_eq!(cluster.router.counters().copies, 0);
+
+    let (stamp, asked_at) = (cluster.stamp.unwrap(), cluster.now);
+    cluster.notify(CELL, Notice::CopyLease { cell: CELL, stamp, asked_at, span: LEASE });
+    refill(&mut cluster, &key, 1);
+    assert_eq!(cluster.read(&[key]).found, [Found::Unreachable]);
+}

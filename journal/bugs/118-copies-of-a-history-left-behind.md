@@ -1,0 +1,15 @@
+# 118. A gateway that knows of an override still answers from the old history's copies
+
+**Fixed.**
+
+**How it showed.** By reading, and then in a test. Two servers that [an override left behind](97-override-leaves-two-running.md) go on in a cluster of one or two cells.
+A router that had the new map took no reply from them. But their leader still confirmed its copies and granted new ones, so it gave old values for as long as it stayed with that leader.
+
+**Cause.** Only replies on the data port were compared with the map. Leases and copies come on the peer port.
+
+**Fix.** A router drops such copies when it gets the map, and takes no lease whose term is of that history (`crates/router/src/background`).
+Mirrors are unchanged. A leader that reaches one reaches another cell, and its roll calls get it the map.
+
+**Test.** `copies::a_leader_that_an_override_has_left_behind_confirms_no_copy`, in `crates/router/tests/scenarios`.
+
+**Cost.** None.
