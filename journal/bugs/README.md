@@ -124,3 +124,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [116](116-two-old-disks-and-old-messages.md) | Beside two old disks and repeated messages, a server takes part without all that it had applied | **open** |
 | [117](117-waits-beside-former-members.md) | A cell keeps waiting after bad disks beside its former members | **open** |
 | [118](118-copies-of-a-history-left-behind.md) | A gateway that knows of an override still answers from the old history's copies | fixed |
+| [119](119-dropped-sibling-leaves-doubts.md) | A sibling that is dropped after an unknown write blocks its keys for good | fixed |

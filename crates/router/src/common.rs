@@ -22,6 +22,7 @@ use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
 
 use huddle_wire::control::Control;
+use huddle_wire::data::Writer;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, Map, RouterId, ServerId, Time};
 use rustc_hash::FxHashMap;
@@ -68,7 +69,7 @@ pub(crate) struct Latest {
     pub prices: Option<Arc<ClusterPrices>>,
 }
 
-/// What only a router with peer connections can do. Nothing in it is listed twice.
+/// What only the first router can do. Nothing in it is listed twice.
 #[derive(Default)]
 pub(crate) struct Errands {
     /// Cells whose leader should be looked for again.
@@ -76,6 +77,8 @@ pub(crate) struct Errands {
     pub map_is_old: bool,
     /// The latest report of each cell's silent leader.
     pub reports: Vec<(CellId, Control)>,
+    /// What siblings that have gone had yet to get fenced.
+    pub fences: Vec<(Writer, CellId)>,
 }
 
 impl Common {

@@ -31,8 +31,8 @@ pub(crate) struct Shared {
     pub in_flight: InFlight,
     pub outages: Outages,
     pub write_windows: WriteWindows,
-    /// The cells in which its own writes are in doubt.
-    pub fencing: BTreeMap<CellId, Fencing>,
+    /// The cells in which writes are in doubt: its own, and those of siblings that have gone.
+    pub fencing: BTreeMap<(Writer, CellId), Fencing>,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -120,7 +120,7 @@ impl Shared {
     /// The request `id`, which writes `key`, will never be answered, and is to be fenced.
     pub fn doubt(&mut self, now: Time, cell: CellId, id: RequestId, key: KeyHash) {
         self.common.doubts.write().add(now, self.writer, cell, id, key);
-        self.fencing.entry(cell).or_insert_with(|| Fencing::new(now));
+        self.fencing.entry((self.writer, cell)).or_insert_with(|| Fencing::new(now));
     }
 
     /// Corrects the hints by the sightings so far.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::{CellId, CellStage, RequestId, Time, probe};
+use huddle_wire::{CellStage, RequestId, Time, probe};
 
 use super::Router;
 use crate::in_flight::{Purpose, SentRequest};
@@ -18,7 +18,7 @@ const PAUSE_MIN: Duration = Duration::from_micros(1);
 /// The longest pause. Guessed: a cell that stays down then costs little.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
-/// The tries for one cell.
+/// The tries for one writer in one cell.
 pub(crate) struct Fencing {
     began_at: Time,
     next_at: Time,
@@ -33,20 +33,20 @@ impl Fencing {
 
 impl Router {
     pub(super) fn send_fences(&mut self, now: Time) {
-        let Shared { fencing, cluster, in_flight, common, writer, .. } = &mut self.shared;
-        fencing.retain(|&cell, fencing| {
+        let Shared { fencing, cluster, in_flight, common, .. } = &mut self.shared;
+        fencing.retain(|&(writer, cell), fencing| {
             let leader = cluster.leader(cell);
             let awaited = fencing.sent.and_then(|id| in_flight.get(id));
             let is_awaited = awaited.is_some_and(|it| leader.is_none_or(|id| id == it.server));
             if is_awaited || now < fencing.next_at {
                 return true;
             }
-            let Some(through) = common.doubts.write().begin_fence(*writer, cell) else {
+            let Some(through) = common.doubts.write().begin_fence(writer, cell) else {
                 return false;
             };
             // It will never own an item again.
             if cluster.map().cell(cell).is_some_and(|it| it.stage == CellStage::Removed) {
-                common.doubts.write().end_fence(*writer, cell);
+                common.doubts.write().end_fence(writer, cell);
                 return true;
             }
             let pause = (now - fencing.began_at) / PAUSE_DIVISOR;
@@ -57,20 +57,32 @@ impl Router {
             let sent =
                 SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
             *cluster.server(server).awaited(sent.is_read()) += 1;
-            let (id, body) = (in_flight.add(sent).0, RequestBody::Fence(*writer, through));
+            let (id, body) = (in_flight.add(sent).0, RequestBody::Fence(writer, through));
             cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
             fencing.sent = Some(id);
             true
         });
     }
 
-    /// `cell` has carried out the fence that was asked for as `id`.
-    pub(super) fn handle_fenced(&mut self, now: Time, cell: CellId, id: RequestId) {
+    /// The fence that was asked for as `id` has been carried out.
+    pub(super) fn handle_fenced(&mut self, now: Time, id: RequestId) {
         // The reply to an earlier try says nothing of a later doubt.
-        if let Some(fencing) = self.shared.fencing.get_mut(&cell).filter(|it| it.sent == Some(id)) {
+        let awaited = self.shared.fencing.iter_mut().find(|(_, it)| it.sent == Some(id));
+        if let Some((&(writer, cell), fencing)) = awaited {
             probe::hit("router: a write of unknown outcome was fenced");
-            self.shared.common.doubts.write().end_fence(self.shared.writer, cell);
+            self.shared.common.doubts.write().end_fence(writer, cell);
             (*fencing, self.sweep_at) = (Fencing::new(now), now);
+        }
+    }
+}
+
+/// Its siblings go on waiting for its fences, so the first router takes those over.
+impl Drop for Router {
+    fn drop(&mut self) {
+        let Shared { fencing, common, .. } = &self.shared;
+        if !fencing.is_empty() && !std::thread::panicking() {
+            common.errands().fences.extend(fencing.keys());
+            common.background.wake();
         }
     }
 }

@@ -86,7 +86,7 @@ impl Router {
         }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
         if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
-            self.handle_fenced(now, sent.cell, reply.id);
+            self.handle_fenced(now, reply.id);
         }
         if let Some(service) = sent.service() {
             self.shared.outages.note_answer(now, sent.cell, service);
