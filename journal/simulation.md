@@ -153,6 +153,14 @@ It also found these in drafts of the fixes:
 - `--wide` isn't combined with `--death`, so it demands progress only once every server is back.
 - A second bad disk while a superseded machine still runs.
 
+## Stalled connections
+
+The usual runs leave a request unsent now and then, but block no connection, so they missed [bug 114](bugs/114-unsent-fence-spins.md). And they let a write of unknown outcome land at any time.
+With `--stalls`, a router's connection takes nothing for up to 4 s, or delivers a write up to 5 s late, perhaps after the router has seen it break. Each router then follows its unknown writes, as a gateway's connection does.
+Such a write must be applied before the next operation on its key, or never. That is judged for strings, and only if somebody reads the value.
+
+It catches the planted `ProposeFencedWrite` in one seed of four, and `RepeatFenceAtOnce` in most. A late write seldom meets a server that leads *again*, so `crates/node/tests/cluster/fences.rs` tests that.
+
 ## A search that ran out of time
 
 The search for a linear order has a limit of 30 s on the wall clock. At `af00092`, on a machine with four

@@ -9,6 +9,6 @@ and the driver, which goes on at the same instant while anything is unsent, sent
 
 **Fix.** The pause is never zero (`crates/router/src/router/fencing.rs`).
 
-**Test.** `writing::a_fence_that_never_left_is_not_sent_again_at_the_same_instant`, in `crates/router/tests/scenarios`.
+**Test.** `writing::a_fence_that_never_left_is_not_sent_again_at_the_same_instant`, in `crates/router/tests/scenarios`. The simulation's `--stalls`, with the planted bug `RepeatFenceAtOnce`.
 
 **Cost.** None.

@@ -22,7 +22,7 @@ answered what the client was seen to have sent (`pass_setbacks`). The library te
 
 The library's `write` had a sibling: a key of which only the first changes were made was listed as `not_applied`, "can be sent again". It is now listed as `in_part`.
 
-**Test.** `huddle/tests/cluster/setbacks.rs`, `huddle/tests/cluster/fences.rs`, those of `crates/gateway/src/connection/horizon.rs` and of `crates/node/tests/cluster/fences.rs`, and `a_key_that_had_some_of_its_changes_saved_is_not_called_unwritten`.
+**Test.** `huddle/tests/cluster/setbacks.rs`, `huddle/tests/cluster/fences.rs`, those of `crates/gateway/src/connection/horizon.rs` and of `crates/node/tests/cluster/fences.rs`, and `a_key_that_had_some_of_its_changes_saved_is_not_called_unwritten`. The simulation's `--stalls`, with the planted bug `ProposeFencedWrite`.
 
 **Cost.** An `UNKNOWN` comes 20 ms later, or up to 0.5 s later to a client that keeps sending. Commands behind it fail that used to succeed, reads included. `Unsaved` has a new field.
 While a doubt stays open, replies come every 250 ms.

@@ -6,8 +6,15 @@ use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
 const WORKLOADS: [&str; 3] = ["--workload strings", "--workload commands", "--workload scripts"];
-const MODES: [&str; 6] =
-    ["", " --reading-threads", " --mirrors", " --mirrors --freezes", " --death", " --wide"];
+const MODES: [&str; 7] = [
+    "",
+    " --reading-threads",
+    " --mirrors",
+    " --mirrors --freezes",
+    " --stalls",
+    " --death",
+    " --wide",
+];
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -236,6 +236,20 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
 }
 
 #[test]
+fn nothing_overtakes_an_unknown_write_while_connections_stall() {
+    let tally = run(300, Options { stalls: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "cell: a write had been fenced",
+        "cell: a write was from an earlier term",
+        "router: a key waits for a fence",
+        "sim: an unknown write was applied, and followed",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let commands = Options { workload: Workload::Commands, ..Options::default() };
     assert_eq!(run(20, commands), run(20, commands));
@@ -307,7 +321,8 @@ fn every_planted_bug_is_caught() {
             Bug::ForgetAnswers => &[Promise::Survival],
             Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
             Bug::AdmitEverything => &[Promise::Overload],
-            Bug::NeverSweep => &[Promise::Rest],
+            Bug::NeverSweep | Bug::RepeatFenceAtOnce => &[Promise::Rest],
+            Bug::ProposeFencedWrite => &[Promise::Latest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
@@ -331,6 +346,7 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
+            stalls: matches!(bug, Bug::ProposeFencedWrite | Bug::RepeatFenceAtOnce),
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
             repairs: false,

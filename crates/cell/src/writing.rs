@@ -12,6 +12,7 @@ use huddle_replica::ProposeError;
 use huddle_wire::data::{Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, RequestId, Time, WallClock, probe};
 
 use crate::backlog::{Backlog, Weighed};
@@ -174,6 +175,7 @@ impl Writing<'_> {
         // Judged only here, since a fence may have come while the write waited.
         if let Some((leader, writer)) = self.leader.as_ref().zip(requester.writer)
             && leader.fences.stops(writer, requester.id)
+            && !planted::is_on(Bug::ProposeFencedWrite)
         {
             probe::hit("cell: a write had been fenced");
             return self.send_back(requester, &writes);

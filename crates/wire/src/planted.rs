@@ -69,6 +69,10 @@ pub enum Bug {
     ScanSkipsPointers,
     /// A router sends a write again when its outcome is unknown.
     RepeatUnknownWrite,
+    /// A leader proposes a write that it has fenced.
+    ProposeFencedWrite,
+    /// A router sends a fence again at once if it never left.
+    RepeatFenceAtOnce,
     /// The store leaves it to the log's engine to repair a file that a crash left without a header.
     LeaveLogFileWithoutHeader,
     /// Two replicas count a third again while their disks still say that it is excluded.
@@ -93,7 +97,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 40] = [
+    pub const ALL: [Self; 42] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -124,6 +128,8 @@ impl Bug {
         Self::NeverSweep,
         Self::ScanSkipsPointers,
         Self::RepeatUnknownWrite,
+        Self::ProposeFencedWrite,
+        Self::RepeatFenceAtOnce,
         Self::LeaveLogFileWithoutHeader,
         Self::CountExcludedReplica,
         Self::MirrorKeepsRevoked,

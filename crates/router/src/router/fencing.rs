@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellStage, RequestId, Time, probe};
 
 use super::Router;
@@ -50,7 +51,9 @@ impl Router {
                 return true;
             }
             let pause = (now - fencing.began_at) / PAUSE_DIVISOR;
-            fencing.next_at = now + pause.clamp(PAUSE_MIN, PAUSE_MAX);
+            if !planted::is_on(Bug::RepeatFenceAtOnce) {
+                fencing.next_at = now + pause.clamp(PAUSE_MIN, PAUSE_MAX);
+            }
             let Some(server) = cluster.pick(now, cell, Need::Leader, None) else { return true };
             // No operation has this ticket.
             let (ticket, positions, purpose) = (Ticket(0), Vec::new(), Purpose::Fence);
