@@ -55,6 +55,14 @@ def losing(*cuts, per_cent=100, after_seconds=0):
 
 
 @contextlib.contextmanager
+def muting(*cuts):
+    """Drops what the openers of these connections say. They still hear the other end, and acknowledge it."""
+    with marking([rule.replace("ct mark", "meta mark") for rule in cuts]) as (mark, add_chain):
+        add_chain("arriving", "filter hook input priority 0", f"meta mark {mark} tcp flags & psh == psh drop")
+        yield
+
+
+@contextlib.contextmanager
 def delaying(*cuts, seconds):
     """Delays the marked connections' packets by that much, each way."""
     with marking(cuts) as (mark, add_chain):

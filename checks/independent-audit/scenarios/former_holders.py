@@ -26,12 +26,12 @@ def unaware_holders(run):
         client.call(gateway(), *rng.choice([["GET", key], ["GET", key], ["SET", key, client.fresh(40)]]))
         time.sleep(0.03)
 
-    def rewire(network, *rules):
+    def rewire(network, *rules, how=cuts.losing):
         """All sleep while the rules change, so that no news slips through."""
         for process in everyone:
             process.send(signal.SIGSTOP)
         network.close()
-        network.enter_context(cuts.losing(*rules))
+        network.enter_context(how(*rules))
         for process in everyone:
             process.send(signal.SIGCONT)
 
@@ -49,8 +49,10 @@ def unaware_holders(run):
         leaver, third, forgetter = cell = rng.sample(cluster.cells()[number], 3)
         others = [server for server in cluster.servers if server not in cell]
         with contextlib.ExitStack() as network:
-            rewire(network, cuts.cut([*others, informed, spare_gateway], cell), cuts.cut([unaware], others))
+            apart = cuts.cut([*others, informed, spare_gateway], cell), cuts.cut([unaware], others)
+            rewire(network, *apart, how=cuts.muting)  # the order is refused unless the cell is heard meanwhile
             order = client.call(informed.address, "HUDDLE.ADMIN", "REPLACE", cluster.servers.index(leaver))
+            network.enter_context(cuts.losing(*apart))
             run.count("replacements ordered unheard", "reply" in order)
             third.stop()
             time.sleep(10)  # it is excluded
