@@ -69,7 +69,12 @@ pub fn run(Args { dir, mut hosts }: Args) -> anyhow::Result<()> {
                 File::options().write(true).create_new(true).mode(*mode).open(dir.join(name))?;
             file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
         })?;
-        File::open(&dir)?.sync_all()
+        File::open(&dir)?.sync_all()?;
+        // The folder may be new too. Those above it may be others', or read-only.
+        for above in dir.canonicalize()?.ancestors().skip(1) {
+            _ = File::open(above).and_then(|it| it.sync_all());
+        }
+        anyhow::Ok(())
     };
     write().with_context(|| format!("can't write to {}", dir.display()))?;
     println!(
@@ -92,4 +97,23 @@ fn named(name: &str, hosts: Vec<String>) -> anyhow::Result<CertificateParams> {
     let mut parameters = CertificateParams::new(hosts).context("a --host isn't a valid name")?;
     parameters.distinguished_name.push(DnType::CommonName, name);
     Ok(parameters)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use huddle_crash::{Fate, Files, record, run_unrecorded};
+
+    use super::*;
+
+    #[test]
+    fn certificates_in_a_new_folder_outlast_a_power_cut() {
+        let make =
+            |root: &std::path::Path| run(Args { dir: root.join("new/certs"), hosts: vec![] });
+        let made = record(&Files::default(), make, |_, _| Fate::Perform);
+        made.result.unwrap().unwrap();
+        let key = run_unrecorded(&made.files.only_synced(), |root| {
+            std::fs::read_to_string(root.join("new/certs").join(KEY_FILE))
+        });
+        assert!(key.unwrap().is_ok_and(|text| text.contains("PRIVATE KEY")), "the key is gone");
+    }
 }

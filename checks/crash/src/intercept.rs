@@ -111,6 +111,19 @@ impl Call {
     }
 }
 
+/// Runs `work`, and lists what it syncs. It is for code that makes links, which `record` can't follow.
+pub fn note_syncs<T: Send>(work: impl FnOnce() -> T + Send) -> (T, Vec<PathBuf>) {
+    let mut synced = Vec::new();
+    let result = intercept(work, |call| {
+        if call.kind != Kind::Sync {
+            return Reply::Continue;
+        }
+        synced.extend(call.path());
+        Reply::Return(0)
+    });
+    (result.unwrap(), synced)
+}
+
 /// Runs `work` on a new thread, and asks `decide` about each of its calls, one at a time. It returns
 /// once that thread, and all the threads and processes that it started, are gone.
 pub fn intercept<T: Send>(

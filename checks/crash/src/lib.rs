@@ -18,5 +18,5 @@ mod intercept;
 mod record;
 
 pub use files::Files;
-pub use intercept::{Call, Kind, Reply, intercept};
+pub use intercept::{Call, Kind, Reply, intercept, note_syncs};
 pub use record::{Fate, Operation, Recording, record, run_unrecorded};

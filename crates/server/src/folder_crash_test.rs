@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use huddle_crash::{Fate, Files, record, run_unrecorded};
+use huddle_crash::{Fate, Files, note_syncs, record, run_unrecorded};
 use huddle_wire::ServerId;
 use huddle_wire::founding::{Affiliation, ClusterId};
 use rand::SeedableRng;
@@ -95,4 +95,15 @@ fn a_folder_that_was_just_copied_outlasts_a_power_cut_once_it_is_claimed() {
     };
     let found = run_unrecorded(&claimed.files.only_synced(), look).unwrap();
     assert_eq!(found, (FILES.map(|name| Some(name.to_owned())), SAVES[1]));
+}
+
+#[test]
+fn the_name_of_a_link_to_the_folder_is_synced_too() {
+    let scratch = tempfile::tempdir().unwrap();
+    let [real, links] = ["real", "links"].map(|it| scratch.path().canonicalize().unwrap().join(it));
+    [&real, &links].into_iter().for_each(|it| fs::create_dir(it).unwrap());
+    std::os::unix::fs::symlink(&real, links.join("data")).unwrap();
+    let (claimed, synced) = note_syncs(|| Folder::claim(&links.join("data"), "shop", ServerId(1)));
+    claimed.unwrap();
+    assert!(synced.contains(&real) && synced.contains(&links), "{synced:?}");
 }

@@ -174,3 +174,16 @@ fn a_file_that_cant_be_read_is_kept_and_no_kept_file_is_replaced() {
     // The next backup to `shop` would remove it.
     assert!(Draft::create(&folder.path().join("shop.partial")).is_err());
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_new_folder_and_an_earlier_backup_that_was_just_copied_there_are_synced() {
+    let scratch = tempfile::tempdir().unwrap();
+    let above = scratch.path().canonicalize().unwrap();
+    let path = above.join("new/shop");
+    fs::create_dir(above.join("new")).unwrap();
+    fs::write(&path, backup(&origin("a", &[], 1))).unwrap();
+    let (kept, synced) = huddle_crash::note_syncs(|| save(&path, &origin("b", &[], 2)));
+    assert!(synced.contains(&path) || synced.contains(&kept.unwrap()), "{synced:?}");
+    assert!(synced.contains(&above.join("new")) && synced.contains(&above), "{synced:?}");
+}
