@@ -20,7 +20,7 @@ These other ways were found, and closed:
 - Sixteen runners of Lua could each reach a script's limits, over 1 GB together. Now only two can, and the system holds the others to 12 MiB. They are processes of their own, and not in the guide's sum.
 - glibc kept large freed buffers for each thread.
 
-**Test.** `huddle/tests/cluster/gateway_memory.rs`, the tests of the gateway's `work` module, and `a_reply_that_is_nearly_sent_still_counts`. The four cases pass. In the check's `limits` a gateway with 32 MiB of buffers took
+**Test.** `huddle/tests/cluster/gateway_memory.rs`, the tests of the gateway's `work` module, `a_reply_that_is_nearly_sent_still_counts`, `what_tls_keeps_of_a_reply_counts` and `crates/gateway/tests/allocator.rs`. The four cases pass. In the check's `limits` a gateway with 32 MiB of buffers took
 74 MiB, where it had taken 756. In `flood` it took 324 MiB, where it had taken 1,361.
 
 **Cost.** By default two commands of 65,536 keys run at once, and 25 of `KEYS`, `DBSIZE` and the flushes. Others wait, which counts toward their deadline, and are refused after half of it. That is so too while the first wait for a dead cell.

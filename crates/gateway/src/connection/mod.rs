@@ -391,3 +391,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         timeout(LINGER_TIMEOUT, linger).await?
     }
 }
+
+#[cfg(test)]
+mod tests;
