@@ -14,6 +14,7 @@ announcements and the sweep that sends items home go on after a key, and an entr
 
 **Test.** `a_crowded_cursor_is_listed_in_bounded_pages_while_its_slot_and_items_move` in `crates/node/tests/cluster/crowding.rs`, and
 `more_keys_under_one_hash_than_a_frame_takes_are_scanned_backed_up_and_flushed` on real processes, which changes gateways at each step.
+For the other passes, `a_page_of_hints_names_a_crowded_hash_once` and `a_recovery_announces_and_drops_a_crowd_a_part_at_a_time`. The sweep's bound has no test: it shows only in CPU time.
 
 **Cost.** Version 7 has a new request and reply for a page. Until it is active, and through a gateway of 0.3 or 0.4, such keys still end these commands.
 Each step of a `SCAN` through such keys lists all of them, so if it takes many steps, its time grows with the square of their number.

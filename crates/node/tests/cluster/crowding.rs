@@ -6,15 +6,17 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use huddle_router::{Change, Found, Options, Output, Router, Want};
-use huddle_wire::control::{Control, Notice};
+use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::MoveMessage;
+use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, KeyHash, Map, RequestId, RouterId, Settings};
 
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
+use crate::harness::Cluster;
 use crate::moves::carries;
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
@@ -273,4 +275,73 @@ fn no_part_waits_for_a_repeated_request() {
     let (began, leader) = (shop.now, shop.leader_of(other).unwrap());
     shop.wait_until("it is home", |it| it.node(leader).cell().unwrap().inspect(&twin(0)).is_home);
     assert!(shop.now - began < seconds(3), "18 parts took {:?}", shop.now - began);
+}
+
+/// More than a page of hints, an announcement or an entry that drops items may name.
+const DISPLACED: u32 = 5000;
+
+fn move_twins(shop: &mut Shop, source: CellId, target: CellId) {
+    let (leader, keys) = (shop.leader_of(source).unwrap(), (0..DISPLACED).map(twin).collect());
+    shop.tell(leader, Control::Move { id: RequestId(1), target, keys });
+    shop.wait_until("they have moved", |cluster| !cluster.notices.is_empty());
+    assert!(matches!(shop.notices.remove(0), Notice::Moved { count: DISPLACED, .. }));
+}
+
+fn open_small() -> (Shop, CellId, CellId) {
+    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 3_000_000.into(), ..hashed() });
+    let (home, other) = write_twins(&mut shop, DISPLACED);
+    (shop, home, other)
+}
+
+#[test]
+fn a_page_of_hints_names_a_crowded_hash_once() {
+    let (mut shop, home, other) = open_small();
+    move_twins(&mut shop, home, other);
+    let (leader, hash) = (shop.leader_of(other).unwrap(), KeyHash::of(&twin(0)));
+    shop.tell(leader, Control::GetHints { list: HintList::All, from: KeyHash(0) });
+    shop.wait_until("it has a page", |cluster| !cluster.notices.is_empty());
+    let Notice::Hints { owned, next, .. } = shop.notices.remove(0) else { panic!("it is none") };
+    assert!(owned == [hash] && next.is_none(), "it has {} hints", owned.len());
+}
+
+#[test]
+fn a_recovery_announces_and_drops_a_crowd_a_part_at_a_time() {
+    let (mut shop, home, other) = open_small();
+    // The home's old disk will own all of them again, at a lower epoch.
+    shop.run(seconds(3));
+    let servers = servers_of(&shop, home);
+    shop.kill(servers[0]);
+    shop.run(seconds(2));
+    move_twins(&mut shop, home, other);
+    shop.settle();
+
+    let announced = Rc::new(Cell::new(0));
+    let counted = announced.clone();
+    shop.loses = Box::new(move |packet| {
+        carries(packet, |message| {
+            if let MoveMessage::Recovery(RecoveryMessage::Announce { keys, .. }) = message {
+                assert!(keys.len() <= 512, "{} keys in one announcement", keys.len());
+                counted.set(counted.get() + keys.len() as u32);
+            }
+            false
+        })
+    });
+    servers[1..].iter().for_each(|&server| shop.wipe(server));
+    shop.servers[servers[0] as usize].trusts_own_disk = true;
+    servers.into_iter().for_each(|server| shop.start(server));
+    let held = |cluster: &Cluster| {
+        let (_, node) = cluster.nodes().find(|it| it.0 == servers[0]).unwrap();
+        node.cell().unwrap().status(cluster.now).items
+    };
+    shop.wait_until("it has replayed its log", |it| held(it) >= u64::from(DISPLACED));
+    let (mut before, deadline) = (held(&shop), shop.now + seconds(120));
+    while before > u64::from(ITEMS.end) {
+        assert!(shop.now < deadline, "{before} items are left");
+        shop.step();
+        let dropped = std::mem::replace(&mut before, held(&shop)).saturating_sub(before);
+        assert!(dropped <= 2048, "{dropped} items were dropped at once");
+    }
+    assert!((DISPLACED..3 * DISPLACED).contains(&announced.get()), "{announced:?} announced");
+    shop.wait_until_ready();
+    read_twins(&mut shop, 0..DISPLACED);
 }
