@@ -1,15 +1,19 @@
 # 80. With no fault, one write to a loud set ran out of time
 
-**Open.**
+**Fixed.**
 
 **How it showed.** Once, in the audit's `written_set_limited` with seed 4711, while a server waited for its core 89% of the time.
+With eight busy loops on the core of the set's leader, four writes failed. Its followers' leases kept lapsing, but they held no election for 21 s.
 
-**Cause.** A starved leader keeps its lead. We ran that scenario with eight busy loops on the core of the set's leader, once. Four writes then failed, and the median took 149 ms.
-Both followers' readiness came and went about once a second, but they held no election for 21 s. Then they were unready for 2.5 s, until one of them led, and three of the four failed in that gap.
-The fourth was a script, whose read waited 2 s for its turn at the gateway. The logs don't show whether revoking copies added to this.
+**Cause.** A starved leader pings just often enough to keep its lead. Routers' complaints don't move it, since it takes their silence for its own slowness.
 
-**Fix.** None yet. An idea: a leader whose followers keep losing their leases should hand over, as one does that routers can't reach.
+**Fix.** A server measures how long its thread has work and doesn't run (`crates/server/src/waits.rs`). A leader that waits for three quarters of the time tells its followers.
+One that waits little, and gets three times its share of a core, offers to lead, and the leader hands over (`crates/cell/src/starvation.rs`).
+Where all are short of CPU, nobody offers. A server that has handed over makes no offer for 30 s, which doubles while that keeps happening.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): the audit's `written_set_limited --seed 4711`. It shows the bug only now and then, unless the leader is starved as above.
+With those eight loops, and followers on cores of their own, another server led after about 2 s. With the whole scenario on eight cores, all three waited alike, and the leader stayed.
 
-**Cost.** None so far.
+**Test.** `a_starved_leader_hands_over_within_two_seconds`, and two tests against needless changes beside it, in `crates/node/tests/cluster/starving.rs`.
+
+**Cost.** Two messages in version 7, and one read of `/proc` every 100 ms. A leader that waits for only a little over three quarters of the time takes longer to notice, and one that waits less stays.
+If the lead itself starves whoever has it, it changes hands 11 times in the first five minutes, and then ever more seldom.

@@ -85,7 +85,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | fixed |
 | [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **fixed in part** |
 | [79](79-damaged-header-ends-a-server.md) | Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED` | fixed |
-| [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | **open** |
+| [80](80-loud-write-timed-out.md) | With no fault, one write to a loud set ran out of time | fixed |
 | [81](81-ttl-by-a-followers-clock.md) | A `TTL` can be above what was set | fixed |
 | [82](82-xpcall-handler-gets-a-string.md) | An `xpcall` handler gets a string where Redis gives a table | fixed |
 | [83](83-cjson-refuses-loose-numbers.md) | `pcall(cjson.decode)` fails on numbers that Redis takes | fixed |

@@ -6,6 +6,7 @@
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::CellMessage;
+use huddle_wire::usage::ThreadTime;
 use huddle_wire::{ConnectionId, RequestId, ServerId, Time, probe};
 
 use crate::copies::Change;
@@ -57,8 +58,17 @@ impl Cell {
                 self.reachability.handle_complaint(now, context, from, me, LosesPackets);
             }
             (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now, from),
+            (CellMessage::Starved { share_per_mille }, _) => {
+                self.starvation.handle_starved(now, context, from, share_per_mille);
+            }
+            (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
             (CellMessage::Move { .. }, _) | (_, None) => {}
         }
+    }
+
+    /// Takes a reading of the time that the server's thread has run and waited.
+    pub fn handle_thread_time(&mut self, now: Time, time: ThreadTime) {
+        self.starvation.handle_reading(now, &mut self.context, time);
     }
 
     /// Takes a request from the data port.

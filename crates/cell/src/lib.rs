@@ -107,6 +107,7 @@ mod reachability;
 mod reading;
 mod round;
 mod space;
+mod starvation;
 mod state;
 mod turns;
 mod writing;
@@ -134,6 +135,7 @@ use pending::Pending;
 use reachability::Reachability;
 pub use reading::{Reader, Served, WaitCounts};
 use reading::{Reading, Traffic, Unchecked, WaitingReads};
+use starvation::Starvation;
 use turns::Turns;
 use writing::Writing;
 
@@ -165,6 +167,7 @@ pub struct Cell {
     expiry: Expiry,
     wall_clock: WallClock,
     reachability: Reachability,
+    starvation: Starvation,
     leader: Option<Leader>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
@@ -190,6 +193,7 @@ impl Cell {
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),
+            starvation: Starvation::default(),
             leader: None,
             has_backlog: false,
             full_turn_began: None,

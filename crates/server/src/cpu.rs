@@ -83,6 +83,11 @@ impl CpuMeter {
         Some(self.total)
     }
 
+    /// The CPU time of the node's thread, at the last reading.
+    pub fn thread_time(&self) -> Duration {
+        Duration::from_micros(self.node_thread_micros)
+    }
+
     /// For how long the machine's average core was busy since the last call.
     fn machine_busy_micros(&mut self) -> u64 {
         let Some(earlier) = &mut self.machine else { return 0 };

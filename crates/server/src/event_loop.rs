@@ -38,6 +38,7 @@ use crate::outbound::{Deliver, Outbound};
 use crate::ports::AcceptConfig;
 use crate::readers::{Readers, ToNode};
 use crate::status_log::StatusLog;
+use crate::waits::WaitMeter;
 
 /// The most frames taken from one connection before the others get a turn. Guessed.
 pub const TURN_FRAMES_MAX: usize = 64;
@@ -321,14 +322,16 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
     let wake = server.borrow().wake.clone();
     let mut sweep_at = clock::now() + LINK_IDLE;
     let (mut status_log, mut status_log_at) = (StatusLog::default(), Time::ZERO);
-    let mut timer_at = Time::NEVER;
+    let (mut wait_meter, mut timer_at) = (WaitMeter::new(), Time::NEVER);
     let mut timer = pin!(sleep_until(clock::instant(timer_at)));
     loop {
         let now = clock::now();
+        wait_meter.note_turn(now);
         let due = {
             let mut server = server.borrow_mut();
             if let Some(cpu) = cpu_meter.read(now) {
                 server.node.handle_cpu_time(now, cpu);
+                server.node.handle_thread_time(now, wait_meter.read(cpu_meter.thread_time()));
             }
             server.advance(now);
             if now >= status_log_at {
@@ -341,6 +344,7 @@ pub async fn drive(server: Shared, mut cpu_meter: CpuMeter) {
             }
             server.node.poll_timeout().min(sweep_at)
         };
+        wait_meter.note_due(due.max(now));
         try_data_ports(&server);
         if due <= now {
             tokio::task::yield_now().await;

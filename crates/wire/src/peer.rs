@@ -105,6 +105,10 @@ pub enum CellMessage {
     Clear { mark: u64 },
     /// A follower passes on that a router's packets to the leader are lost. From 0.5.
     LeaderLosesPackets,
+    /// From a leader to its followers: it gets only this share of a core. From 0.5.
+    Starved { share_per_mille: u16 },
+    /// The answer of a follower that gets far more. From 0.5.
+    OffersToLead,
 }
 
 /// Something for the shell to send.

@@ -3,6 +3,8 @@
 //! The coordinator works out from these what visits and moves cost, and how busy each cell is.
 //! They are running totals, so a lost heartbeat loses nothing. None of it affects an answer.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -16,6 +18,15 @@ pub struct CpuTime {
     /// its one thread of logic, or that of its machine's average core, whichever counted for most.
     /// It rises by at most a second each second.
     pub busy_micros: u64,
+}
+
+/// How the thread that runs a server's logic has fared since it started. It is never sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTime {
+    /// For how long it has run.
+    pub ran: Duration,
+    /// For how long it had work, and was kept from running.
+    pub waited: Duration,
 }
 
 /// What one replica of a cell has done since it started.

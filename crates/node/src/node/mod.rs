@@ -26,7 +26,7 @@ use huddle_router::Mirror;
 use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::usage::CpuTime;
+use huddle_wire::usage::{CpuTime, ThreadTime};
 use huddle_wire::{ConnectionId, Map, RouterId, ServerId, Time, WallClock};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -133,6 +133,12 @@ impl Node {
         if let Some(cell) = self.cell_mut() {
             cell.handle_cpu_time(now, cpu);
         }
+    }
+
+    /// Takes a reading of the time that this thread has run and waited, as often. A leader that is
+    /// given none never learns that it is starved.
+    pub fn handle_thread_time(&mut self, now: Time, time: ThreadTime) {
+        self.cell_mut().into_iter().for_each(|cell| cell.handle_thread_time(now, time));
     }
 
     /// Does whatever is due. Call it after each batch of inputs, at [`Node::poll_timeout`], and
