@@ -174,6 +174,19 @@ class Checks(unittest.TestCase):
             self.assertFalse(breaches(outcome, good))
             self.assertTrue(breaches(outcome, bad))
 
+    def test_an_eviction_excuses_only_a_way_home(self):
+        def lines(owners):
+            return [
+                {"command": ["HUDDLE.LOCATE", "j", "k"], "reply": [0, 2]},
+                {"command": ["HUDDLE.MOVE", "1", "j", "k"], "reply": 2},
+                {"command": ["HUDDLE.LOCATE", "j", "k"], "reply": [1, 1]},
+                {"command": ["HUDDLE.LOCATE", "j", "k"], "reply": owners},
+            ]
+
+        self.assertFalse(misreported_moves(lines([1, 2]), evicts=True))
+        self.assertTrue(misreported_moves(lines([2, 1]), evicts=True))
+        self.assertTrue(misreported_moves(lines([1, 2])))
+
     def test_uncounted_server(self):
         captured = [(1.1, 7000, b"..fan:3:0"), (1.2, 7003, b"fan:3:1.."), (1.3, 7006, b"fan:30:1")]
         self.assertTrue(compare([(1, 3, 1)], captured))

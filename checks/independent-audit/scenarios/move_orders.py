@@ -10,30 +10,32 @@ from load import insist
 from record import Client
 
 
-def misreported_moves(lines):
-    """One client's orders and look-ups, on groups of keys that nothing else moves."""
+def misreported_moves(lines, evicts=False):
+    """One client's orders and look-ups, on groups of keys that nothing else moves, but for evictions to their homes."""
     groups, breaches = defaultdict(list), []
     for line in lines:
         groups[line["command"][-1]].append(line)
     for group in groups.values():
-        owners, order, doubtful = None, None, set()
+        homes, owners, order, doubtful = None, None, None, set()
         for line in group:
             if line["command"][0] == "HUDDLE.MOVE":
                 order = line
                 if "broken" in line or line.get("error", "").startswith("UNKNOWN"):
                     doubtful.add(int(line["command"][1]))
             elif "reply" in line:
-                arrivals = [now for before, now in zip(owners or [], line["reply"]) if before != now]
+                homes = homes or line["reply"]
+                moved = [(now, home) for before, now, home in zip(owners or [], line["reply"], homes) if before != now]
                 expected = [int(order["command"][1])] * order.get("reply", 0) if order else []
+                arrivals = [now for now, home in moved if not (evicts and now == home and now not in expected)]
                 if arrivals != expected and not (doubtful and set(arrivals) <= doubtful):
                     breaches.append(f"from {owners}, after {order}, came {line}")
                 owners, order = line["reply"], None
     return breaches
 
 
-def move_orders(run):
+def move_orders(run, evicts=True):
     """Under every fault, `HUDDLE.MOVE` says truly how many moved, and none has after `UNAVAILABLE`."""
-    run.start("--servers", 12, "--move-budget", 1_000_000)
+    run.start("--servers", 12, "--move-budget", 1_000_000, *([] if evicts else ["--placement", "hash"]))
     run.start_load()
     serials, groups = itertools.count(), {}
 
@@ -58,7 +60,12 @@ def move_orders(run):
     lines = [json.loads(text) for path in run.record.glob("orderer*") for text in path.read_text().splitlines()]
     lines = sorted((line for line in lines if line["command"][0] != "SET"), key=lambda line: line["start"])
     run.counts["orders followed up"] = sum(line["command"][0] == "HUDDLE.MOVE" for line in lines)
-    run.verdicts["a move's reply is true"] = misreported_moves(lines)
+    run.verdicts["a move's reply is true"] = misreported_moves(lines, evicts)
 
 
-ALL = [move_orders]
+def move_orders_alone(run):
+    """As `move_orders`, but no cell sends a cold key home to make room. So every arrival must have been ordered."""
+    move_orders(run, evicts=False)
+
+
+ALL = [move_orders, move_orders_alone]
