@@ -15,19 +15,19 @@ from expectations import READ_LIMIT, copies_in_use
 from record import Client
 
 
-def drain_and_add(run, most_cells):
+def has_active(cluster, count):
+    return [cell["stage"] for cell in cluster.status()["cells"] if cell["servers"]] == ["active"] * count
+
+
+def drain_and_add(run, most_cells, may_drain=lambda servers: True):
     cluster, end = run.cluster, time.monotonic() + run.options.seconds
-
-    def has_active(count):
-        return [cell["stage"] for cell in cluster.status()["cells"] if cell["servers"]] == ["active"] * count
-
     while time.monotonic() < end:
-        drain = ["DRAIN", run.rng.choice(list(cluster.cells()))]
+        drain = ["DRAIN", run.rng.choice([number for number, cell in cluster.cells().items() if may_drain(cell)])]
         for order, cells in (drain, most_cells - 1), (["ADD-CELL"], most_cells):
             cluster.call("HUDDLE.ADMIN", *order)
             for fault in run.rng.sample(faults.ALL, 2):
                 run.inflict(fault)
-            done = wait_for(lambda: has_active(cells), 120)
+            done = wait_for(lambda: has_active(cluster, cells), 120)
             run.expect("growing and draining finish", done, f"{order}: {cluster.status()['cells']}")
             run.counts[order[0]] = run.counts.get(order[0], 0) + done
             if not done:

@@ -5,11 +5,13 @@ A process of 0.3 logs a message that it can't decode, but only at the level `deb
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import cuts
 import faults
@@ -20,7 +22,7 @@ from expectations import READ_LIMIT, copies_in_use, counting, is_failure, make_c
 from noise import noise, pin
 from record import Client, lines_of
 from scenarios.loud import MIRRORS, loudness, query
-from scenarios.membership import drain_and_add
+from scenarios.membership import drain_and_add, has_active
 from scenarios.power import LAZIER, cut_power, give_disks
 from scenarios.scripts import scripting
 from scenarios.surges import BULK, HEAVY, streamer, surging
@@ -221,14 +223,40 @@ def upgrade_half_done(run):
     """With both releases in every cell, seats are replaced, servers die, and cells are drained and added."""
 
     def replace(cluster, rng):
-        server = faults.any_server(cluster, rng)
+        """An upgrade may refuse it. It must work once the server is stopped, and its peers and the spare are upgraded."""
+        server, cells = faults.any_server(cluster, rng), list(cluster.cells().values())
+        order, peers = ["HUDDLE.ADMIN", "REPLACE", cluster.servers.index(server)], []
         if is_dead := rng.random() < 0.5:
             server.stop()
             time.sleep(8)  # long enough to be excluded
-        cluster.call("HUDDLE.ADMIN", "REPLACE", cluster.servers.index(server))
+        answer = Client(run.record, "operator").call(cluster.gateways[0].address, *order)
+        if "upgrade" in answer.get("error", ""):
+            run.count("replacements refused for the upgrade")
+            run.expect("only an upgrade refuses for an upgrade", cluster.status()["format_version"] == old, server.name)
+            if is_dead:
+                server.start()
+            run.await_everyone("a refused replacement")
+            seated, groups = sum(cells, []), [it for it in [*cells, cluster.coordinators()] if server in it]
+            needed = [it for it in cluster.servers if it not in seated or any(it in group for group in groups)]
+            peers = [it for it in needed if it is not server and it.command[0] == run.options.previous]
+            for peer in peers:
+                install(run, peer, run.options.program)
+            server.stop()
+            is_dead = True
+        if "reply" not in answer:
+            cluster.call(*order)
         time.sleep(4)
         if is_dead:
             server.start()
+        run.await_everyone("a replacement")
+        if server.command[0] != run.options.previous and cluster.status()["format_version"] == old:
+            # It keeps its disk until the upgrade ends, and is no spare with it.
+            faults.restart([server], 0, lambda: [shutil.rmtree(disk) for disk in Path(server.dir).glob("cell-*")])
+        for peer in peers:  # so that the cells have both releases again
+            install(run, peer, run.options.previous)
+
+    def hosts(cell):
+        return len(set(cell) & set(run.cluster.coordinators()))
 
     with old_cluster(run) as old:
         with new_commands_refused(run):
@@ -237,11 +265,17 @@ def upgrade_half_done(run):
                     install(run, server, run.options.program)
             for _ in range(6):
                 run.inflict(replace)
-            drain_and_add(run, most_cells=4)
+            drain_and_add(run, most_cells=4, may_drain=lambda cell: not hosts(cell))
+            # The drain of a cell that hosts the coordinator may wait for the upgrade's end.
+            number, _ = max(run.cluster.cells().items(), key=lambda pair: hosts(pair[1]))
+            run.cluster.call("HUDDLE.ADMIN", "DRAIN", number)
+            run.inflict(run.rng.choice(faults.ALL))
             *servers, last = [server for server in run.cluster.servers if server.command[0] == run.options.previous]
             for server in servers:
                 install(run, server, run.options.program)
         finish_upgrade(run, old, last)
+        is_drained = wait_for(lambda: has_active(run.cluster, 3), 120)
+        run.expect("growing and draining finish", is_drained, f"not cell {number}, after the upgrade")
         run.inflict(replace)
         run.inflict(faults.kill_everything)
 
