@@ -19,6 +19,7 @@ use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
 use crate::round::{Pace, Round};
+use crate::screening::Withheld;
 use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
 
@@ -78,10 +79,11 @@ impl Context {
         command: &Command,
         work_bytes: usize,
         requester: Requester,
+        withheld: Withheld,
     ) -> Result<Position, ProposeError> {
         let position = self.replica.propose_work(work_bytes, command.encode())?;
         self.has_proposed = true;
-        self.proposals.push_back((position, Purpose::Write(requester)));
+        self.proposals.push_back((position, Purpose::Write(requester, withheld)));
         Ok(position)
     }
 
@@ -111,7 +113,7 @@ impl Context {
         // Terms never fall along a log, so what an earlier term proposed and is still waiting for
         // will never be applied.
         while let Some((_, purpose)) = self.proposals.pop_front_if(|(at, _)| at.term < term) {
-            if let Purpose::Write(requester) = purpose {
+            if let Purpose::Write(requester, _) = purpose {
                 self.refuse(requester, Refusal::NotLeader);
             }
         }
@@ -122,7 +124,7 @@ impl Context {
     /// The table has been replaced, so what became of this replica's entries can't be known.
     pub fn abandon_proposals(&mut self) {
         for (_, purpose) in std::mem::take(&mut self.proposals) {
-            if let Purpose::Write(requester) = purpose {
+            if let Purpose::Write(requester, _) = purpose {
                 self.reply(requester, ReplyBody::Unknown);
             }
         }

@@ -133,7 +133,7 @@ impl Cell {
 
     /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
-        self.context.proposals().any(|purpose| matches!(purpose, Purpose::Write(_)))
+        self.context.proposals().any(|purpose| matches!(purpose, Purpose::Write(..)))
     }
 
     /// What this replica holds for `key`.

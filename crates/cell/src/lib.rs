@@ -106,6 +106,7 @@ mod proposal;
 mod reachability;
 mod reading;
 mod round;
+mod screening;
 mod space;
 mod starvation;
 mod state;

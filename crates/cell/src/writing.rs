@@ -98,7 +98,7 @@ impl Writing<'_> {
             return Err(Refusal::NotReady);
         }
         // The router has heard of a new format version before this server.
-        if !writes.iter().all(|write| write.edit.suits(self.context.map.format_version)) {
+        if !writes.iter().all(|write| write.edit.suits_leader(self.context.map.format_version)) {
             return Err(Refusal::NotReady);
         }
         if items.iter().any(|&item| leader.in_flight.is_frozen(now, item)) {
@@ -171,7 +171,7 @@ impl Writing<'_> {
     }
 
     fn propose_writes(&mut self, now: Time, mut request: Weighed) {
-        let (requester, writes) = (request.requester, std::mem::take(&mut request.writes));
+        let (requester, mut writes) = (request.requester, std::mem::take(&mut request.writes));
         // Judged only here, since a fence may have come while the write waited.
         if let Some((leader, writer)) = self.leader.as_ref().zip(requester.writer)
             && leader.fences.stops(writer, requester.id)
@@ -184,8 +184,17 @@ impl Writing<'_> {
             true => room_bytes(self.context.capacity_bytes(), None),
             false => 0,
         };
-        let command = Command::Write { writes, room_bytes, wall_time: self.wall_clock.at(now) };
-        match self.context.propose_writes(&command, request.work_bytes(), requester) {
+        let wall_time = self.wall_clock.at(now);
+        self.track_new_entries(now);
+        let Some(Leader { screening, .. }) = self.leader.as_deref_mut() else {
+            return self.context.refuse(requester, Refusal::NotLeader);
+        };
+        let withheld = screening.screen(self.context, self.pending, &mut writes, wall_time);
+        let command = Command::Write { writes, room_bytes, wall_time };
+        let proposed =
+            self.context.propose_writes(&command, request.work_bytes(), requester, withheld);
+        screening.forget_unproposed(self.context.replica.last_index());
+        match proposed {
             Ok(position) => {
                 self.backlog.note_proposed(position.index, request);
                 self.track_new_entries(now);

@@ -8,12 +8,14 @@
 //! | `stored` | the disk format |
 //! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
 //! | `operations`, `collections` | each operation on a draft |
+//! | `bounds` | whether operations can pass a limit, from the size of their item alone |
 //! | `fields` | a hash's fields, or a set's members |
 //! | `scratch` | an item that is changed outside its cell, and then swapped in |
 //! | `numbers`, `decimal` | counters' arithmetic, and reading a float exactly |
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+mod bounds;
 mod collections;
 mod decimal;
 mod draft;
@@ -31,6 +33,7 @@ use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::planted::{self, Bug};
 
+pub use bounds::{always_fit, growth_bytes_max};
 pub use draft::Draft;
 pub use operations::work_bytes_max;
 pub use scratch::Scratch;

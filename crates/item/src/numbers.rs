@@ -10,7 +10,7 @@ use rustc_apfloat::ieee::X87DoubleExtended;
 use super::decimal::Decimal;
 
 /// Redis reads no longer text as a float.
-const FLOAT_BYTES_MAX: usize = 5 * 1024 - 1;
+pub(super) const FLOAT_BYTES_MAX: usize = 5 * 1024 - 1;
 /// Derived: the largest double has 309 digits.
 const USUAL_FLOAT_BYTES_MAX: usize = 350;
 const DECIMALS: usize = 17;

@@ -51,8 +51,8 @@ pub trait RequestHandler: 'static {
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
     /// The same for a request that has waited long: a read is refused.
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
-    /// A new connection is from a router of 0.3.
-    fn handle_router_of_0_3(&mut self, connection: ConnectionId);
+    /// A new connection is from a router before 0.5.
+    fn handle_old_router(&mut self, connection: ConnectionId);
     /// Forgets a connection that has ended.
     fn handle_closed(&mut self, connection: ConnectionId);
 }
@@ -116,8 +116,8 @@ impl<A: RequestHandler> DataPort<A> {
     pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection, hello: Hello) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add(writer, task);
-        if !hello.versions.supported.newest.is_at_least_0_4() {
-            self.handler.borrow_mut().handle_router_of_0_3(id);
+        if !hello.versions.supported.newest.is_at_least_0_5() {
+            self.handler.borrow_mut().handle_old_router(id);
         }
         let mut source =
             Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
@@ -252,7 +252,7 @@ mod tests {
             self.answer(connection, request, frame_bytes);
         }
 
-        fn handle_router_of_0_3(&mut self, _: ConnectionId) {}
+        fn handle_old_router(&mut self, _: ConnectionId) {}
 
         fn handle_closed(&mut self, connection: ConnectionId) {
             self.inbound.remove(connection);

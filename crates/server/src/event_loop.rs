@@ -242,8 +242,8 @@ impl RequestHandler for Server {
         self.after_input();
     }
 
-    fn handle_router_of_0_3(&mut self, connection: ConnectionId) {
-        self.node.handle_router_of_0_3(connection);
+    fn handle_old_router(&mut self, connection: ConnectionId) {
+        self.node.handle_old_router(connection);
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {
@@ -286,7 +286,7 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
             ToNode::Request(connection, request, _place) => {
                 server.borrow_mut().answer(connection, request, 0)
             }
-            ToNode::RouterOf0_3(connection) => server.borrow_mut().handle_router_of_0_3(connection),
+            ToNode::OldRouter(connection) => server.borrow_mut().handle_old_router(connection),
             ToNode::Closed(connection) => server.borrow_mut().handle_closed(connection),
         }
         // A backlog must not keep the node from its peers.

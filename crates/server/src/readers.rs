@@ -41,7 +41,7 @@ pub enum ToNode {
     /// It holds a place in the bounded queue.
     Request(ConnectionId, Request, OwnedSemaphorePermit),
     /// It comes before the connection's first request.
-    RouterOf0_3(ConnectionId),
+    OldRouter(ConnectionId),
     /// It follows the connection's last request.
     Closed(ConnectionId),
 }
@@ -258,8 +258,8 @@ impl RequestHandler for ReadingThread {
         }
     }
 
-    fn handle_router_of_0_3(&mut self, connection: ConnectionId) {
-        _ = self.shared.to_node.send(ToNode::RouterOf0_3(connection));
+    fn handle_old_router(&mut self, connection: ConnectionId) {
+        _ = self.shared.to_node.send(ToNode::OldRouter(connection));
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {

@@ -168,12 +168,18 @@ impl Edit {
 
     /// Whether a cluster at this format version may be sent it, and log it.
     pub fn suits(&self, version: FormatVersion) -> bool {
+        self.suits_leader(version)
+            && (version.is_at_least_0_4() || !matches!(self, Self::Transaction(_)))
+    }
+
+    /// The same for a leader of 0.5, which can make a transaction into an entry of 0.3.
+    pub fn suits_leader(&self, version: FormatVersion) -> bool {
         let is_new = |operation: &Operation| {
             operation.needs_0_4()
                 || matches!(operation, Operation::Read(it) if it.before_0_4().is_some())
         };
         version.is_at_least_0_4()
-            || matches!(self, Self::Replace { .. } | Self::Run(_))
+            || matches!(self, Self::Replace { .. } | Self::Run(_) | Self::Transaction(_))
                 && !self.operations().iter().any(is_new)
     }
 

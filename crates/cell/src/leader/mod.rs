@@ -28,6 +28,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
 
 use crate::context::Context;
 use crate::fences::Fences;
+use crate::screening::Screening;
 use crate::state::Applied;
 use backpressure::Backpressure;
 use homing::Homing;
@@ -47,6 +48,7 @@ const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct Leader {
     pub term: u64,
     pub fences: Fences,
+    pub screening: Screening,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
     /// The most items that one turn of spending may start for each purpose.
@@ -73,6 +75,7 @@ impl Leader {
         Self {
             term,
             fences: Fences::default(),
+            screening: Screening::default(),
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),
             turn_items_max: 0,

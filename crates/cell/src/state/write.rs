@@ -215,7 +215,7 @@ fn evaluate(edit: &Edit, bytes: Option<&[u8]>, wall_time: UnixMillis) -> Effect 
 }
 
 /// The first of Huddle's own limits that kept an operation from writing.
-fn limit_passed(operations: &[Operation], results: &[Value]) -> Option<ItemError> {
+pub(crate) fn limit_passed(operations: &[Operation], results: &[Value]) -> Option<ItemError> {
     operations.iter().zip(results).find_map(|step| match step {
         (Operation::Read(_), _) => None,
         (_, &Value::Error(error)) if error.is_own_limit() => Some(error),

@@ -57,7 +57,7 @@ pub struct Node {
     duplicates: Duplicates,
     last_writes: LastWrites,
     /// The open data connections of routers of 0.3.
-    routers_of_0_3: BTreeSet<ConnectionId>,
+    old_routers: BTreeSet<ConnectionId>,
     replicas: Replicas,
     roll_call: RollCall,
     /// At most one of each server.
@@ -96,7 +96,7 @@ impl Node {
             membership,
             duplicates: Duplicates::default(),
             last_writes: LastWrites::default(),
-            routers_of_0_3: BTreeSet::new(),
+            old_routers: BTreeSet::new(),
             replicas,
             roll_call,
             unanswered_calls: BTreeMap::new(),

@@ -1,6 +1,7 @@
-//! Keeps the transactions of routers of 0.3 from being applied in part.
+//! Keeps the transactions of routers before 0.5 from being applied in part.
 //!
-//! Such a router sends a transaction as it does a pipeline. Only failing whole is right for both.
+//! One of 0.3 sends a transaction as it does a pipeline, and so does one of 0.4 until it has heard that
+//! the upgrade from 0.3 has ended. Only failing whole is right for both.
 
 use huddle_wire::ConnectionId;
 use huddle_wire::data::{Outcome, Reply, ReplyBody, Request, RequestBody};
@@ -9,15 +10,14 @@ use huddle_wire::item::ItemError;
 use super::Node;
 
 impl Node {
-    /// A connection to the data port is from a router of 0.3.
-    pub fn handle_router_of_0_3(&mut self, connection: ConnectionId) {
-        self.routers_of_0_3.insert(connection);
+    /// A connection to the data port is from a router before 0.5.
+    pub fn handle_old_router(&mut self, connection: ConnectionId) {
+        self.old_routers.insert(connection);
     }
 
     pub(super) fn adapt_request(&self, connection: ConnectionId, request: &mut Request) {
         if let RequestBody::Write(writes) = &mut request.body
-            && self.routers_of_0_3.contains(&connection)
-            && self.map().is_some_and(|map| map.format_version.is_at_least_0_4())
+            && self.old_routers.contains(&connection)
         {
             writes.iter_mut().for_each(|write| write.edit.make_transaction());
         }
@@ -31,7 +31,7 @@ impl Node {
             _ => false,
         };
         if let ReplyBody::Write(outcomes) = &mut reply.body
-            && self.routers_of_0_3.contains(&connection)
+            && self.old_routers.contains(&connection)
         {
             outcomes.iter_mut().filter(is_undone).for_each(|outcome| *outcome = Outcome::Full);
         }

@@ -149,7 +149,7 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
-        self.routers_of_0_3.remove(&connection);
+        self.old_routers.remove(&connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
