@@ -140,12 +140,12 @@ impl Driver {
         loop {
             self.router.advance(now);
             self.publish();
-            self.carry_out();
+            self.carry_out(now);
             if !self.connections.flush(now, &mut self.router) {
                 break;
             }
         }
-        self.set_timer(context);
+        self.set_timer(now, context);
         Poll::Pending
     }
 
@@ -188,16 +188,16 @@ impl Driver {
         self.ready_sender.take_if(|_| self.router.is_settled());
     }
 
-    fn carry_out(&mut self) {
+    fn carry_out(&mut self, now: Time) {
         while let Some(output) = self.router.poll_output() {
             match output {
                 Output::Connect(server, port) => {
                     self.connections.open((server, port), &self.router)
                 }
-                Output::Close(server, port) => self.connections.close((server, port)),
-                Output::Request(server, request) => {
-                    self.connections.queue_request(server, &request)
+                Output::Close(server, port) => {
+                    self.connections.close(now, (server, port), &mut self.router)
                 }
+                Output::Request(server, request) => self.connections.queue_request(server, request),
                 Output::Control(server, control) => {
                     self.connections.queue_control(server, &control)
                 }
@@ -215,8 +215,8 @@ impl Driver {
     }
 
     /// The timer is only ever brought forward. Waking early costs less than setting it each time.
-    fn set_timer(&mut self, context: &mut Context) {
-        let due = self.router.poll_timeout();
+    fn set_timer(&mut self, now: Time, context: &mut Context) {
+        let due = self.router.poll_timeout().min(self.connections.poll_timeout(now));
         if due < self.timer_at || self.timer.is_elapsed() {
             self.timer_at = due;
             self.timer.as_mut().reset(clock::instant(due));

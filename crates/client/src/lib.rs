@@ -10,6 +10,7 @@ mod driver;
 mod dump;
 mod glob;
 mod keyspace;
+mod link;
 mod per_key;
 mod rebuilding;
 mod rediscovery;

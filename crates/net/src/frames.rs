@@ -28,6 +28,9 @@ const WRITE_PIECES_MAX: usize = 1024;
 /// keep a large buffer alive. Guessed.
 const LARGE_BYTES_MIN: usize = 32 << 10;
 
+/// TLS adds less than one part in this many to long writes. Derived: 29 bytes for each 16 KiB.
+const TLS_OVERHEAD_DIVISOR: usize = 256;
+
 thread_local! {
     /// The large buffer that this thread used last. It is still in the cache, unlike a new one.
     static LARGE_SPARE: Cell<BytesMut> = Cell::default();
@@ -224,6 +227,13 @@ impl FrameWriter {
     /// system call, and only the end that dialled can tell.
     pub fn is_stuck(&self) -> bool {
         self.socket.is_some_and(tcp_state::is_stuck)
+    }
+
+    /// How many more bytes TCP would send without another word from the other end. Where that can't be
+    /// told, there is no limit.
+    pub fn room_bytes(&self) -> usize {
+        let room = self.socket.and_then(tcp_state::room_bytes);
+        room.map_or(usize::MAX, |bytes| bytes - bytes / TLS_OVERHEAD_DIVISOR)
     }
 
     /// Whether the network, and not the other process, is why nothing arrives. The same limits hold.

@@ -1,4 +1,4 @@
-//! Whether TCP would send new bytes now, or hold them back, and whether it is losing them.
+//! How many new bytes TCP would send now, whether it holds them back for a silent peer, and whether it is losing them.
 //!
 //! A socket takes bytes that it can't send: behind a lost packet, or while its peer reads nothing.
 //! They leave late, or never. Only Linux is asked; elsewhere no connection counts as stuck.
@@ -15,15 +15,44 @@ const TIMEOUTS_IN_A_ROW_MIN: u8 = 2;
 
 /// Positions in Linux's `struct tcp_info`, in words of four bytes. It only ever grows at its end.
 const STATES: usize = 0;
+const SEGMENT_BYTES: usize = 4;
 const UNACKNOWLEDGED: usize = 6;
 const SELECTIVELY_ACKNOWLEDGED: usize = 7;
 const LOST: usize = 8;
 const SENT_AGAIN: usize = 9;
+const MILLIS_SINCE_SENDING: usize = 11;
 const MILLIS_SINCE_ACKNOWLEDGEMENT: usize = 14;
 const CONGESTION_WINDOW: usize = 20;
 const UNSENT_BYTES: usize = 36;
+/// From Linux 5.4.
+const RECEIVE_WINDOW: usize = 57;
 
-type Info = [u32; UNSENT_BYTES + 1];
+type Info = [u32; RECEIVE_WINDOW + 1];
+
+/// After a pause of its shortest timeout, TCP may begin again with this window. Derived: Linux's.
+const IDLE_MILLIS_MIN: u32 = 200;
+const FIRST_WINDOW: u32 = 10;
+
+/// How many more bytes would leave without another word from the peer. None if that isn't known.
+pub(crate) fn room_bytes(socket: RawFd) -> Option<usize> {
+    // In this order, an acknowledgement in between can only make the result too low.
+    let held_bytes = held_bytes(socket)?;
+    info_of(socket).map(|info| shown_room(&info, held_bytes))
+}
+
+/// `held_bytes` are all that the socket has, sent or not.
+fn shown_room(info: &Info, held_bytes: u32) -> usize {
+    let (segment_bytes, unsent_bytes) = (info[SEGMENT_BYTES].max(1), info[UNSENT_BYTES]);
+    let is_idle = info[MILLIS_SINCE_SENDING] >= IDLE_MILLIS_MIN;
+    let own = info[CONGESTION_WINDOW].min(if is_idle { FIRST_WINDOW } else { u32::MAX });
+    let peers_free_bytes =
+        info[RECEIVE_WINDOW].saturating_sub(held_bytes.saturating_sub(unsent_bytes));
+    let free = own.saturating_sub(in_flight(info)).min(peers_free_bytes / segment_bytes);
+    // In the last third of a window, TCP may wait for a chance to send several segments at once.
+    let last_third = own.min(info[RECEIVE_WINDOW] / segment_bytes).div_ceil(3);
+    let segments = free.saturating_sub(last_third).max(free.min(1));
+    segments.saturating_mul(segment_bytes).saturating_sub(unsent_bytes) as usize
+}
 
 /// Whether more bytes would wait in the socket, for a peer that has fallen silent.
 pub(crate) fn is_stuck(socket: RawFd) -> bool {
@@ -40,22 +69,39 @@ fn shows_losses(info: &Info) -> bool {
     timeouts_in_a_row >= TIMEOUTS_IN_A_ROW_MIN
 }
 
+fn in_flight(info: &Info) -> u32 {
+    (info[UNACKNOWLEDGED] + info[SENT_AGAIN])
+        .saturating_sub(info[SELECTIVELY_ACKNOWLEDGED] + info[LOST])
+}
+
 fn shows_stuck(info: &Info) -> bool {
-    let in_flight = (info[UNACKNOWLEDGED] + info[SENT_AGAIN])
-        .saturating_sub(info[SELECTIVELY_ACKNOWLEDGED] + info[LOST]);
-    let is_full = info[UNSENT_BYTES] > 0 || in_flight >= info[CONGESTION_WINDOW];
+    let is_full = info[UNSENT_BYTES] > 0 || in_flight(info) >= info[CONGESTION_WINDOW];
     is_full && info[MILLIS_SINCE_ACKNOWLEDGEMENT] > MOVING_MILLIS_MAX
 }
 
 #[cfg(target_os = "linux")]
 fn info_of(socket: RawFd) -> Option<Info> {
-    let (mut info, mut length) = ([0; _], size_of::<Info>() as libc::socklen_t);
+    // An older kernel leaves the peer's window as it is here: without a limit.
+    let (mut info, mut length) = ([u32::MAX; _], size_of::<Info>() as libc::socklen_t);
     // SAFETY: the kernel writes at most `length` bytes, and any bytes are valid words.
     let result = unsafe {
         let place = std::ptr::from_mut::<Info>(&mut info).cast();
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length)
     };
-    (result == 0 && length as usize == size_of::<Info>()).then_some(info)
+    (result == 0 && length as usize > UNSENT_BYTES * size_of::<u32>()).then_some(info)
+}
+
+#[cfg(target_os = "linux")]
+fn held_bytes(socket: RawFd) -> Option<u32> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int`.
+    let result = unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
+    (result == 0).then_some(bytes as u32)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn held_bytes(_: RawFd) -> Option<u32> {
+    None
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -66,6 +112,20 @@ fn info_of(_: RawFd) -> Option<Info> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_room_is_what_both_windows_surely_let_out() {
+        let mut info = [0; _];
+        (info[SEGMENT_BYTES], info[CONGESTION_WINDOW], info[RECEIVE_WINDOW]) = (1000, 30, u32::MAX);
+        assert_eq!(shown_room(&info, 0), 20_000);
+        (info[UNACKNOWLEDGED], info[UNSENT_BYTES]) = (29, 300);
+        assert_eq!(shown_room(&info, 3200), 700);
+        info[RECEIVE_WINDOW] = 3800;
+        assert_eq!(shown_room(&info, 3200), 0);
+        (info[UNACKNOWLEDGED], info[UNSENT_BYTES], info[RECEIVE_WINDOW]) = (0, 0, u32::MAX);
+        info[MILLIS_SINCE_SENDING] = 1000;
+        assert_eq!(shown_room(&info, 0), 6000);
+    }
 
     #[test]
     fn a_connection_is_stuck_once_tcp_has_timed_out_and_not_while_it_is_only_slow() {

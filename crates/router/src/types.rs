@@ -170,7 +170,7 @@ pub enum Output {
     Connect(ServerId, Port),
     /// Drop a connection, or the attempt to open it, and report nothing more of it.
     Close(ServerId, Port),
-    /// Write to an open data connection now, or else report `handle_unsent`.
+    /// Write to an open data connection now, or else report `handle_unsent` or `handle_held`.
     Request(ServerId, Request),
     /// Write to an open peer connection.
     Control(ServerId, Control),

@@ -14,7 +14,7 @@ mod search;
 mod waits;
 
 use huddle_wire::data::Reply;
-use huddle_wire::{RequestId, Time};
+use huddle_wire::{RequestId, ServerId, Time};
 
 pub(crate) use batch::Batch;
 pub(crate) use listing::Listing;
@@ -70,6 +70,11 @@ impl Operation {
     pub fn end_by(&mut self, deadline: Time) {
         let search = self.search();
         search.deadline = search.deadline.min(deadline);
+    }
+
+    /// Takes a request to `server` out of its fan-out, or puts it back.
+    pub fn set_counted(&mut self, server: ServerId, counts: bool) {
+        if counts { self.search().recount(server) } else { self.search().uncount(server) }
     }
 
     fn search(&mut self) -> &mut search::Search {

@@ -287,6 +287,11 @@ impl Search {
         }
     }
 
+    /// One that had been taken out of the count leaves after all.
+    pub fn recount(&mut self, server: ServerId) {
+        self.contacted.push(server);
+    }
+
     pub fn take_servers(&mut self) -> Vec<ServerId> {
         self.contacted.sort_unstable();
         self.contacted.dedup();

@@ -44,6 +44,27 @@ impl Router {
         self.fail(now, id, Failure::Unsent);
     }
 
+    /// A request has to wait for its connection. It doesn't count in fan-out until [`Self::release`].
+    pub fn handle_held(&mut self, id: RequestId) {
+        if let Some(sent) = self.shared.in_flight.get(id)
+            && let Some(operation) = self.operations.get_mut(&sent.ticket)
+        {
+            operation.set_counted(sent.server, false);
+        }
+    }
+
+    /// Says whether a held request is still wanted. If so, write it now, or else report it as unsent.
+    pub fn release(&mut self, now: Time, id: RequestId) -> bool {
+        let Some(sent) = self.shared.in_flight.get(id) else { return false };
+        match self.operations.get_mut(&sent.ticket) {
+            Some(operation) => operation.set_counted(sent.server, true),
+            // Its query has reported its fan-out.
+            None if sent.is_read() => return self.take_in_flight(now, id, false).is_none(),
+            None => {}
+        }
+        true
+    }
+
     /// The data connection to `server` has lost one packet several times over.
     pub fn handle_lost_packets(&mut self, now: Time, server: ServerId) {
         if self.shared.format_version().is_at_least_0_5() {

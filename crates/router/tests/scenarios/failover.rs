@@ -172,3 +172,18 @@ fn a_query_names_the_server_that_it_waited_for_longest() {
     cluster.put(&set, Some(CELL));
     assert_eq!(cluster.read(&set).waits.rounds, 2);
 }
+
+#[test]
+fn a_request_that_waits_for_its_connection_counts_only_if_it_leaves_before_its_query_ends() {
+    for leaves in [false, true] {
+        let (mut cluster, set) = busy(Reads::AnyReplica);
+        cluster.requests.clear();
+        let ticket = cluster.begin_read(&set, Want::Values);
+        let (server, id) = (cluster.requests[0].0, cluster.requests[0].1.id);
+        cluster.paused.insert(server);
+        cluster.router.handle_held(id);
+        assert!(!leaves || cluster.router.release(cluster.now, id));
+        assert_eq!(cluster.end_read(ticket).servers.contains(&server), leaves);
+        assert!(leaves || !cluster.router.release(cluster.now, id), "it left uncounted");
+    }
+}
