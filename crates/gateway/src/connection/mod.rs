@@ -31,8 +31,8 @@ use crate::gateway::Worker;
 use crate::memory_budget::Reservation;
 use crate::observe::{Activity, Record};
 use crate::pacing::Pacing;
-use crate::queue::Queue;
-use crate::resp::Outbox;
+use crate::queue::{Queue, held_bytes_of};
+use crate::resp::{Command, Outbox};
 use crate::session::Session;
 use crate::setbacks::Setbacks;
 use crate::step::Step;
@@ -100,6 +100,8 @@ struct Connection<'a, S> {
     session: Session<'a>,
     activity: Activity<'a>,
     input: Input,
+    /// The next command, if it has been parsed and waits for the turnstile.
+    deferred: Option<Command>,
     queue: Queue,
     pacing: Pacing,
     /// Whether the last chunk found no room for its values beside the replies still unsent.
@@ -130,6 +132,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             session,
             activity: Activity::new(worker),
             input: Input::new(record.id),
+            deferred: None,
             queue: Queue::default(),
             pacing: Pacing::default(),
             lacks_room: false,
@@ -191,16 +194,22 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     /// first case.
     async fn run_chunks(&mut self) -> io::Result<bool> {
         while self.may_run_chunk() {
-            if self.queue.is_empty() && self.worker.turnstile().applies_to(self.input.bytes.len()) {
+            let has_turn = self.queue.is_empty()
+                && (self.deferred.is_some()
+                    || self.worker.turnstile().applies_to(self.input.bytes.len()));
+            if has_turn {
                 if !self.reservation.set(self.held_bytes()) {
                     Box::pin(self.close_for_memory()).await?;
                     return Err(io::ErrorKind::OutOfMemory.into());
                 }
                 Box::pin(self.worker.turnstile().pass()).await;
             }
-            self.parse_ahead();
+            self.parse_ahead(has_turn);
             self.pass_setbacks();
             if self.queue.is_empty() {
+                if self.deferred.is_some() && !self.session.has_ended() {
+                    continue;
+                }
                 self.note_caught_up();
                 return Ok(true);
             }
@@ -260,13 +269,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
         while self.queue.iter().next_back().is_some_and(Step::is_pipelined_read)
             && !(self.input.has_ended || self.session.has_ended())
+            && self.deferred.is_none()
             && !self.queue.is_full(self.queue_room())
             && self.input.bytes.len() < INPUT_BYTES_USUAL
             && let Some(until) = self.pacing.wait_until(!self.input.bytes.is_empty())
             && let Ok(read) = timeout_at(until, poll_fn(|context| self.poll_read(context))).await
         {
             read?;
-            self.parse_ahead();
+            self.parse_ahead(false);
         }
         Ok(())
     }
@@ -287,7 +297,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     /// Lets go of the buffers that it doesn't need.
     fn shrink(&mut self) {
         // Steps are views of the input's buffer, and keep all of it.
-        if self.queue.is_empty() {
+        if self.queue.is_empty() && self.deferred.is_none() {
             self.input.shrink();
             if self.input.bytes.is_empty() && self.worker.gateway.memory.is_crowded() {
                 self.queue.shrink();
@@ -299,7 +309,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     fn held_bytes(&self) -> usize {
         let has_tls = self.worker.gateway.args.tls_certificate.is_some();
         let tls_bytes = if has_tls && !self.is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 };
-        let commands_bytes = self.session.held_bytes() + self.queue.held_bytes();
+        let deferred_bytes = self.deferred.as_ref().map_or(0, |it| held_bytes_of(&it.arguments));
+        let commands_bytes = self.session.held_bytes() + deferred_bytes + self.queue.held_bytes();
         self.input.held_bytes()
             + commands_bytes
             + tls_bytes
@@ -380,7 +391,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
 
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
-        (self.input, self.queue) = Default::default();
+        (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
         self.reservation.set(0);
         let linger = async {

@@ -44,23 +44,35 @@ impl<S> Connection<'_, S> {
         }
     }
 
-    /// Turns the whole commands in the input into steps, for as long as the queue has room.
-    pub(super) fn parse_ahead(&mut self) {
+    /// Turns the whole commands in the input into steps, for as long as the queue has room. A command
+    /// with a long answer is deferred, unless the connection `has_turn` from the turnstile.
+    pub(super) fn parse_ahead(&mut self, mut has_turn: bool) {
         let (was_logged_in, room) = (!self.session.is_unauthenticated(), self.queue_room());
         let (mut commands, mut reads) = (0, 0);
         while !self.session.has_ended()
             && !self.session.awaits_transaction()
             && !self.queue.is_full(room)
         {
-            self.queue.set_position(self.input.position());
-            if self.refuse_unparsed() {
-                commands += 1;
-                continue;
-            }
-            match self.input.parse(self.session.limits()) {
+            let parsed = if let Some(command) = self.deferred.take() {
+                Ok(Some(command))
+            } else {
+                self.queue.set_position(self.input.position());
+                if self.refuse_unparsed() {
+                    commands += 1;
+                    continue;
+                }
+                self.input.parse(self.session.limits())
+            };
+            match parsed {
                 Ok(None) => break,
                 Ok(Some(Command { name: None, .. })) => {}
                 Ok(Some(Command { name: Some(name), arguments })) => {
+                    if self.session.answers_at_length(&name, &arguments)
+                        && !std::mem::take(&mut has_turn)
+                    {
+                        self.deferred = Some(Command { name: Some(name), arguments });
+                        break;
+                    }
                     commands += 1;
                     self.worker.turnstile().note_command(arguments.len());
                     self.activity.note_command(&self.session, &name, &arguments);

@@ -1,8 +1,8 @@
-//! Lets a thread's other connections run between any two that have much to parse.
+//! Lets a thread's other connections run between any two that have much to parse, or a long answer to make.
 //!
 //! A wide command takes milliseconds to parse. If it is then refused, nothing slows its sender down, and
 //! hundreds of those in a row would keep everybody else waiting for seconds. Ordinary pipelines wait
-//! here only while such commands are about.
+//! here only while such commands are about. A command with a long answer, such as `COMMAND`, always does.
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -82,9 +82,26 @@ mod tests {
         assert_ping_waits_for_few(&format!("ECHO{}\r\n", " k".repeat(30_000))).await;
     }
 
-    // Expected to fail: bug 107.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it waited for 40 clients")]
+    async fn nor_does_one_whose_short_commands_have_long_replies() {
+        assert_ping_waits_for_few("CLIENT LIST\r\n").await;
+        assert_ping_waits_for_few(&"COMMAND\r\n".repeat(5)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn commands_that_wait_for_a_turn_keep_their_places_even_if_the_input_ends() {
+        let mut client =
+            connect(&Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 });
+        let input =
+            "ECHO a\r\nCOMMAND DOCS\r\nMULTI\r\nCOMMAND DOCS\r\nEXEC\r\nECHO b\r\nCOMMAND DOCS\r\n";
+        client.write_all(input.as_bytes()).await.unwrap();
+        client.shutdown().await.unwrap();
+        let mut replies = String::new();
+        client.read_to_string(&mut replies).await.unwrap();
+        assert_eq!(replies.replace("\r\n", " "), "$1 a *0 +OK +QUEUED *1 *0 $1 b *0 ");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn nor_does_one_whose_short_transactions_have_long_replies() {
         assert_ping_waits_for_few(&format!("MULTI\r\n{}EXEC\r\n", "COMMAND\r\n".repeat(50))).await;
     }

@@ -160,6 +160,17 @@ impl Session<'_> {
         Ok((steps, last, held_bytes))
     }
 
+    /// Whether this command, if it came next, would take far longer to answer than to send.
+    pub fn answers_at_length(&self, name: &[u8], arguments: &[Bytes]) -> bool {
+        match &self.queued {
+            None => !self.is_unauthenticated() && has_long_answer(name, arguments),
+            Some(Queued::Commands { commands, .. }) if is(name, "exec") => {
+                commands.iter().any(|(spec, words)| has_long_answer(spec.name.as_bytes(), words))
+            }
+            Some(_) => false,
+        }
+    }
+
     /// Whether the meaning of its next command depends on how its last `EXEC` ends.
     pub fn awaits_transaction(&self) -> bool {
         self.tentative.is_some()
@@ -179,6 +190,15 @@ impl Session<'_> {
     fn settings(&self) -> impl PartialEq {
         (self.database, self.protocol, self.right, &self.name, &self.library)
     }
+}
+
+/// These make a long answer in the gateway. Any other waits for a cell, or makes one that is short.
+fn has_long_answer(name: &[u8], arguments: &[Bytes]) -> bool {
+    let has_verb =
+        |verbs: &[&str]| arguments.first().is_some_and(|it| verbs.iter().any(|verb| is(it, verb)));
+    ["command", "info", "slowlog", "huddle.status", "huddle.cluster"].iter().any(|it| is(name, it))
+        || is(name, "client") && has_verb(&["list", "kill"])
+        || is(name, "config") && has_verb(&["get"])
 }
 
 fn aborted(reason: Refusal) -> Refusal {
