@@ -1,6 +1,6 @@
 # 107. Commands that are costly to parse keep a gateway's other clients waiting for seconds
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** 800 clients sent inline commands of 32,000 words, and another's `PING` waited: 5.3 s on 0.4 with an `ECHO`, which is refused, and 7 s with a `DEL` once [bug 46](46-gateway-memory.md) was fixed. The machine was busy.
 
@@ -8,9 +8,10 @@
 
 **Fix.** For a second after a thread has parsed a command of 2,048 arguments, its connections with 16 KiB of input pass a turnstile, one at a time. All others run between any two of them. The `PING` then waited 0.14 s at most.
 
-**Test.** `a_crowd_with_wide_commands_keeps_nobody_waiting`, in `crates/gateway/src/connection/turnstile.rs`.
+Short commands can be costly too: 200 clients each sent a transaction of 1,500 `COMMAND`s, and a `PING` waited 5.2 s. So a command whose long answer the gateway makes itself always passes the turnstile
+before it is interpreted, and so does an `EXEC` that has one (`has_long_answer` in `crates/gateway/src/session/transaction.rs`).
 
-**Cost.** Beside such commands, long pipelines and large values wait in the same line, and get less of a busy thread than short commands.
+**Test.** Those in `crates/gateway/src/connection/turnstile.rs`.
 
-**What is left.** Short commands can be costly too. 200 clients each sent a transaction of 1,500 `COMMAND`s, and a `PING` waited 5.2 s. `nor_does_one_whose_short_transactions_have_long_replies` is expected to fail.
-A lower limit on the input would put ordinary pipelines behind a flood. Such an `EXEC` would have to be interpreted in parts, which wasn't tried.
+**Cost.** Beside wide commands, long pipelines and large values wait in the same line, and get less of a busy thread than short commands.
+`COMMAND`, `INFO`, `SLOWLOG`, `CONFIG GET`, `CLIENT LIST`, `CLIENT KILL` and the status wait behind a flood of their kind, and each begins a new chunk of its pipeline.

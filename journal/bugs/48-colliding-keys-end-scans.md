@@ -22,8 +22,14 @@ Each step of a `SCAN` through such keys lists all of them, so if it takes many s
 A step of `SCAN` returns a whole crowd if that takes at most 128 MiB, and the gateway has the room. If not, its cursor is negative.
 A client that reads cursors as unsigned numbers, as go-redis and redis-rs do, can't go on from that one.
 
-**What is left.** An old gateway's request can't name a key, and it takes every page for all keys of its cursors. So any page that fits in a frame would make it
-miss keys, and it gets an error. `a_router_that_asks_as_before_0_5_lists_a_crowd_that_fits_in_no_frame` is expected to fail.
+**What is left.** An old gateway gets an error for a crowd that fits in no frame. `a_router_that_asks_as_before_0_5_lists_a_crowd_that_fits_in_no_frame` is expected to fail.
+
+For backups and `FLUSHALL`, no server can mend that. A backup's request names only a cursor. It takes a page only if that ends beyond the cursor, and keeps only keys from that cursor on. So one frame is all that it
+can get of a cursor, or else it asks again, in the same words whichever key it has reached: a server can't tell a backup that needs the second part from one that has just begun. Any page would make one of them miss keys.
+`FLUSHALL` sends the very same request, so it must get the same error.
+
+An old `SCAN` or `FLUSHDB` doesn't check a page's keys, so the pages of the following cursors could carry the rest of a crowd. That isn't built. The next request may go to another home, to a leader of an earlier release,
+or come after the crowd has shrunk, and each would then leave keys out without an error. Upgrading the gateway ends the error.
 
 `HUDDLE.DUMP`'s third element is no longer a plain key. A backup whose gateway is upgraded just when a page has ended among the keys of one cursor fails, and must be begun again.
 

@@ -28,7 +28,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [20](20-coroutine-hides-a-limit.md) | A coroutine hides a passed limit, so half a script is saved | fixed |
 | [21](21-fetch-counts-too-few.md) | `HUDDLE.FETCH` reports too few servers | fixed |
 | [22](22-last-adds-up-queries.md) | `HUDDLE.LAST` adds up separate queries | fixed |
-| [23](23-count-beside-a-cut-link.md) | Beside a cut link, a query reports servers that were sent nothing | **fixed in part** |
+| [23](23-count-beside-a-cut-link.md) | Beside a cut link, a query reports servers that were sent nothing | fixed |
 | [24](24-what-a-script-lacks-is-not-counted.md) | What a script lacks is neither logged nor counted | fixed |
 | [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | fixed |
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
@@ -112,7 +112,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [104](104-old-time-of-day-after-a-freeze.md) | The first write after a freeze gets the time of day from before it | fixed |
 | [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | **fixed in part** |
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
-| [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | **fixed in part** |
+| [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
 | [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
