@@ -160,14 +160,13 @@ impl Session<'_> {
         Ok((steps, last, held_bytes))
     }
 
-    /// Whether this command, if it came next, would take far longer to answer than to send.
+    /// Whether this command, if it came next, would take far longer to answer than to send, now or at `EXEC`.
     pub fn answers_at_length(&self, name: &[u8], arguments: &[Bytes]) -> bool {
         match &self.queued {
-            None => !self.is_unauthenticated() && has_long_answer(name, arguments),
             Some(Queued::Commands { commands, .. }) if is(name, "exec") => {
                 commands.iter().any(|(spec, words)| has_long_answer(spec.name.as_bytes(), words))
             }
-            Some(_) => false,
+            _ => !self.is_unauthenticated() && has_long_answer(name, arguments),
         }
     }
 
