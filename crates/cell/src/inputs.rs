@@ -160,6 +160,16 @@ impl Cell {
         }
     }
 
+    /// If a router has complained of this leader, asks `are_lost` whether the network is losing its replies.
+    pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {
+        if let Some(recipient) = self.reachability.take_unexplained(now)
+            && are_lost()
+        {
+            let me = self.context.config.me;
+            self.reachability.handle_complaint(now, &mut self.context, recipient, me, LosesPackets);
+        }
+    }
+
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.feed.unsubscribe(connection);

@@ -4,6 +4,7 @@
 //! gets no answer tells any replica, which passes that on to the leader. The router may be the one
 //! at fault, and a new leader starts with an empty ledger, so the leader asks for more evidence
 //! while other routers still reach it. Lost packets are such evidence, since being busy loses none.
+//! The router's kernel sees lost requests, and the leader's own sees lost replies.
 //! It also limits how often it hands over.
 //!
 //! No answer depends on this module: a wrong decision costs one change of leader.
@@ -33,6 +34,11 @@ const ONE_ROUTER_INTERVAL: Duration = Duration::from_secs(30);
 const SLOW_ENTRY: Duration = ISOLATED_AFTER;
 /// A leader that hasn't advanced for this long was held up. Derived: two pings.
 const HELD_UP_AFTER: Duration = Duration::from_millis(200);
+/// After a silence this long, the leader asks whether its replies are lost. Derived: as a router does for its
+/// requests.
+const LOSSY_SILENCE: Duration = Duration::from_millis(800);
+/// It asks at most this often. Derived: as often as one router complains.
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a router says of a leader.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +52,9 @@ pub(crate) struct Reachability {
     request_at: Time,
     advanced_at: Time,
     handed_over_at: Option<Time>,
+    /// Who last passed on a complaint that lost replies would explain, until that has been checked.
+    unexplained: Option<ServerId>,
+    losses_checked_at: Time,
     /// An entry that is not yet applied, and when it was first seen.
     timed_entry: Option<(u64, Time)>,
     /// Until then, a silence may be due to a slow entry or a long turn.
@@ -129,7 +138,17 @@ impl Reachability {
             probe::hit("cell: a leader that a router can't reach hands over");
             self.handed_over_at = Some(now);
             context.replica.transfer_leadership(now, recipient);
+        } else if matches!(complaint, Complaint::SilentFor(it) if it >= LOSSY_SILENCE) {
+            self.unexplained = Some(recipient);
         }
+    }
+
+    /// The recipient of a complaint for which to ask now whether replies are being lost.
+    pub fn take_unexplained(&mut self, now: Time) -> Option<ServerId> {
+        let is_due = now - self.losses_checked_at >= LOSS_CHECK_INTERVAL;
+        let recipient = self.unexplained.take_if(|_| is_due)?;
+        self.losses_checked_at = now;
+        Some(recipient)
     }
 }
 

@@ -13,7 +13,7 @@ use huddle_wire::limits::FRAME_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
-use crate::{Error, tcp_state};
+use crate::{Error, LossProbe, tcp_state};
 
 /// The least room offered to one read. Guessed.
 const READ_BYTES_MIN: usize = 4 << 10;
@@ -203,7 +203,7 @@ pub struct FrameWriter {
     outbox: SendBuffer,
     /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
     fails_cleanly: bool,
-    /// The socket under `stream`, which keeps it open, if this end dialled.
+    /// The socket under `stream`, which keeps it open.
     pub(crate) socket: Option<RawFd>,
 }
 
@@ -224,7 +224,7 @@ impl FrameWriter {
     }
 
     /// Whether TCP would hold a new frame back, since the other end has fallen silent. It takes a
-    /// system call, and only the end that dialled can tell.
+    /// system call.
     pub fn is_stuck(&self) -> bool {
         self.socket.is_some_and(tcp_state::is_stuck)
     }
@@ -236,9 +236,14 @@ impl FrameWriter {
         room.map_or(usize::MAX, |bytes| bytes - bytes / TLS_OVERHEAD_DIVISOR)
     }
 
-    /// Whether the network, and not the other process, is why nothing arrives. The same limits hold.
+    /// Whether the network, and not the other process, is why nothing arrives.
     pub fn is_losing_packets(&self) -> bool {
         self.socket.is_some_and(tcp_state::is_losing_packets)
+    }
+
+    /// The same question, for whoever doesn't have the connection.
+    pub fn loss_probe(&self) -> Option<LossProbe> {
+        self.socket.map(LossProbe)
     }
 
     /// Copies the values that are still queued, and lets go of the originals.

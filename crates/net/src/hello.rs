@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -127,6 +127,7 @@ pub async fn accept(
     // Under TLS it has shown a member's certificate.
     drop(stranger);
     tune(&stream)?;
+    let descriptor = stream.as_fd().as_raw_fd();
     let mut connection = match stream {
         Stream::Plain(socket) => Connection::plain(TcpStream::from_std(socket)?),
         Stream::Tls(stream) => {
@@ -134,6 +135,7 @@ pub async fn accept(
             Connection::new(reader, writer)
         }
     };
+    connection.writer.socket = Some(descriptor);
     let handshake = async {
         let verdict = match receive_greeting(&mut connection.reader).await {
             Ok(hello) => screen(&hello).and_then(|()| admit(&hello, me, port)).map(|()| hello),

@@ -64,6 +64,18 @@ pub(crate) fn is_losing_packets(socket: RawFd) -> bool {
     info_of(socket).is_some_and(|info| shows_losses(&info))
 }
 
+/// Asks about a connection's losses from any thread. Drop it with that connection, since its socket's
+/// number is then used again.
+#[derive(Debug)]
+pub struct LossProbe(pub(crate) RawFd);
+
+impl LossProbe {
+    /// Whether the other machine has acknowledged none of several tries at one packet.
+    pub fn is_losing_packets(&self) -> bool {
+        is_losing_packets(self.0)
+    }
+}
+
 fn shows_losses(info: &Info) -> bool {
     let [_, _, timeouts_in_a_row, _probes_of_a_full_window] = info[STATES].to_ne_bytes();
     timeouts_in_a_row >= TIMEOUTS_IN_A_ROW_MIN

@@ -16,6 +16,8 @@ const DOUBLINGS_MAX: u32 = 4;
 const OWN_SYNC_PINGS_MAX: u32 = 10;
 /// How many times in one ping interval a new group's first seat campaigns. Guessed.
 const FIRST_CAMPAIGNS_PER_PING: u32 = 4;
+/// Guessed: a ping that TCP delivers late, the promise that follows it, and two elections.
+const YIELDED_LEASES: u32 = 4;
 
 pub(crate) struct ElectionTimer {
     timing: Timing,
@@ -41,6 +43,11 @@ impl ElectionTimer {
     /// Waits until a promise made now has run out.
     pub fn wait_one_lease(&mut self, now: Time, random: &mut SmallRng) {
         self.wait(now, stretched(self.timing.lease), random);
+    }
+
+    /// For a former leader whose own link may be bad. It has the longest log, and would often win again.
+    pub fn let_others_go_first(&mut self, now: Time, random: &mut SmallRng) {
+        self.wait(now, self.timing.lease * YIELDED_LEASES, random);
     }
 
     pub fn wait_one_ping(&mut self, now: Time, random: &mut SmallRng) {

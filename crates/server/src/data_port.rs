@@ -115,7 +115,7 @@ impl<A: RequestHandler> DataPort<A> {
     /// Serves one connection until it ends.
     pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection, hello: Hello) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let id = self.handler.borrow_mut().inbound().add(writer, task);
+        let id = self.handler.borrow_mut().inbound().add_data(writer, task);
         if !hello.versions.supported.newest.is_at_least_0_5() {
             self.handler.borrow_mut().handle_old_router(id);
         }

@@ -166,6 +166,7 @@ impl Server {
             self.node.handle_served(now, served);
         }
         self.node.set_wall_clock(clock::wall_clock());
+        self.node.check_replies(now, || self.inbound.totals.loses_replies());
         self.node.advance(now);
         if let Some(version) = self.node.unsupported_version() {
             tracing::error!(%version, "stopping: the cluster's format version needs a newer release");

@@ -10,12 +10,12 @@
 //! The values of one read share a buffer. Those that a socket doesn't take at once are copied, so
 //! that no client keeps more memory than it is charged for.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
-use huddle_net::FrameWriter;
+use huddle_net::{FrameWriter, LossProbe};
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -63,6 +63,19 @@ pub struct Totals {
     pub fetches: AtomicU64,
     /// The threads that have had clients.
     threads: AtomicUsize,
+    /// One for each connection to the data port.
+    loss_probes: Mutex<FxHashMap<ConnectionId, LossProbe>>,
+}
+
+impl Totals {
+    /// Whether replies to some router are being lost. It takes a system call for each connection.
+    pub fn loses_replies(&self) -> bool {
+        self.loss_probes().values().any(LossProbe::is_losing_packets)
+    }
+
+    fn loss_probes(&self) -> MutexGuard<'_, FxHashMap<ConnectionId, LossProbe>> {
+        self.loss_probes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// The open connections of one thread.
@@ -101,9 +114,18 @@ impl Inbound {
         id
     }
 
+    /// The same for a connection to the data port.
+    pub fn add_data(&mut self, writer: FrameWriter, task: Waker) -> ConnectionId {
+        let probe = writer.loss_probe();
+        let id = self.add(writer, task);
+        self.totals.loss_probes().extend(probe.map(|probe| (id, probe)));
+        id
+    }
+
     /// Drops a connection's queue, and wakes its task so that it ends.
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(connection) = self.open.remove(&id) {
+            self.totals.loss_probes().remove(&id);
             self.totals.connections.fetch_sub(1, Relaxed);
             self.note_held(connection.held_bytes(), 0);
             connection.task.wake();

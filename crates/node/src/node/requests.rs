@@ -79,6 +79,14 @@ impl Node {
         self.cell_mut()?.poll_fetch()
     }
 
+    /// Call it before advancing. If a router has complained of this leader, it asks `are_lost` whether the
+    /// network is losing replies on the data port.
+    pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {
+        if let Some(cell) = self.cell_mut() {
+            cell.check_replies(now, are_lost);
+        }
+    }
+
     /// The next server whose data port the coordinator wants called. Every call must get its result.
     pub fn poll_data_port_call(&mut self) -> Option<ServerEntry> {
         self.replicas.coordinator.as_mut()?.poll_data_port_call()

@@ -59,9 +59,7 @@ fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reac
     lose_one_routers_packets(true);
 }
 
-// Expected to fail: bug 74. Only the leader's kernel sees that replies are lost.
 #[test]
-#[should_panic(expected = "it still leads")]
 fn and_so_does_one_whose_replies_are_lost() {
     lose_one_routers_packets(false);
 }
@@ -114,6 +112,7 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
         if does_router_see_it {
             shop.router().handle_lost_packets(now, ServerId(leader));
         }
+        shop.node(leader).check_replies(now, || !does_router_see_it);
         shop.step();
         assert!(now - began < seconds(2), "it still leads");
     }

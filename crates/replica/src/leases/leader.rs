@@ -14,6 +14,8 @@ use crate::{Seat, Timing};
 
 /// Derived: one lease for its grants to run out, and one for its last proposals to be applied.
 const HANDOVER_LEASES_MAX: u32 = 2;
+/// Guessed: one lease until a leader finds itself unheard, and two for what TCP had to send again.
+const RECENT_LEASES: u32 = 3;
 
 pub(crate) struct LeaderLeases {
     timing: Timing,
@@ -143,6 +145,14 @@ impl LeaderLeases {
     /// never elect another.
     pub fn is_unheard(&self, now: Time) -> bool {
         self.unanswered_since.is_some_and(|since| now >= since + self.timing.lease)
+    }
+
+    /// Whether both followers have answered so lately that they are probably running.
+    pub fn has_heard_both_lately(&self, now: Time) -> bool {
+        let is_recent = |it: &&Follower| {
+            it.answered > Time::ZERO && now < it.answered + self.timing.lease * RECENT_LEASES
+        };
+        self.followers.iter().filter(is_recent).count() == 2
     }
 
     /// Forgets a seat's incarnation, but goes on honouring its lease.

@@ -80,7 +80,12 @@ impl Replica {
         leases.note_table(now, table_is_full, self.table.strides());
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
-            return self.step_down(0);
+            let others_can_elect = leases.has_heard_both_lately(now);
+            self.step_down(0);
+            if others_can_elect {
+                self.election_timer.let_others_go_first(now, &mut self.random);
+            }
+            return;
         }
         // Followers whose reads are slow too have given their leases up by then.
         let reads_hang = read_is_late && leases.are_followers_sound(now);

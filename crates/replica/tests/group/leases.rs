@@ -175,3 +175,19 @@ fn a_follower_that_has_resigned_holds_up_no_write() {
     let write = group.propose(0).unwrap();
     assert!(group.wait_until("it is applied", |group| group.checker.is_applied(write)) <= 10);
 }
+
+#[test]
+fn a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves() {
+    let mut group = Group::started();
+    let leader = group.leader().unwrap();
+    let [one, other] = [1, 2].map(|it| (leader + it) % 3);
+    group.write(5);
+    group.isolate(leader);
+    // As if its late pings kept them from voting.
+    group.cut(one, other);
+    group.propose(leader).unwrap();
+    group.run(1000);
+    group.cuts.retain(|&(from, to)| from != leader && to != leader);
+    group.wait_until("one leads", |group| group.leader().is_some());
+    assert_ne!(group.leader(), Some(leader));
+}
