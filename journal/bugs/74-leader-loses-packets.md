@@ -9,13 +9,18 @@
 **Fix.** A router asks the kernel why a leader is silent. If TCP has timed out twice in a row on one packet, and the silence has lasted 0.8 s, it reports lost packets.
 The leader then hands over at once, even if its entries are slow. A process that is only busy loses no packets, so load alone still needs the 2 s.
 
-What is left: with 35% of a leader's packets lost both ways, writes still stopped for over 2 s in 2 of 12 trials on a busy machine (3.1 and 3.4 s). Those weren't traced.
-One gap is known: if only a reply is lost, the router's kernel shows nothing, and the wait is as before. The leader could ask its own kernel about its data connections. That isn't built.
+If only replies are lost, the router's kernel shows nothing. So after a complaint of 0.8 s the leader asks its own, about every connection to its data port. That stall went from 2.6 s to 1.5 s.
 
-**Test.** `a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it`, in `crates/node/tests/cluster/stalls.rs`. The one after it shows that gap, and is expected to fail.
+A leader that steps down because neither follower answers has the longest log, and could win again over the same bad link. If both had answered shortly before, it now lets them go first for four leases.
+
+**What is left.** With 35% of a leader's packets lost both ways, writes still stopped for over 2 s in a third of the trials, on a very busy machine.
+
+**Test.** `a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it` and the one after it, in `crates/node/tests/cluster/stalls.rs`.
+`a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves`, in `crates/replica/tests/group/leases.rs`.
 
 **Cost.** Version 7 has two more messages. A gateway whose own link fails for 0.8 s can change a leader, where it took 2 s; a server still hands over for that at most every 30 s.
-Only a router on Linux can tell, and only once an upgrade is complete. Otherwise the wait is as before.
+Only Linux can tell, and a router only once an upgrade is complete. Otherwise the wait is as before.
+A complaint doesn't name its connection, so another gateway's loss may count for it. If both followers fall silent, and only one returns with a shorter log, the cell waits up to 1.8 s longer.
 
 **Review.** A review read the fix, and reran the case. A report needs two timeouts of TCP and a silence of 0.8 s, so a full window or a slow entry makes none. One gateway on a lossy or
 overfilled link can change a healthy cell's leader, as it could before: each server hands over once in 30 s, or once in 3 s if no other router reaches it.

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     has_proposed: bool,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
+    /// The connections that have many replies unsent.
+    pub backed_up_routers: Vec<ConnectionId>,
 }
 
 impl Context {
@@ -61,6 +63,7 @@ impl Context {
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,
+            backed_up_routers: Vec::new(),
             config,
             replica,
             map,

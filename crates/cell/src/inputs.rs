@@ -160,6 +160,11 @@ impl Cell {
         }
     }
 
+    /// These connections have many replies unsent. Until the next call, none of their writes enters the log.
+    pub fn set_backed_up_routers(&mut self, connections: Vec<ConnectionId>) {
+        self.context.backed_up_routers = connections;
+    }
+
     /// If a router has complained of this leader, asks `are_lost` whether the network is losing its replies.
     pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {
         if let Some(recipient) = self.reachability.take_unexplained(now)

@@ -180,6 +180,11 @@ impl Writing<'_> {
             probe::hit("cell: a write had been fenced");
             return self.send_back(requester, &writes);
         }
+        // Its results may be large, and could no longer be refused.
+        if !writes.is_empty() && self.context.backed_up_routers.contains(&requester.connection) {
+            probe::hit("cell: a write was refused because its router's replies are backed up");
+            return self.context.refuse(requester, Refusal::Overloaded);
+        }
         let room_bytes = match self.context.may_grow(now) {
             true => room_bytes(self.context.capacity_bytes(), None),
             false => 0,

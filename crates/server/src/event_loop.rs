@@ -166,6 +166,7 @@ impl Server {
             self.node.handle_served(now, served);
         }
         self.node.set_wall_clock(clock::wall_clock());
+        self.node.set_backed_up_routers(self.inbound.totals.unsent.backed_up());
         self.node.check_replies(now, || self.inbound.totals.loses_replies());
         self.node.advance(now);
         if let Some(version) = self.node.unsupported_version() {

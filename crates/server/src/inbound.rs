@@ -21,6 +21,8 @@ use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use rustc_hash::FxHashMap;
 
+use crate::unsent::Unsent;
+
 /// A client with this much unsent isn't read from. Guessed.
 const BACKLOG_BYTES: usize = 2 << 20;
 /// A client with this much unsent has its reads refused, if they were taken earlier. Guessed.
@@ -61,6 +63,8 @@ pub struct Totals {
     pub requests_old: AtomicU64,
     /// How often a read was parked until the disk had answered.
     pub fetches: AtomicU64,
+    /// What each has yet to be sent.
+    pub unsent: Unsent,
     /// The threads that have had clients.
     threads: AtomicUsize,
     /// One for each connection to the data port.
@@ -126,6 +130,7 @@ impl Inbound {
     pub fn remove(&mut self, id: ConnectionId) {
         if let Some(connection) = self.open.remove(&id) {
             self.totals.loss_probes().remove(&id);
+            self.totals.unsent.note(id, connection.writer.queued_bytes(), 0);
             self.totals.connections.fetch_sub(1, Relaxed);
             self.note_held(connection.held_bytes(), 0);
             connection.task.wake();
@@ -162,6 +167,7 @@ impl Inbound {
         }
         connection.writer.push(message);
         let after = connection.writer.queued_bytes();
+        self.totals.unsent.note(id, before, after);
         self.note_held(before, after);
         self.shed();
     }
@@ -199,6 +205,7 @@ impl Inbound {
         if before >= BACKLOG_BYTES && after < BACKLOG_BYTES {
             connection.task.wake_by_ref();
         }
+        self.totals.unsent.note(id, before, after);
         self.note_held(before, after);
         if let Poll::Ready(Err(_)) = flushed {
             self.remove(id);

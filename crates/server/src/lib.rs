@@ -26,6 +26,7 @@ mod readers;
 mod restart;
 mod rivals;
 mod status_log;
+mod unsent;
 mod waits;
 
 use std::io::{self, ErrorKind};

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use crate::data_port::{DataPort, QueueLimit, RequestHandler};
 use crate::inbound::{Inbound, Totals};
 use crate::ports::{AcceptConfig, Handshakes};
+use crate::unsent::result_bytes;
 
 /// So many reads wake the node's thread. Guessed: a wake-up is then a small part of their cost.
 const SERVED_BATCH: usize = 32;
@@ -114,6 +115,7 @@ impl Readers {
     pub fn reply(&self, connection: ConnectionId, reply: Reply) {
         let started = self.started.borrow();
         if let Some(handle) = started.get(Inbound::thread_of(connection).wrapping_sub(1)) {
+            self.shared.totals.unsent.note(connection, 0, result_bytes(&reply));
             _ = handle.inbox.send(ToThread::Reply(connection, reply));
         }
     }
@@ -193,7 +195,11 @@ async fn run(
         let inbound = &mut thread.borrow_mut().inbound;
         for message in std::iter::once(first).chain(std::iter::from_fn(|| inbox.try_recv().ok())) {
             match message {
-                ToThread::Reply(connection, reply) => inbound.push_reply(connection, reply),
+                ToThread::Reply(connection, reply) => {
+                    let bytes = result_bytes(&reply);
+                    inbound.push_reply(connection, reply);
+                    inbound.totals.unsent.note(connection, bytes, 0);
+                }
                 ToThread::AskIfFlushed(answer) => _ = answer.send(inbound.is_flushed()),
             }
         }

@@ -79,6 +79,13 @@ impl Node {
         self.cell_mut()?.poll_fetch()
     }
 
+    /// These connections have many replies unsent. Until the next call, none of their writes enters the log.
+    pub fn set_backed_up_routers(&mut self, connections: Vec<ConnectionId>) {
+        if let Some(cell) = self.cell_mut() {
+            cell.set_backed_up_routers(connections);
+        }
+    }
+
     /// Call it before advancing. If a router has complained of this leader, it asks `are_lost` whether the
     /// network is losing replies on the data port.
     pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {

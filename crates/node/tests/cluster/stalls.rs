@@ -5,7 +5,8 @@ use std::time::Duration;
 use huddle_router::{Change, Port, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::data::{Read, Request, RequestBody, Write};
+use huddle_wire::data::{Read, ReplyBody, Request, RequestBody, Write};
+use huddle_wire::item::{Expiry, Operation};
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
 use crate::harness::Packet;
@@ -268,4 +269,32 @@ fn a_leader_stays_when_the_reads_of_all_three_disks_are_slow() {
     (3..6).for_each(|server| hang_reads(&shop, server));
     shop.try_change(vec![Change::set(key(shop.native_of(CELL)), "write 1")]);
     assert_eq!(shop.status_of(CELL).term, term);
+}
+
+#[test]
+fn writes_that_yield_a_large_item_are_refused_once_their_routers_replies_are_backed_up() {
+    let mut shop = Shop::open(3, 3);
+    shop.try_change(vec![Change::set("large", vec![0; 1_000_000])]);
+    let (began, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
+    let Change { key, edit } = Change::run("large", vec![Operation::GetExpire(Expiry::Keep)]);
+    let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
+    for id in (1..=70).map(RequestId) {
+        let request = Request { id, cell: CellId(0), body: body.clone() };
+        shop.node(leader).handle_request(began, ConnectionId(0), request);
+    }
+    shop.node(leader).set_backed_up_routers(vec![ConnectionId(0)]);
+    let (mut applied, mut refused) = (0, 0);
+    while applied + refused < 70 {
+        assert!(shop.now - began < seconds(2), "{applied} were applied, and {refused} refused");
+        shop.step();
+        for packet in &shop.network {
+            let Packet::Reply(ConnectionId(0), reply) = packet else { continue };
+            *if matches!(reply.body, ReplyBody::Refused(_)) {
+                &mut refused
+            } else {
+                &mut applied
+            } += 1;
+        }
+    }
+    assert!(applied <= 10, "{applied} MB more were queued for it");
 }

@@ -188,6 +188,8 @@ fn a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves() {
     group.propose(leader).unwrap();
     group.run(1000);
     group.cuts.retain(|&(from, to)| from != leader && to != leader);
+    group.run(1000);
+    group.heal();
     group.wait_until("one leads", |group| group.leader().is_some());
     assert_ne!(group.leader(), Some(leader));
 }

@@ -180,7 +180,7 @@ fn a_request_that_waits_for_its_connection_counts_only_if_it_leaves_before_its_q
         cluster.requests.clear();
         let ticket = cluster.begin_read(&set, Want::Values);
         let (server, id) = (cluster.requests[0].0, cluster.requests[0].1.id);
-        cluster.paused.insert(server);
+        cluster.delays.insert(server, millis(500));
         cluster.router.handle_held(id);
         assert!(!leaves || cluster.router.release(cluster.now, id));
         assert_eq!(cluster.end_read(ticket).servers.contains(&server), leaves);

@@ -1,0 +1,14 @@
+# 120. Many writes that yield a large item end as `UNKNOWN`, with no fault
+
+**Fixed.**
+
+**How it showed.** 200 clients each sent `WATCH`, `MULTI`, `GETEX` and `EXEC` on one key of 1 MB. 80 of 3,400 got `UNKNOWN`, and the leader logged that it had cut off a caller.
+
+**Cause.** A server stops reading a connection whose replies are backed up. But hundreds of short writes had been read already, and waited outside the log. Their results can't be refused, and passed the
+64 MiB at which a connection is cut off.
+
+**Fix.** While a connection has 16 MiB unsent, or any while all have 128 MiB, its writes are refused before they enter the log (`crates/server/src/unsent.rs`). Its router sends them again. With 300 clients, none got `UNKNOWN`.
+
+**Test.** `writes_that_yield_a_large_item_are_refused_once_their_routers_replies_are_backed_up`, in `crates/node/tests/cluster/stalls.rs`, and the one in `unsent.rs`.
+
+**Cost.** A lock for each large reply, and for each turn of a server. What a link can't carry within the deadline now ends as `UNAVAILABLE`.
