@@ -10,6 +10,7 @@
 
 Short commands can be costly too: 200 clients each sent a transaction of 1,500 `COMMAND`s, and a `PING` waited 5.2 s. So a command whose long answer the gateway makes itself always passes the turnstile
 before it is interpreted, and so does an `EXEC` that has one (`has_long_answer` in `crates/gateway/src/session/transaction.rs`).
+That `PING` then waited 0.11 s. Beside hundreds of clients that pipelined `COMMAND`, `CLIENT LIST`, `KEYS`, `HELLO`, or reads of a wide hash or of 1 MB, it waited 0.3 s at most.
 
 **Test.** Those in `crates/gateway/src/connection/turnstile.rs`.
 
