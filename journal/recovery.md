@@ -73,7 +73,7 @@ The cell serves nothing until then. A rebuild and write-offs can always end that
 The coordinator *clears* it to serve sooner if it can't have given anything away (`crates/coordinator/src/overrides.rs`). Each item that leaves spends a permit, so the disk must account for all that were ever granted.
 No slot may have changed hands, or have been about to. A coordinator that was itself rebuilt or overridden clears nobody.
 
-The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off.
+The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off. Moves need no pass, so each of their frames names its history, and other cells drop an old one's.
 A later override is numbered above the map's count, so any disk can still be chosen. One that acted on an older map may repeat a number: it is then never reported, and must be given again.
 
 ## Written-off servers that come back

@@ -126,3 +126,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [118](118-copies-of-a-history-left-behind.md) | A gateway that knows of an override still answers from the old history's copies | fixed |
 | [119](119-dropped-sibling-leaves-doubts.md) | A sibling that is dropped after an unknown write blocks its keys for good | fixed |
 | [120](120-large-results-cut-off-a-gateway.md) | Many writes that yield a large item end as `UNKNOWN`, with no fault | fixed |
+| [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |

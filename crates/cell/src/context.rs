@@ -10,6 +10,7 @@ use std::sync::Arc;
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
 
@@ -39,6 +40,8 @@ pub(crate) struct Context {
     pub countersigns: Countersigns,
     /// How many overrides its history had had when its map was last known to be the latest.
     pub overrides_compared: u64,
+    /// The same when it last led. Its term may have risen since it put something in the outbox.
+    pub overrides_as_leader: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -60,6 +63,7 @@ impl Context {
             space: Space::default(),
             countersigns: Countersigns::new(config.seed),
             overrides_compared: 0,
+            overrides_as_leader: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
             load: 0,
@@ -214,8 +218,12 @@ impl Context {
 
     /// Sends the frames that are due, each to the server that is taken to lead its cell.
     pub fn flush_outbox(&mut self, now: Time) {
-        for (cell, messages) in self.outbox.take_due(now) {
+        let override_count = self.overrides_as_leader;
+        for (cell, mut messages) in self.outbox.take_due(now) {
             let Some(to) = self.outbox.leader_of(&self.map, cell) else { continue };
+            if override_count > 0 && self.map.format_version.is_at_least_0_5() {
+                messages.insert(0, MoveMessage::History { override_count });
+            }
             let message =
                 CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
             self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));

@@ -24,7 +24,7 @@ impl Cell {
                 context.replica.handle_message(now, from, message)
             }
             (CellMessage::Move { from: cell, sender, messages }, Some(leader))
-                if cell != context.state.id =>
+                if cell != context.state.id && !context.may_be_left_behind(cell, &messages) =>
             {
                 context.outbox.heard(cell, sender);
                 messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));

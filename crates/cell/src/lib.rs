@@ -357,6 +357,9 @@ impl Cell {
             self.context.abandon_round();
             self.writing().refuse_waiting();
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
+            if self.leader.is_some() {
+                self.context.overrides_as_leader = self.context.replica.override_count();
+            }
         }
     }
 }

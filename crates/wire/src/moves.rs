@@ -41,6 +41,8 @@ pub enum MoveMessage {
     WantPart { number: u64, part: u32 },
     /// Source to target: that part. From 0.5.
     Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
+    /// Begins each frame of a cell that was overridden: how often its history was. From 0.5.
+    History { override_count: u64 },
 }
 
 impl MoveMessage {

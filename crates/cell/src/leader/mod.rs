@@ -161,7 +161,7 @@ impl Leader {
             MoveMessage::Staged { request, contents } if request.id.target == from => {
                 self.decide(context, request, contents)
             }
-            MoveMessage::Staged { .. } => {}
+            MoveMessage::Staged { .. } | MoveMessage::History { .. } => {}
             MoveMessage::Settle { number, decision } => {
                 self.arrivals.settle(now, context, from, number, decision)
             }

@@ -5,7 +5,8 @@
 //! cell has announced at a higher epoch. Afterwards it has the homes *verify* its displaced items.
 
 use bytes::Bytes;
-use huddle_wire::recovery::{Reconciliation, RecoveryMessage};
+use huddle_wire::moves::MoveMessage;
+use huddle_wire::recovery::{Losses, Reconciliation, RecoveryMessage};
 use huddle_wire::{CellId, CellStage, SlotRange};
 
 use crate::context::Context;
@@ -23,6 +24,18 @@ impl Context {
         let count = self.replica.override_count();
         count > self.state.reconciling.override_count
             && count == self.map.losses.override_count(self.state.id)
+    }
+
+    /// Whether a frame from `cell` may be of a history that an override has ended. Its servers may
+    /// not have heard so, and would take items that nobody can reach, or decide moves a second time.
+    pub fn may_be_left_behind(&self, cell: CellId, frame: &[MoveMessage]) -> bool {
+        let override_count = match frame.first() {
+            Some(&MoveMessage::History { override_count }) => override_count,
+            _ => 0,
+        };
+        let is_map_too_old = self.state.totals.recovery.serial > self.map.losses.serial()
+            && self.state.is_lost(Losses::history_of(cell));
+        is_map_too_old || override_count < self.map.losses.override_count(cell)
     }
 
     /// Whether the cell has been overridden, and the recovery after that has yet to end.
