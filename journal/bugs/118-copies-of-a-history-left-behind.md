@@ -8,8 +8,8 @@ A router that had the new map took no reply from them. But their leader still co
 **Cause.** Only replies on the data port were compared with the map. Leases and copies come on the peer port.
 
 **Fix.** A router drops such copies when it gets the map, and takes no lease whose term is of that history (`crates/router/src/background`).
-Mirrors are unchanged. A leader that reaches one reaches another cell, and its roll calls get it the map.
+Nor does a mirror, which such a leader may reach a second before it gets the map.
 
-**Test.** `copies::a_leader_that_an_override_has_left_behind_confirms_no_copy`, in `crates/router/tests/scenarios`.
+**Test.** `copies::a_leader_that_an_override_has_left_behind_confirms_no_copy`, in `crates/router/tests/scenarios`, and `a_mirror_keeps_no_copies_from_a_history_that_its_map_has_given_up` in `node`.
 
 **Cost.** None.

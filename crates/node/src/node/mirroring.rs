@@ -47,6 +47,12 @@ impl Node {
         from: ServerId,
         message: MirrorMessage,
     ) {
+        // Servers that an override left behind may not have heard so.
+        if let MirrorBody::Notice(Notice::CopyLease { stamp, .. }) = message.body
+            && self.map().is_some_and(|it| it.losses.has_left_behind(message.cell, stamp.term))
+        {
+            return;
+        }
         let MirrorBody::Control(control) = message.body else {
             return self.mirror.handle_message(now, from, message);
         };
