@@ -26,7 +26,8 @@ asks for nothing for 1 s holds back none, and no log. Writes are throttled only 
 be sent again, or as much log. Towards the end both limits fall, so that the peer gains on the writes.
 Since 0.5, [heavy writes also give way](bugs/62-refused-writes-go-to-followers.md), and [a command counts for its items](bugs/63-rebuild-beside-small-changes.md).
 
-Pages are read on a thread of their own, which rests for as long as each read took.
+Pages are read on a thread of their own, which rests for as long as each read took. Each costs a round trip, so since 0.5 they grow
+from 256 KiB to 2 MiB while the peer needn't ask for any twice.
 
 ## Figures
 

@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 
@@ -26,24 +26,32 @@ In `flood`, on a crowded machine, a server caught up 11 and 21 s after pauses of
 | An entry of 4,096 keys took up to 70 ms of CPU. | A router puts at most 512 keys in a request. | `heavy_writes.rs` in `node` |
 | Nothing leaves before its turn ends, so a ping and its answer waited for four such turns. | A full turn of over 10 ms is followed by one that applies nothing (`cell/src/applying.rs`). | the same |
 | The node's thread freed a checkpoint's changes all at once, in up to 180 ms of CPU. | Another thread frees large ones (`store/src/table/freeing.rs`). | `layer.rs` in `store` |
-| A leader took the silence that it had caused itself for a cut, and handed over. | A long turn excuses a silence. After one, or a wait for room, one router's must last 4 s (`cell/src/reachability.rs`). | there |
+| A leader took the silence that it had caused itself for a cut, and handed over. | A long turn excuses a silence. After one, one router's must last 4 s (`cell/src/reachability.rs`). | there |
 | A flood fills the leader's table before its followers', and it handed over after 1 s. | That second counts from the checkpoint's last *stride*: 4,096 pairs or 4 MiB. It ends after 1.25 s in any case. | `leases/leader.rs` in `replica` |
 
 It also tried a router's windows beside a paused leader, and the throttles beside a follower that is slow or keeps restarting, but only by reading. It found nothing there.
-A second review found that strides let a leader whose own table was slow stop its cell for 10 s. So they now earn only a quarter of a second, which leaves time for the handover (`replication::…alone_crawls…` in `replica`). The runs below are from before that.
+A second review found that strides let a leader whose own table was slow stop its cell for 10 s. So they now earn only a quarter of a second, which leaves time for the handover (`replication::…alone_crawls…` in `replica`).
 
-**What is left.** Neither of the audit's scenarios has passed. We had only 32 cores with a load average of 80 to 190, where a server got about a fifth of a core, and one shared disk. Run both on a quiet machine.
-- `huge_writes`: in the last runs, a leader handed over only when its table was full and its checkpoint made no stride for a second, as in its sync, or when its disk was far behind. That happened 2 and 10 times in a minute.
-  It can't tell that from a hung disk, and must replace one within 2 s. Smaller checkpoints would shorten the sync.
-- `huge_writes_and_faults`: one run reached all five faults, and recovered from four. A server that is away for 3.5 s of this flood needs the whole table, of about 1 GB. That travels at 256 KiB for each round trip,
-  which took more than the 60 s allowed. Several pages in flight would help. Another run, in which checkpoints took over 10 s, never had all servers ready after its first fault.
-  The last run recovered from all five kinds of fault, in 7 to 45 s. After the seventh fault, a gateway's pause, the six servers were never seen ready at once. We didn't trace that.
-- A flooded leader that one router can't hear hands over after 4.5 s, where about 3 s are promised. `stalls::…writes_wait_for_room` in `node` shows that, and is expected to fail.
+**The audit's floods.** `huge_writes` and `huge_writes_and_faults` still failed now and then. We timed each checkpoint, page and long turn, and noted the reason for each election.
+A checkpoint of 50,000 small values takes a second, most of it in its sync, since each lies on another page. Large values fill a table in a third of that.
 
-**Cost.** Version 7 has a new message, `Behind`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
+| cause | fix | test |
+|---|---|---|
+| A leader can't tell such a sync from a hung disk, and handed over once its table was full. | Large writes are throttled while a table is *crowded*, with 16 MiB unsynced, so it doesn't fill. Followers report their slow checkpoints. A leader hands over for a crowded table only if neither has one, and for a full one unless both have stalled (`replica/src/catch_up/slow_tables.rs`). | `slow_tables.rs` in `replica` |
+| A follower whose table was full for half a second fell behind the 16 MiB of log. It then needed the whole table, with no fault, or just after it had copied it. | A follower's crowded table throttles too. For a follower that answers, the leader keeps as much log as the table is large, up to 512 MiB. | the same |
+| A table travelled at 256 KiB for each round trip. | Pages grow to 2 MiB while none is asked for twice. A copy of about 2,000 pages now has about 450. | the same |
+| A router couldn't tell a write that waits from a leader that it can't hear. So a flooded leader waited for 4 s of silence. | After 1 s the router asks for a sign of life, which is answered at once (`router/src/router/sweep.rs`). Only a long turn now excuses a silence of 2 s. | `stalls::…writes_wait_for_room` and `heavy_writes.rs` in `node` |
+| A gateway that was paused for 2 s reported that as a silence, and deposed every leader that it was writing to. | A silence that a router notices late begins then. | `writing.rs` in `router` |
+
+Both scenarios have since passed on a disk and in memory, also at a load average of 290 on 32 cores.
+
+**Cost.** Version 7 has two new messages, `Behind` and `SlowCheckpoint`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace. One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
 One gateway sends a cell at most 8 MiB for each round trip and sync.
-A write of many keys takes more entries. An overloaded leader that one router can't reach hands over after 4 s, not 2. One whose checkpoint is slow but moving may keep a full table for 1.25 s, not 1.
+A write of many keys takes more entries. A leader that has just had a turn of over 0.2 s waits for 4 s of one router's silence, not 2. One whose checkpoint is slow but moving may keep a full table for 1.25 s, not 1.
+A flood that outruns the disks has 16 MiB of each table in memory, not 32. A follower whose table hangs slows large writes for 1 s. A leader whose table hangs beside slow ones
+hands over up to a second after their checkpoints end, plus the usual time; large writes are throttled meanwhile, and small ones pass. A follower that lags or hangs costs its leader up to 512 MiB of memory and disk.
 
 **What failed.** A window for each of a gateway's threads. The clients of the more crowded thread waited longer than the others, and 16 of 328 writes failed.
 Logging heavy writes one at a time while pings are slow prevented none of those elections.
+Throttling for 3 s beside a follower's crowded table let a hung disk slow a flood, which a test forbids.

@@ -264,9 +264,6 @@ impl Cell {
         if self.copies.has_waiting_changes() || self.backlog.has_waiting_writes() {
             self.reachability.note_waiting_write(now);
         }
-        if self.backlog.has_waiting_writes() {
-            self.reachability.note_strain(now);
-        }
         self.feed.advance(now, &mut self.context);
     }
 

@@ -22,7 +22,7 @@ const ISOLATED_AFTER: Duration = Duration::from_millis(400);
 /// How long a router must have gone unanswered while others reach the leader. Guessed: longer than
 /// an overloaded machine keeps a process waiting.
 const ONE_ROUTER_SILENCE: Duration = Duration::from_secs(2);
-/// The same, if the leader has lately kept writes waiting. Derived: longer than a router waits for one.
+/// The same, if the leader has lately been held up. Derived: longer than a router waits for a write.
 const STRAINED_SILENCE: Duration = Duration::from_secs(4);
 /// The least time between two of one server's handovers, when no router reaches it. Guessed.
 const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
@@ -57,11 +57,11 @@ pub(crate) struct Reachability {
     losses_checked_at: Time,
     /// An entry that is not yet applied, and when it was first seen.
     timed_entry: Option<(u64, Time)>,
-    /// Until then, a silence may be due to a slow entry or a long turn.
+    /// Until then, a silence may be due to a long turn.
     slow_until: Time,
-    /// Until then, a short one may be due to a write that waits outside the log.
+    /// Until then, a short one may be due to a write that waits, in the log or outside it.
     waiting_until: Time,
-    /// Until then, a part of a long one may have been due to any of those.
+    /// Until then, a part of a long one may have been due to a long turn.
     strained_until: Time,
 }
 
@@ -70,23 +70,21 @@ impl Reachability {
         self.request_at = now;
     }
 
-    /// A write is waiting for copies or for room, so its router may hear nothing for a while. Such writes
-    /// may follow each other for ever, and must not excuse a longer silence.
+    /// A write is waiting for copies, for room or in the log, so its router may hear nothing for a while.
+    /// That excuses no longer silence, since the router then asks for a sign of life.
     pub fn note_waiting_write(&mut self, now: Time) {
         self.waiting_until = now + SLOW_ENTRY;
-    }
-
-    /// The log is so full that writes wait for room, which may take most of a long silence.
-    pub fn note_strain(&mut self, now: Time) {
-        self.strained_until = now + ONE_ROUTER_SILENCE;
     }
 
     /// Times one entry after another, from the log to the state.
     pub fn note_progress(&mut self, now: Time, applied_index: u64, last_index: u64) {
         let is_entry_slow = self.timed_entry.is_some_and(|(_, since)| now - since >= SLOW_ENTRY);
-        if is_entry_slow || self.was_held_up(now) {
+        if is_entry_slow {
+            self.note_waiting_write(now);
+        }
+        if self.was_held_up(now) {
             self.slow_until = now + SLOW_ENTRY;
-            self.note_strain(now);
+            self.strained_until = now + ONE_ROUTER_SILENCE;
         }
         self.advanced_at = now;
         self.timed_entry.take_if(|(index, _)| last_index.min(*index) <= applied_index);
@@ -169,10 +167,11 @@ mod tests {
     }
 
     #[test]
-    fn a_write_that_waited_for_room_and_then_for_its_entry_deposes_nobody() {
+    fn a_leader_that_was_lately_held_up_waits_for_a_longer_silence() {
         let (mut reachability, now) = (Reachability::default(), Time::ZERO + ONE_ROUTER_INTERVAL);
+        reachability.note_progress(now, 0, 0);
+        let now = now + SLOW_ENTRY;
         reachability.advanced_at = now;
-        reachability.note_strain(now);
         reachability.note_request(now);
         assert!(!reachability.should_hand_over(now, Complaint::SilentFor(ONE_ROUTER_SILENCE)));
         assert!(reachability.should_hand_over(now, Complaint::SilentFor(STRAINED_SILENCE)));

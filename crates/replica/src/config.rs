@@ -98,11 +98,23 @@ impl Config {
         self.log_bytes_max.saturating_mul(2).max(1 << 20)
     }
 
+    /// With this much of a table only in memory, large commands are throttled.
+    pub(crate) fn crowded_table_bytes(&self) -> usize {
+        self.unsynced_table_bytes_max() / 2
+    }
+
     /// How much log is kept for a peer that is away. A large table takes long to check at a
     /// restart, and far longer to copy, so it is worth more log.
     pub(crate) fn absent_log_bytes_max(&self, table_bytes: u64) -> usize {
         let share = usize::try_from(table_bytes / TABLE_BYTES_PER_LOG_BYTE).unwrap_or(usize::MAX);
         share.clamp(self.log_bytes_max, self.log_bytes_max.saturating_mul(LOG_GROWTH_MAX))
+    }
+
+    /// How much is kept for a follower that answers, but lags: as much as a copy of the table would
+    /// take, for which a disk keeps room.
+    pub(crate) fn lagging_log_bytes_max(&self, table_bytes: u64) -> usize {
+        let table_bytes = usize::try_from(table_bytes).unwrap_or(usize::MAX);
+        table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max())
     }
 
     /// How far the log may grow for a peer that is taking in a copy of the table.

@@ -120,6 +120,8 @@ pub(crate) struct Server {
     reads_allowed: Option<u32>,
     /// When it last replied on its data port.
     pub replied_at: Time,
+    /// Whether it has since been asked for a sign of life, on this connection.
+    was_asked: bool,
     load: u32,
     liveness: Arc<Liveness>,
     /// Since when a write has waited for it to show that it is alive.
@@ -210,11 +212,16 @@ impl Server {
     }
 
     pub fn replied(&mut self, now: Time, load: u32) {
-        self.replied_at = now;
+        (self.replied_at, self.was_asked) = (now, false);
         self.load = load;
         self.disconnects = 0;
         self.clear_stall();
         self.note_alive(now);
+    }
+
+    /// Whether to ask it for a sign of life. That is done once in each silence.
+    pub fn begin_asking(&mut self) -> bool {
+        self.link == Link::Open && !std::mem::replace(&mut self.was_asked, true)
     }
 
     pub fn clear_stall(&mut self) {
@@ -268,7 +275,7 @@ impl Server {
     }
 
     pub fn opened(&mut self) {
-        (self.link, self.slow_openings) = (Link::Open, 0);
+        (self.link, self.slow_openings, self.was_asked) = (Link::Open, 0, false);
     }
 
     pub fn give_up_opening(&mut self, now: Time) {

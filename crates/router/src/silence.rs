@@ -39,6 +39,8 @@ pub(crate) struct Silences {
 impl Silences {
     /// Nothing has come from `leader` since `since`, although something was due.
     pub fn miss(&mut self, now: Time, cell: CellId, leader: ServerId, since: Time) {
+        // A router that was running would have noticed sooner. So it was paused, and the answer may lie unread.
+        let since = if now - since > 2 * REPORTED_SILENCE { now } else { since };
         let fresh = || Silence {
             leader,
             since,

@@ -250,6 +250,9 @@ pub enum Body {
     /// With a pong, from a follower that is behind: the last entry that it has applied. None once it
     /// is level again. Since 0.5.
     Behind { applied_index: Option<u64> },
+    /// With a pong, from a follower whose checkpoint of many changes is slow: how long that has
+    /// taken, and whether its table is half full. Since 0.5.
+    SlowCheckpoint { delay: Duration, is_crowded: bool },
 }
 
 /// Raft's messages.

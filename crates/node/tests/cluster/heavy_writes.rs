@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_router::{Change, Found, Output, Ticket, Want, Written};
-use huddle_wire::data::{Edit, ReplyBody, Request, RequestBody, Write};
+use huddle_wire::data::{Edit, Read, ReplyBody, Request, RequestBody, Write};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::limits::VALUE_BYTES_MAX;
-use huddle_wire::{CellId, ConnectionId, RequestId};
+use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId};
 
 use crate::harness::Packet;
 use crate::shop::Shop;
@@ -149,4 +149,27 @@ fn a_write_that_cannot_be_fenced_is_not_overtaken_by_a_later_one_to_its_key() {
         let found = shop.query_keys(vec!["key".into()], Want::Values).found;
         assert_eq!(found == [Found::Value("first".into())], !is_later_applied);
     }
+}
+
+#[test]
+fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cut_off() {
+    let mut shop = Shop::open(3, 3);
+    let (leader, term) = (shop.leader_of(CellId(0)).unwrap(), shop.status_of(CellId(0)).term);
+    for server in &shop.servers {
+        server.folder.borrow().disks[&Group::Cell(CellId(0))].set_syncs_at_once(false);
+    }
+    begin(&mut shop, Change::set("key", "value"));
+    let ends = shop.now + Duration::from_millis(2900);
+    while shop.now < ends {
+        let (now, body) = (shop.now, RequestBody::Read(Read::witness(RouterId(0))));
+        let other_routers = Request { id: RequestId(1), cell: CellId(0), body };
+        shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
+        shop.step();
+    }
+    assert_eq!(entries_to_apply(&mut shop), 1);
+    for server in &shop.servers {
+        server.folder.borrow().disks[&Group::Cell(CellId(0))].set_syncs_at_once(true);
+    }
+    shop.run(Duration::from_secs(3));
+    assert_eq!(shop.status_of(CellId(0)).term, term);
 }

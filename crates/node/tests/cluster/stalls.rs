@@ -70,9 +70,7 @@ fn a_leader_that_one_router_cannot_hear_hands_over_in_about_three_seconds() {
     lose_one_routers_replies(0);
 }
 
-// Expected to fail: bug 62. It takes the silence for its own doing, and hands over after 4.5 s.
 #[test]
-#[should_panic(expected = "it still leads")]
 fn and_so_does_one_at_which_other_routers_writes_wait_for_room() {
     lose_one_routers_replies(12);
 }

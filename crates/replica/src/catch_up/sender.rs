@@ -198,6 +198,8 @@ impl Sender {
         if transfer.next_page() == Some(number) {
             transfer.renew_view(now, table, applied, config);
             transfer.start_reading(config.page_bytes());
+        } else {
+            transfer.note_late_page();
         }
         transfer.page(number).cloned().map(Pulled::Page)
     }

@@ -44,9 +44,9 @@ impl Throttle {
         self.backed_up_since = is_backed_up.then(|| self.backed_up_since.unwrap_or(now));
     }
 
-    /// Whether such a command is throttled for a break.
-    pub fn is_break_for(&self, now: Time, work_bytes: usize, log_bytes_max: usize) -> bool {
-        now < self.break_until && is_large(work_bytes, log_bytes_max)
+    /// Whether large commands are throttled for a break.
+    pub fn is_break(&self, now: Time) -> bool {
+        now < self.break_until
     }
 
     /// Whether a command may be proposed now.
@@ -60,6 +60,6 @@ impl Throttle {
     }
 }
 
-fn is_large(work_bytes: usize, log_bytes_max: usize) -> bool {
+pub(crate) fn is_large(work_bytes: usize, log_bytes_max: usize) -> bool {
     work_bytes > log_bytes_max / SMALL_COMMANDS_PER_LOG
 }

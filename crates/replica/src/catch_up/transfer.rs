@@ -29,6 +29,12 @@ pub(crate) const VIEW_AGE_MAX: Duration = Duration::from_secs(1);
 /// What a pair costs in a page beside its key and value. Derived: two lengths, rounded up.
 const PAIR_OVERHEAD_BYTES: usize = 16;
 
+/// A page may be this many times the usual size: 2 MiB on a server. Guessed: it takes a node's
+/// thread no longer than a large entry does.
+const PAGE_GROWTH_MAX: usize = 8;
+/// Pages grow by the usual size after this many that were asked for only once. Guessed.
+const PAGES_PER_GROWTH: usize = 32;
+
 /// The sender's side of one transfer.
 pub(crate) struct Transfer {
     number: u64,
@@ -42,6 +48,9 @@ pub(crate) struct Transfer {
     /// backlog, and falls by one byte for every two that are sent, so that the peer gains on the writes.
     allowed_bytes: usize,
     latest: Latest,
+    /// Each page costs a round trip, so they grow while they arrive promptly. This counts those that
+    /// did, and is halved for each that didn't, so that a slow link keeps room for pings.
+    prompt_pages: usize,
 }
 
 struct View {
@@ -95,7 +104,8 @@ impl Transfer {
     pub fn new(number: u64, allowed_bytes: usize) -> Self {
         let (stale, changed) = Default::default();
         let scan = Scan::After(Bytes::new());
-        Self { number, view: None, scan, stale, changed, allowed_bytes, latest: Latest::None }
+        let latest = Latest::None;
+        Self { number, view: None, scan, stale, changed, allowed_bytes, latest, prompt_pages: 0 }
     }
 
     pub fn number(&self) -> u64 {
@@ -183,9 +193,19 @@ impl Transfer {
         }
     }
 
+    /// The peer has asked for a page again.
+    pub fn note_late_page(&mut self) {
+        // One that is still being read says nothing of the link.
+        if matches!(self.latest, Latest::Read(_)) {
+            self.prompt_pages /= 2;
+        }
+    }
+
     /// Starts to read the next page. Stale keys fill at most half of it while the scan goes on.
-    pub fn start_reading(&mut self, page_bytes: usize) {
+    pub fn start_reading(&mut self, usual_bytes: usize) {
         let (Some(number), Some(view)) = (self.next_page(), &mut self.view) else { return };
+        let page_bytes = usual_bytes + usual_bytes * self.prompt_pages / PAGES_PER_GROWTH;
+        self.prompt_pages = (self.prompt_pages + 1).min((PAGE_GROWTH_MAX - 1) * PAGES_PER_GROWTH);
         let (is_scanned, stale_bytes) = (matches!(self.scan, Scan::Complete), self.stale.bytes);
         let stale_keys = self.stale.take(if is_scanned { page_bytes } else { page_bytes / 2 });
         if is_scanned {

@@ -34,7 +34,7 @@ pub(crate) struct LeaderLeases {
     /// When it decided to hand over.
     handover_since: Option<Time>,
     preferred_successor: Option<Seat>,
-    /// Since when its table has had no room to apply entries.
+    /// Since when its table has been full, or the only one that is crowded.
     table_full_since: Option<Time>,
     table_strides: u64,
     last_stride_at: Time,
@@ -130,6 +130,12 @@ impl LeaderLeases {
 
     pub fn held_index(&self, peer: Seat) -> u64 {
         self.followers[peer].held_index
+    }
+
+    /// How far its log matches, if it has lately answered a ping.
+    pub fn held_index_if_heard(&self, now: Time, peer: Seat) -> Option<u64> {
+        let follower = &self.followers[peer];
+        (now < follower.answered + self.timing.disk_stall).then_some(follower.held_index)
     }
 
     /// Whether the last of its pongs asked for a lease.

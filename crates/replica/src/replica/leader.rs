@@ -76,8 +76,10 @@ impl Replica {
         let read_is_late = self.read_delay >= self.config.timing.disk_stall;
         let is_stuck = table_is_full || read_is_late;
         let has_no_more_to_apply = is_stuck || self.applied.index == self.last_index();
+        let is_table_to_blame = (table_is_full && !self.slow_tables.have_both_stalled(now))
+            || (self.table_is_crowded() && !self.slow_tables.was_any_slow(now));
         let Some(leases) = &mut self.leader_leases else { return };
-        leases.note_table(now, table_is_full, self.table.strides());
+        leases.note_table(now, is_table_to_blame, self.table.strides());
         if leases.is_unheard(now) {
             probe::hit("replica: an unheard leader steps down");
             let others_can_elect = leases.has_heard_both_lately(now);
@@ -153,6 +155,13 @@ impl Replica {
             && self.now < self.stragglers.late_at()
     }
 
+    /// The last entry that all followers hold which answer this leader, and can go on from its log.
+    pub(super) fn held_by_heard_followers(&self) -> u64 {
+        let held = |peer| self.leader_leases.as_ref()?.held_index_if_heard(self.now, peer);
+        let indexes = self.peers().into_iter().filter_map(held);
+        indexes.filter(|&index| index >= self.log().trimmed().index).fold(u64::MAX, u64::min)
+    }
+
     /// Stops counting on anything that a seat has acknowledged.
     pub(super) fn forget_progress(&mut self, peer: Seat) {
         if let Some(leases) = &mut self.leader_leases {
@@ -170,8 +179,9 @@ impl Replica {
         let log_stall = stall.max(followers_wait * SLOWER_THAN_FOLLOWERS_FACTOR);
         let log_is_behind = self.writer.delay(self.now) >= log_stall
             && self.consensus.committed_index() > self.consensus.synced_index();
-        let checkpoint_has_stalled =
-            self.checkpoints.delay(self.now) >= stall * CHECKPOINT_STALL_FACTOR;
+        let checkpoint_has_stalled = self.checkpoints.delay(self.now)
+            >= stall * CHECKPOINT_STALL_FACTOR
+            && !self.slow_tables.have_both_stalled(self.now);
         log_is_behind || (checkpoint_has_stalled && self.table_is_full())
     }
 

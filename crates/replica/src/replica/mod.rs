@@ -42,6 +42,7 @@ use crate::catch_up::lag::{Laggard, Leaseless, OwnLag};
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
+use crate::catch_up::slow_tables::SlowTables;
 use crate::catch_up::throttle::Throttle;
 use crate::consensus::{Consensus, Role};
 use crate::election_timer::ElectionTimer;
@@ -131,6 +132,7 @@ pub struct Replica {
     /// Of use only while it leads.
     laggards: [Option<Laggard>; 3],
     leaseless: [Leaseless; 3],
+    slow_tables: SlowTables,
 }
 
 impl Replica {
@@ -181,6 +183,7 @@ impl Replica {
             own_lag: OwnLag::default(),
             laggards: [None; 3],
             leaseless: Default::default(),
+            slow_tables: SlowTables::default(),
             random,
             config,
             override_floor: 0,
@@ -259,6 +262,9 @@ impl Replica {
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
             Body::Behind { applied_index } => self.handle_behind(peer, term, applied_index),
+            Body::SlowCheckpoint { delay, is_crowded } => {
+                self.handle_slow_checkpoint(peer, term, delay, is_crowded)
+            }
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
@@ -423,7 +429,8 @@ impl Replica {
     }
 
     /// Entries that all three replicas hold go as soon as a checkpoint covers them. The others stay
-    /// while they fit, or while a peer that is being rebuilt needs them.
+    /// while they fit, or while a peer that is being rebuilt needs them. More fit for a follower that
+    /// merely lags, or it would need the whole table.
     fn trim_log(&mut self) {
         let held_by_all = if self.is_leader() {
             let [first, second] = self.peers().map(|peer| self.consensus.matched_index(peer));
@@ -433,9 +440,12 @@ impl Replica {
         };
         let durable_index = self.checkpoints.durable_index().min(self.consensus.synced_index());
         let limit = durable_index.min(self.sender.pinned_after());
+        let absent_bytes_max = self.config.absent_log_bytes_max(self.table_bytes);
+        let held_by_heard = self.held_by_heard_followers();
         let log = self.consensus.log_mut();
         log.trim(limit.min(held_by_all), 0);
-        log.trim(limit, self.config.absent_log_bytes_max(self.table_bytes));
+        log.trim(limit.min(held_by_heard), absent_bytes_max);
+        log.trim(limit, self.config.lagging_log_bytes_max(self.table_bytes));
     }
 
     fn state_to_save(&self) -> SavedState {

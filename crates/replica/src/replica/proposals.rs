@@ -1,12 +1,15 @@
 //! Whether a leader takes a proposal: not while its own log is backed up, and only slowly while a
-//! peer would otherwise never catch up.
+//! peer would otherwise never catch up, or a table would fill.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_wire::replica::{Body, Position};
 use huddle_wire::{Time, probe};
 
-use super::Replica;
+use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::lag::Laggard;
+use crate::catch_up::throttle::is_large;
 use crate::{ProposeError, Seat};
 
 impl Replica {
@@ -86,6 +89,35 @@ impl Replica {
         }
     }
 
+    /// A follower has been pinged by `leader`.
+    pub(super) fn report_slow_checkpoint(&mut self, leader: Seat) {
+        let (delay, timing) = (self.checkpoints.delay(self.now), self.config.timing);
+        if delay >= timing.renew * SLOW_DISK_PINGS
+            && self.table.unsynced_bytes() >= self.config.crowded_table_bytes() / 4
+            && self.format_version.is_at_least_0_5()
+        {
+            self.send(leader, Body::SlowCheckpoint { delay, is_crowded: self.table_is_crowded() });
+        }
+    }
+
+    pub(super) fn handle_slow_checkpoint(
+        &mut self,
+        peer: Seat,
+        term: u64,
+        delay: Duration,
+        is_crowded: bool,
+    ) {
+        if self.is_leader() && term == self.state.term {
+            self.slow_tables.note_report(self.now, self.config.timing, peer, delay, is_crowded);
+        }
+    }
+
+    /// Never before 0.5, whose followers don't say that their checkpoints are slow too.
+    pub(super) fn table_is_crowded(&self) -> bool {
+        self.format_version.is_at_least_0_5()
+            && self.table.unsynced_bytes() >= self.config.crowded_table_bytes()
+    }
+
     /// This leader is about to ping a follower.
     pub(super) fn watch_lag(&mut self, peer: Seat, is_granted: bool) {
         let Some(leases) = &self.leader_leases else { return };
@@ -103,7 +135,10 @@ impl Replica {
 
     fn needs_throttle(&self, work_bytes: usize) -> bool {
         let (now, config) = (self.now, &self.config);
-        self.throttle.is_break_for(now, work_bytes, config.log_bytes_max)
+        let slows_large = self.throttle.is_break(now)
+            || self.table_is_crowded()
+            || self.slow_tables.is_any_crowded(now);
+        (slows_large && is_large(work_bytes, config.log_bytes_max))
             || self.sender.needs_throttle(now, config, self.log())
             || self.leaseless.iter().any(|it| it.needs_throttle(now))
             || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))

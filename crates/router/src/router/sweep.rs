@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, probe};
+use huddle_wire::data::{Read, Request, RequestBody};
+use huddle_wire::{RequestId, Time, probe};
 
 use super::Router;
 use crate::in_flight::Purpose;
@@ -14,6 +15,9 @@ use crate::{Output, Port};
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
 /// s, and a former leader that is well learns the outcome a few milliseconds after it.
 const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that is silent this long over a write is asked for a sign of life. Derived: half of the
+/// silence after which it hands over.
+const ASK_AFTER: Duration = Duration::from_secs(1);
 /// While queries wait for their turn, a hedge costs the budget this many requests. Measured
 /// (`journal/overload.md`).
 const CROWDED_HEDGE_PRICE: usize = 8;
@@ -64,7 +68,7 @@ impl Router {
     /// A write that a former leader hasn't answered ends as unknown now, and not at its deadline,
     /// so that its client can go on with the new leader.
     pub(super) fn notice_silent_leaders(&mut self, now: Time) {
-        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, id: router, .. } = &mut self.shared;
         let mut stranded = Vec::new();
         for (id, sent) in in_flight.older_than(now, REPORTED_SILENCE) {
             let (cell, server) = (sent.cell, sent.server);
@@ -73,6 +77,13 @@ impl Router {
             if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
                 cluster.silences.miss(now, cell, server, silent_since);
                 cluster.suspect_leader(cell);
+                let is_in_doubt = !sent.is_read() && now - silent_since >= ASK_AFTER;
+                if is_in_doubt && cluster.server(server).begin_asking() {
+                    // A write may wait long at a leader that is well. This is answered at once, so the
+                    // silence goes on only if the leader can't be heard. No request in flight has its id.
+                    let (id, body) = (RequestId(0), RequestBody::Read(Read::witness(*router)));
+                    cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+                }
             } else if leader.is_some_and(|leader| leader != server)
                 && !sent.is_read()
                 && now - sent.sent_at >= FORMER_LEADER_TIMEOUT

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use huddle_router::{Change, Output, Rejected, Written};
+use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, RequestBody};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ServerId};
@@ -56,6 +57,20 @@ fn a_write_to_a_paused_leader_is_unknown_and_later_writes_find_the_new_one() {
     cluster.elect(CELL, Some(ServerId(0)));
     assert_eq!(cluster.write(vec![Change::set("b", "1")]), [CREATED]);
     assert_eq!(cluster.end_write(stuck), [Written::Unknown]);
+}
+
+#[test]
+fn a_router_does_not_report_its_own_pause_as_its_leaders_silence() {
+    let mut cluster = connected();
+    cluster.paused.insert(cluster.leader(CELL));
+    let ticket = cluster.begin_write(vec![Change::set("a", "1")]);
+    cluster.wait(millis(10));
+    cluster.now = cluster.now + millis(2200);
+    cluster.wait(millis(200));
+    cluster.paused.clear();
+    assert_eq!(cluster.end_write(ticket), [REPLACED]);
+    let is_report = |(_, it): &(_, Control)| matches!(it, Control::LeaderUnreachable { .. });
+    assert!(!cluster.controls.iter().any(is_report));
 }
 
 #[test]

@@ -1,0 +1,102 @@
+//! A flood of large writes that outruns the disks elects nobody, and leaves no follower behind.
+
+use bytes::Bytes;
+use huddle_wire::probe;
+
+use crate::group::Group;
+
+/// A group with a server's log, and a table of 1 GiB.
+fn group() -> Group {
+    let mut group = Group::unstarted(1);
+    group.servers.iter_mut().for_each(|server| server.config.log_bytes_max = 16 << 20);
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    (0..3).for_each(|server| group.replica_mut(server).set_table_bytes(1 << 30));
+    probe::take();
+    group
+}
+
+/// Offers server 0 100 MB a second. Each table syncs only once in its `periods`, which are in
+/// milliseconds too. Returns how many writes passed.
+fn flood(group: &mut Group, millis: u64, periods: [u64; 3]) -> usize {
+    let (command, mut passed) = (Bytes::from(vec![7; 500_000]), 0);
+    for elapsed in (0..millis).step_by(5) {
+        for (server, period) in group.servers.iter_mut().zip(periods) {
+            server.table_stalled = (elapsed + 5) % period != 0;
+        }
+        passed += usize::from(group.replica_mut(0).propose(command.clone()).is_ok());
+        group.run(5);
+    }
+    passed
+}
+
+fn has_pulled_a_table() -> bool {
+    probe::take().contains_key("replica: it pulls a snapshot")
+}
+
+#[test]
+fn a_leader_stays_although_its_table_is_the_slowest_of_three_slow_ones() {
+    let mut group = group();
+    assert!(flood(&mut group, 6000, [2000, 500, 500]) > 60);
+    assert_eq!((group.leader(), group.replica(0).term()), (Some(0), 1));
+}
+
+#[test]
+fn a_leader_stays_while_all_three_tables_stall() {
+    let mut group = group();
+    flood(&mut group, 40_000, [u64::MAX; 3]);
+    assert_eq!((group.leader(), group.replica(0).term()), (Some(0), 1));
+}
+
+#[test]
+fn a_leader_whose_table_hangs_beside_slow_ones_gives_way_and_stops_no_small_write() {
+    let mut group = group();
+    while group.leader() == Some(0) {
+        assert!(!group.replica(0).is_too_busy_for(100) && group.millis < 6000);
+        flood(&mut group, 500, [u64::MAX, 500, 500]);
+    }
+    group.write(1);
+}
+
+#[test]
+fn a_follower_with_a_slow_table_sets_the_pace() {
+    let mut group = group();
+    assert!(flood(&mut group, 6000, [5, 5, 750]) > 60);
+    group.run(100);
+    assert_eq!(group.replica(2).applied(), group.replica(0).applied());
+}
+
+#[test]
+fn a_follower_whose_table_hangs_slows_only_large_writes_and_not_for_long() {
+    let (mut group, periods) = (group(), [5, 5, u64::MAX]);
+    for _ in 0..4 {
+        assert!(flood(&mut group, 500, periods) > 0);
+        assert!(!group.replica(0).is_too_busy_for(100));
+    }
+    assert!(flood(&mut group, 500, periods) > 80);
+}
+
+#[test]
+fn the_log_is_kept_for_a_follower_that_answers_and_is_a_moment_behind() {
+    let mut group = group();
+    group.servers[2].applies_max = 0;
+    flood(&mut group, 1500, [5; 3]);
+    group.servers[2].applies_max = usize::MAX;
+    group.settle();
+    assert!(!has_pulled_a_table());
+}
+
+#[test]
+fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
+    let mut group = Group::started();
+    for _ in 0..2000 {
+        _ = group.replica_mut(0).propose(Bytes::from(vec![7; 250]));
+        group.run(2);
+    }
+    group.wipe(2);
+    group.delay_millis = 20..=20;
+    group.start(2);
+    // About 190 values, each as large as such a page, would take 7.6 s.
+    let millis = group.wait_until("it has joined", |group| group.joined(2));
+    assert!(millis < 5000, "{millis}");
+}
