@@ -478,3 +478,14 @@ Seen by reading, and left:
   the reply comes, within about 0.3 s. If the leader is dead too, that router's reads of the cell's other keys may wait as long.
 - Each turn of a follower goes through all its waiting reads, and there may now be over a thousand.
 - A leader doesn't hand over for one gateway's broken link while writes wait for revocations. With batches, that may be most of the time.
+
+## Before 0.5: fences, and where moves, copies and expiry meet the new waits
+
+A reviewer who wrote none of it read the router's writes, fences and windows, the gateway's doubts and charges, and the cell's moves, copies and expiry beside read checks, passes and countersigning.
+It found no write that is reordered or doubled, and no charge that leaks. It showed three faults with failing tests, and fixed them: bugs [123](bugs/123-moves-with-a-history-left-behind.md),
+[118](bugs/118-copies-of-a-history-left-behind.md) and [119](bugs/119-dropped-sibling-leaves-doubts.md). In the first two, a history that an override had ended was trusted by somebody who knew better. Nobody else has read the fixes.
+
+**Seen, and left.** Neither was reproduced.
+
+- A report names no history. So until such servers get the map, the coordinator takes theirs, and may ignore the new history's for a few seconds if its log is shorter.
+- A router never lowers a cell's term. If a whole cell is restored to an earlier one beside a running gateway, that gateway's fences don't outlast a change of leader.

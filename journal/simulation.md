@@ -160,6 +160,7 @@ With `--stalls`, a router's connection takes nothing for up to 4 s, or delivers 
 Such a write must be applied before the next operation on its key, or never. That is judged for strings, and only if somebody reads the value.
 
 It catches the planted `ProposeFencedWrite` in one seed of four, and `RepeatFenceAtOnce` in most. A late write seldom meets a server that leads *again*, so `crates/node/tests/cluster/fences.rs` tests that.
+Over 10,000 seeds with `--stalls` broke no promise: alone, and beside mirrors, freezes, the other workloads, `--wide`, repairs and write-offs.
 
 ## A search that ran out of time
 
