@@ -1,6 +1,6 @@
 # 49. A slot with over 7 MiB of keys keeps a drain from ending
 
-**Fixed in part.** Drains end, and pause nobody else. A recovery still does.
+**Fixed.**
 
 **How it showed.** The cell stayed `draining`, with no warning.
 
@@ -10,13 +10,12 @@
 The slot still loses its home at the Release, and has one again at the Settle. In between, each cell treats the records on its side of a border as a home does, but never says "absent".
 A new leader on either side goes on from its border. An overridden source cancels, since its parts may end at other keys than those that it has forgotten.
 
-**What is left.** A recovery rebuilds or disowns a slot in one entry, and ends a handover that it cuts short in one. Its cell's other work waits meanwhile.
-`and_so_it_does_in_a_recovery` is expected to fail. The same borders should serve there, but haven't been tried.
+A recovery rebuilds such a slot behind a border too. When it takes a slot away, or cuts a handover or a rebuild short, a *sweep* clears up in parts (`cell/src/state/sweeps.rs`). Sweeps end before the cell announces its items.
 
 **Test.** In `crates/node/tests/cluster/crowding.rs`: a drain of 17 MB of such keys, and between two parts, crashes of both cells, deletes, copies of tables, and the loss or override of either cell.
-`cell/src/state/model` checks every interleaving of a handover in parts with one key's moves and writes, and its `crowded_slot.rs` bounds each entry.
+`cell/src/state/model` checks every interleaving of a handover in parts with one key's moves and writes, and its `crowded_slot.rs` bounds each entry, also those of a recovery.
 
-**Cost.** Version 7 has a new decision, two messages, two steps and three sections of the table. Until it is active, the drain waits.
+**Cost.** Version 7 has a new decision, two messages, two steps, two entries of a recovery and five sections of the table. Until it is active, the drain waits, and a recovery still takes a slot in one entry, as older replicas need.
 The slot has no home while its parts travel, so commands on its keys, and scans, may wait or fail: for 35 s with 250,000 keys, and 155 s with a million, in a debug build on an overloaded machine.
 If more keys came during the offer than the reserve has room for, and the target is full, the slot has no home until there is room.
 

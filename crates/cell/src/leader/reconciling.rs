@@ -10,7 +10,7 @@ use huddle_wire::recovery::{Losses, Reconciliation, RecoveryMessage};
 use huddle_wire::{CellId, CellStage, SlotRange};
 
 use crate::context::Context;
-use crate::state::{Header, ItemKey, PART_KEYS_MAX, ReconcileCommand, State, plan_rebuild};
+use crate::state::{Header, ItemKey, ReconcileCommand, State, plan_rebuild};
 
 impl Context {
     /// Whether the cell has been overridden, and has yet to hear the coordinator's answer to that.
@@ -77,19 +77,22 @@ pub(super) fn disowning(context: &Context) -> Option<ReconcileCommand> {
     Some(ReconcileCommand::Disown { slots: plan_rebuild(context.replica.table(), slots), home })
 }
 
-/// Drops the first of this cell's items in `slots` that another has announced at a higher epoch.
+/// Drops this cell's items in the next part of `slots` that another has announced at a higher epoch.
 pub(super) fn dropping(context: &Context, slots: SlotRange) -> Option<ReconcileCommand> {
     if !context.state.expects_second_owners() {
         return None;
     }
     let table = context.replica.table();
-    let outdone = State::announcements(table, slots).into_iter().filter_map(|(key, later)| {
-        let own = State::header(table, ItemKey::new(&key)).and_then(Header::owned)?;
-        let is_outdone =
-            later.serial == context.state.totals.recovery.serial && own.epoch < later.epoch;
-        is_outdone.then_some((key, own.epoch))
-    });
-    let keys = Vec::from_iter(outdone.take(PART_KEYS_MAX));
+    let outdone =
+        context.state.next_rebuilt_part(table, slots).announcements(table).into_iter().filter_map(
+            |(key, later)| {
+                let own = State::header(table, ItemKey::new(&key)).and_then(Header::owned)?;
+                let is_outdone =
+                    later.serial == context.state.totals.recovery.serial && own.epoch < later.epoch;
+                is_outdone.then_some((key, own.epoch))
+            },
+        );
+    let keys = Vec::from_iter(outdone);
     (!keys.is_empty()).then_some(ReconcileCommand::Drop { keys })
 }
 

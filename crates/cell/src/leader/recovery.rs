@@ -27,11 +27,18 @@ const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A home ignores announcements while this many of its entries are waiting. Guessed.
 const BACKLOG_ENTRIES_MAX: usize = 64;
 
+/// The last slot that has been rebuilt, and the parts since.
+type Rebuilt = (Option<Slot>, Option<(SlotRange, u32)>);
+
+fn rebuilt(state: &State) -> Rebuilt {
+    (state.totals.recovery.rebuilt_through, state.rebuilt_parts())
+}
+
 /// Why the leader proposed an entry of a recovery.
 #[derive(Debug)]
 pub(crate) enum RecoveryFollowUp {
     /// It is this cell's own next step.
-    Step { rebuilt_before: Option<Slot>, is_rebuild: bool, is_drop: bool },
+    Step { rebuilt_before: Rebuilt, is_rebuild: bool, is_drop: bool },
     /// An owner waits for the answer to its announcement.
     Note { owner: CellId, serial: u32, last_key: Bytes },
 }
@@ -68,8 +75,11 @@ impl Recovering {
             return;
         }
         let Some(command) = self.next_command(now, context) else { return };
-        let rebuilt_before = context.state.totals.recovery.rebuilt_through;
-        let is_rebuild = matches!(command, RecoveryCommand::Rebuild { .. });
+        let rebuilt_before = rebuilt(&context.state);
+        let is_rebuild = matches!(
+            command,
+            RecoveryCommand::Rebuild { .. } | RecoveryCommand::RebuildPart { .. }
+        );
         let is_drop = matches!(command, RecoveryCommand::Reconcile(ReconcileCommand::Drop { .. }));
         let purpose =
             Purpose::Recovery(RecoveryFollowUp::Step { rebuilt_before, is_rebuild, is_drop });
@@ -124,7 +134,7 @@ impl Recovering {
                 if is_drop {
                     self.outdone.clear();
                 }
-                if is_rebuild && context.state.totals.recovery.rebuilt_through == rebuilt_before {
+                if is_rebuild && rebuilt(&context.state) == rebuilt_before {
                     self.repeat_at = Some(now + REPEAT_INTERVAL);
                 }
             }
@@ -140,6 +150,9 @@ impl Recovering {
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
         if let Some(command) = reconciling::opening(context, self.answer, self.cleared) {
             return Some(RecoveryCommand::Reconcile(command));
+        }
+        if context.state.is_sweeping() {
+            return Some(RecoveryCommand::Sweep);
         }
         let (losses, recovery) = (&context.map.losses, context.state.totals.recovery);
         let serial = losses.serial();
@@ -164,6 +177,10 @@ impl Recovering {
             RecoveryStep::Stop => {
                 context.state.incoming.is_empty().then(|| finish(RecoveryStep::Settle))
             }
+            // It announces only the items that are listed as displaced.
+            RecoveryStep::Settle if context.state.has_unreleased_parts() => {
+                Some(RecoveryCommand::Sweep)
+            }
             RecoveryStep::Settle => {
                 if let Some(command) = reconciling::disowning(context) {
                     return Some(RecoveryCommand::Reconcile(command));
@@ -173,11 +190,13 @@ impl Recovering {
             }
             RecoveryStep::Announce | RecoveryStep::Rebuild => match unrebuilt(context) {
                 Some(slots) => {
-                    let slots = plan_rebuild(context.replica.table(), slots);
                     let handover_count = losses.handover_count;
                     let dropping =
                         reconciling::dropping(context, slots).map(RecoveryCommand::Reconcile);
-                    dropping.or(Some(RecoveryCommand::Rebuild { serial, slots, handover_count }))
+                    dropping.or(Some(match context.map.format_version.is_at_least_0_5() {
+                        true => RecoveryCommand::RebuildPart { serial, slots, handover_count },
+                        false => RecoveryCommand::Rebuild { serial, slots, handover_count },
+                    }))
                 }
                 None if !self.outdone.is_empty() => {
                     let keys = self.outdone.clone();
@@ -258,12 +277,16 @@ fn next_announcement(context: &Context, after: Option<&[u8]>) -> (CellId, Vec<(B
     (home.unwrap_or(context.state.id), keys)
 }
 
-/// The first run of slots that the map gives this cell, and that it hasn't rebuilt.
+/// The slots to rebuild next, of those that the map gives this cell.
 fn unrebuilt(context: &Context) -> Option<SlotRange> {
+    if let Some((slots, _)) = context.state.rebuilt_parts() {
+        return Some(slots);
+    }
     let first = match context.state.totals.recovery.rebuilt_through {
         Some(slot) => Slot(slot.0.checked_add(1)?),
         None => Slot(0),
     };
     let mut runs = context.map.homes.runs_within(SlotRange { first, last: Slot(u16::MAX) });
-    runs.find(|&(_, home)| home == context.state.id).map(|(slots, _)| slots)
+    let (slots, _) = runs.find(|&(_, home)| home == context.state.id)?;
+    Some(plan_rebuild(context.replica.table(), slots))
 }

@@ -239,11 +239,7 @@ impl Applier<'_> {
     }
 
     /// Where this cell takes each key of `slots` to be; none if that counts for over `bytes_max`.
-    pub(super) fn directory(
-        &self,
-        slots: SlotRange,
-        bytes_max: u64,
-    ) -> Option<Vec<(Bytes, Pointer)>> {
+    fn directory(&self, slots: SlotRange, bytes_max: u64) -> Option<Vec<(Bytes, Pointer)>> {
         let mut bytes = 0;
         let pointers = self.pointers(slots, None, |key| {
             bytes += charge_bytes(key.bytes, None);

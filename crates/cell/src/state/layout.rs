@@ -40,6 +40,9 @@ pub(crate) enum Section {
     OutgoingParts = 18,
     Arriving = 19,
     Leaving = 20,
+    /// From 0.5: its borders in the directories that it sweeps, and in the one that it rebuilds.
+    Sweeps = 21,
+    Rebuilding = 22,
 }
 
 /// A key with its hash.

@@ -24,6 +24,7 @@ mod reconciling;
 mod recovery;
 mod slots;
 mod source;
+mod sweeps;
 mod target;
 mod write;
 
@@ -69,6 +70,9 @@ pub(crate) struct State {
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
     arriving: BTreeMap<u64, Border>,
+    sweeps: Vec<Border>,
+    /// How far a recovery has got with slots that are too many keys for one entry.
+    rebuilding: Option<Border>,
     /// The index of expiries has nothing before this. It isn't stored, and replicas may differ.
     pub expiry_floor: ExpiryPlace,
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
@@ -143,6 +147,8 @@ impl State {
             decided: layout::load_all(table, Section::Decided),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
+            sweeps: layout::load(table, Section::Sweeps, ()).unwrap_or_default(),
+            rebuilding: layout::load(table, Section::Rebuilding, ()),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
         }

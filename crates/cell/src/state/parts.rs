@@ -6,7 +6,7 @@
 //! that of the keys before its own: each treats their records as a home does, but never says "absent".
 //!
 //! Invariants: a move's parts are numbered from zero without a gap, and end with the move; the
-//! target's border never passes the source's; during a recovery, no source has a border.
+//! target's border never passes the source's; a cell that announces its items has no border.
 
 use bytes::Bytes;
 use huddle_store::Table;
@@ -26,14 +26,14 @@ type Part = Vec<(Bytes, Pointer)>;
 /// How far one cell has got with a directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Border {
-    slots: SlotRange,
-    parts: u32,
+    pub slots: SlotRange,
+    pub parts: u32,
     /// The last key of the last part.
     pub last: Option<Bytes>,
 }
 
 impl Border {
-    fn before(slots: SlotRange) -> Self {
+    pub fn before(slots: SlotRange) -> Self {
         Self { slots, parts: 0, last: None }
     }
 
@@ -43,7 +43,7 @@ impl Border {
         self.slots.contains(key.hash.slot()).then(is_passed)
     }
 
-    fn after(&self, part: &Part) -> Option<Self> {
+    pub fn after(&self, part: &Part) -> Option<Self> {
         let (last, _) = part.last()?;
         Some(Self { parts: self.parts + 1, last: Some(Bytes::copy_from_slice(last)), ..*self })
     }
@@ -55,6 +55,7 @@ impl State {
         self.slots.is_home(key.hash.slot())
             || self.leaving.values().any(|border| border.has_passed(key) == Some(false))
             || self.arriving.values().any(|border| border.has_passed(key) == Some(true))
+            || self.rebuilding.iter().any(|border| border.has_passed(key) == Some(true))
     }
 
     /// A part of the directory that the move `id` has released from this cell.
@@ -88,9 +89,7 @@ impl Applier<'_> {
         let Some(border) = self.state.leaving.get(&id).filter(|it| it.parts == part) else {
             return Applied::Done;
         };
-        let mut counts = 0..PART_KEYS_MAX;
-        let pointers =
-            self.pointers(border.slots, border.last.as_deref(), |_| counts.next().is_some());
+        let pointers = self.part_beyond(border);
         if let Some(border) = border.after(&pointers) {
             layout::save(self.table, Section::OutgoingParts, (id, part), &pointers);
             self.set_leaving(id, border);
@@ -100,6 +99,11 @@ impl Applier<'_> {
             self.complete_decision(id);
         }
         Applied::PartReleased(id, part)
+    }
+
+    pub(super) fn part_beyond(&self, border: &Border) -> Part {
+        let mut counts = 0..PART_KEYS_MAX;
+        self.pointers(border.slots, border.last.as_deref(), |_| counts.next().is_some())
     }
 
     fn complete_decision(&mut self, id: MoveId) {
@@ -113,10 +117,17 @@ impl Applier<'_> {
         layout::save(self.table, Section::Outgoing, id, outgoing);
     }
 
-    /// Its target may be lost, or have forgotten the move, and then asks for no more.
-    pub(super) fn release_remaining_parts(&mut self, id: MoveId) {
-        while let Some(part) = self.state.next_part(id) {
-            self.release_part(id, part);
+    /// Drops the parts of a move that has ended. If its target was lost, or has forgotten it, some
+    /// may not have been released.
+    pub(super) fn end_parts(&mut self, id: MoveId) {
+        let Some(Decision::SlotsInParts { parts, .. }) = self.state.decision(id) else { return };
+        let border = self.state.leaving.remove(&id);
+        let released = parts.or(border.as_ref().map(|it| it.parts)).unwrap_or(0);
+        (0..released)
+            .for_each(|part| layout::remove(self.table, Section::OutgoingParts, (id, part)));
+        if let Some(border) = border {
+            layout::remove(self.table, Section::Leaving, id);
+            self.sweep_beyond(border);
         }
     }
 
@@ -124,18 +135,12 @@ impl Applier<'_> {
     /// other keys than its own do. So the recovery must find the slot a home.
     pub(super) fn cancel_handovers_in_parts(&mut self) {
         for id in Vec::from_iter(self.state.outgoing.keys().copied()) {
-            self.release_remaining_parts(id);
-            if let Some(Decision::SlotsInParts { parts: Some(parts), .. }) = self.state.decision(id)
-            {
-                self.drop_released_parts(id, parts);
+            if let Some(Decision::SlotsInParts { .. }) = self.state.decision(id) {
+                self.end_parts(id);
                 layout::save(self.table, Section::Outgoing, id, &Outgoing::CANCELLED);
                 self.state.outgoing.insert(id, Outgoing::CANCELLED);
             }
         }
-    }
-
-    pub(super) fn drop_released_parts(&mut self, id: MoveId, parts: u32) {
-        (0..parts).for_each(|part| layout::remove(self.table, Section::OutgoingParts, (id, part)));
     }
 
     pub(super) fn keep_part(&mut self, number: u64, part: u32, pointers: &Part) -> Applied {
@@ -174,11 +179,5 @@ impl Applier<'_> {
         let border = self.state.arriving.remove(&number)?;
         layout::remove(self.table, Section::Arriving, number);
         Some(border)
-    }
-
-    /// Only a source that was lost or overridden leaves some parts behind, so a recovery follows.
-    pub(super) fn undo_parts(&mut self, border: &Border) {
-        let kept = self.pointers(border.slots, None, |key| border.has_passed(key) == Some(true));
-        kept.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
     }
 }

@@ -102,9 +102,8 @@ impl Applier<'_> {
             ReconcileCommand::Begin { .. } | ReconcileCommand::Clear { .. } => {}
             ReconcileCommand::Disown { slots, home } => {
                 probe::hit("cell: gave up slots that had a later home");
-                let pointers = self.directory(slots, u64::MAX).expect("there is no limit");
                 self.set_role(slots, SlotRole::GoneTo(home));
-                pointers.iter().for_each(|(key, _)| self.stop_being_home(ItemKey::new(key)));
+                self.sweep_slots(slots);
             }
             ReconcileCommand::Drop { keys } => {
                 keys.iter().for_each(|(key, epoch)| self.drop_outdone(ItemKey::new(key), *epoch));

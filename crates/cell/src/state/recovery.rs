@@ -19,8 +19,9 @@ use huddle_wire::{CellId, Slot, SlotRange, probe};
 use serde::{Deserialize, Serialize};
 
 use super::home::first_hash;
-use super::layout::{Header, ItemKey, Section, charge_bytes, scan_keys};
-use super::{Applier, ReconcileCommand, State};
+use super::layout::{self, Header, ItemKey, Section, charge_bytes, scan_keys, scan_keys_after};
+use super::parts::Border;
+use super::{Applier, PART_KEYS_MAX, ReconcileCommand, State};
 
 /// A `Rebuild` ends with the slot in which it reaches this many records, or as many announcements.
 /// Guessed, as for a handover.
@@ -65,6 +66,10 @@ pub(crate) enum RecoveryCommand {
     Resume { serial: u32 },
     /// What a recovery also needs after an override. From 0.5.
     Reconcile(ReconcileCommand),
+    /// A `Rebuild` that takes only the next part of a crowded slot. From 0.5.
+    RebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
+    /// Takes the next part of a directory that the cell has given up. From 0.5.
+    Sweep,
 }
 
 /// What an owner said of one key. It is stored under the key, and is short enough to be read whole
@@ -91,12 +96,24 @@ pub(crate) fn plan_rebuild(table: &dyn Table, mut slots: SlotRange) -> SlotRange
     slots
 }
 
-impl State {
-    /// The announcements of `slots`. Those of an earlier recovery, which a second loss cut short, are among them.
-    pub fn announcements(table: &dyn Table, slots: SlotRange) -> Vec<(Bytes, Announcement)> {
-        let mut announced = Vec::new();
-        scan_keys(table, Section::Announced, first_hash(slots.first), |key, head| {
-            let inside = slots.contains(key.hash.slot());
+/// The keys of some slots that one entry rebuilds: those beyond `after`, up to `last` if more follow.
+pub(crate) struct RebuiltKeys {
+    slots: SlotRange,
+    after: Option<Bytes>,
+    last: Option<Bytes>,
+}
+
+impl RebuiltKeys {
+    fn contains(&self, key: ItemKey<'_>) -> bool {
+        self.slots.contains(key.hash.slot())
+            && self.last.as_deref().is_none_or(|last| !key.follows(last))
+    }
+
+    /// Those of an earlier recovery, which a second loss cut short, are among them.
+    pub fn announcements(&self, table: &dyn Table) -> Vec<(Bytes, Announcement)> {
+        let (mut announced, from) = (Vec::new(), first_hash(self.slots.first));
+        scan_keys_after(table, Section::Announced, from, self.after.as_deref(), |key, head| {
+            let inside = self.contains(key);
             if inside {
                 let announcement = postcard::from_bytes(head.bytes()).expect("what `Note` stored");
                 announced.push((Bytes::copy_from_slice(key.bytes), announcement));
@@ -104,6 +121,38 @@ impl State {
             inside
         });
         announced
+    }
+}
+
+impl State {
+    /// The slots that it is rebuilding in parts, and how many of those it has done.
+    pub fn rebuilt_parts(&self) -> Option<(SlotRange, u32)> {
+        self.rebuilding.as_ref().map(|border| (border.slots, border.parts))
+    }
+
+    /// What the next `RebuildPart` of `slots` takes.
+    pub fn next_rebuilt_part(&self, table: &dyn Table, slots: SlotRange) -> RebuiltKeys {
+        let after = self.rebuilding.as_ref().and_then(|border| border.last.clone());
+        let mut part = RebuiltKeys { slots, after: after.clone(), last: None };
+        for section in [Section::Records, Section::Announced] {
+            let mut keys = 0;
+            scan_keys_after(table, section, first_hash(slots.first), after.as_deref(), |key, _| {
+                let inside = part.contains(key);
+                keys += usize::from(inside);
+                if keys == PART_KEYS_MAX {
+                    part.last = Some(Bytes::copy_from_slice(key.bytes));
+                }
+                inside && keys < PART_KEYS_MAX
+            });
+        }
+        part
+    }
+
+    fn may_rebuild(&self, serial: u32, slots: SlotRange) -> bool {
+        let recovery = &self.totals.recovery;
+        recovery.has_finished_exactly(serial, RecoveryStep::Announce)
+            && recovery.rebuilt_through < Some(slots.first)
+            && self.rebuilding.as_ref().is_none_or(|border| border.slots == slots)
     }
 
     /// What another cell has said of `key` in the present recovery.
@@ -116,7 +165,8 @@ impl State {
     /// Whether a `Note` of this recovery would be kept.
     pub fn takes_announcements(&self, serial: u32) -> bool {
         let recovery = &self.totals.recovery;
-        recovery.is_under_way() && recovery.serial == serial && recovery.rebuilt_through.is_none()
+        let has_rebuilt = recovery.rebuilt_through.is_some() || self.rebuilding.is_some();
+        recovery.is_under_way() && recovery.serial == serial && !has_rebuilt
     }
 }
 
@@ -148,13 +198,21 @@ impl Applier<'_> {
                 }
             }
             RecoveryCommand::Rebuild { serial, slots, handover_count }
-                if recovery.has_finished_exactly(serial, RecoveryStep::Announce)
-                    && recovery.rebuilt_through < Some(slots.first) =>
+                if self.state.may_rebuild(serial, slots) =>
             {
-                self.rebuild(serial, slots, handover_count);
+                let keys = RebuiltKeys { slots, after: None, last: None };
+                self.rebuild(serial, keys, handover_count);
             }
+            RecoveryCommand::RebuildPart { serial, slots, handover_count }
+                if self.state.may_rebuild(serial, slots) =>
+            {
+                let keys = self.state.next_rebuilt_part(self.table, slots);
+                self.rebuild(serial, keys, handover_count);
+            }
+            RecoveryCommand::Sweep => self.sweep(),
             RecoveryCommand::Resume { serial } if serial == recovery.serial => {
                 self.state.totals.recovery.progress = None;
+                self.abandon_rebuild();
                 self.end_reconciling(serial);
             }
             RecoveryCommand::Reconcile(command) => self.reconcile(command),
@@ -167,15 +225,29 @@ impl Applier<'_> {
         let progress = Some(Progress { serial, finished: RecoveryStep::Stop });
         self.state.totals.recovery = Recovery { progress, serial, rebuilt_through: None };
         lost.iter().for_each(|&cell| self.write_off(cell));
-        // It announces only the items that are listed as displaced.
-        for id in Vec::from_iter(self.state.leaving.keys().copied()) {
-            self.release_remaining_parts(id);
+        self.abandon_rebuild();
+    }
+
+    /// The parts so far are no longer listed as displaced, and so wouldn't be announced.
+    fn abandon_rebuild(&mut self) {
+        if let Some(border) = self.take_rebuilding() {
+            self.sweep_slots(border.slots);
         }
     }
 
-    fn rebuild(&mut self, serial: u32, slots: SlotRange, handover_count: u32) {
-        let announced = State::announcements(self.table, slots);
-        let mut pointers = self.owned_within(slots);
+    fn take_rebuilding(&mut self) -> Option<Border> {
+        let border = self.state.rebuilding.take()?;
+        layout::remove(self.table, Section::Rebuilding, ());
+        Some(border)
+    }
+
+    fn rebuild(&mut self, serial: u32, keys: RebuiltKeys, handover_count: u32) {
+        let (slots, announced) = (keys.slots, keys.announcements(self.table));
+        let own = self.pointers(slots, keys.after.as_deref(), |key| keys.contains(key));
+        let is_owned = |(key, _): &&(Bytes, Pointer)| {
+            State::header(self.table, ItemKey::new(key)).and_then(Header::owned).is_some()
+        };
+        let mut pointers = Vec::from_iter(own.iter().filter(is_owned).cloned());
         let knows_its_keys =
             self.state.expects_second_owners() && !self.state.reconciling.is_under_way();
         let mut new_bytes = 0;
@@ -197,24 +269,20 @@ impl Applier<'_> {
         }
         probe::hit("cell: rebuilt a directory");
         let epoch_floor = u64::from(serial) << EPOCH_BITS_PER_RECOVERY;
-        self.install(Directory { slots, handover_count, epoch_floor, pointers }, None);
+        let parts = self.take_rebuilding().map_or(0, |border| border.parts) + 1;
+        if keys.last.is_some() {
+            let border = Border { slots, parts, last: keys.last };
+            layout::save(self.table, Section::Rebuilding, (), &border);
+            self.state.rebuilding = Some(border);
+            self.state.totals.epoch_floor = self.state.totals.epoch_floor.max(epoch_floor);
+            self.merge(own, &pointers);
+        } else {
+            let directory = Directory { slots, handover_count, epoch_floor, pointers };
+            self.install(directory, keys.after.as_deref());
+            self.state.totals.recovery.rebuilt_through = Some(slots.last);
+        }
         for (key, _) in &announced {
             ItemKey::new(key).within(Section::Announced, |name| self.table.delete(name));
         }
-        self.state.totals.recovery.rebuilt_through = Some(slots.last);
-    }
-
-    /// The directory's entries for the items that this cell owns itself.
-    fn owned_within(&self, slots: SlotRange) -> Vec<(Bytes, Pointer)> {
-        let mut owned = Vec::new();
-        scan_keys(self.table, Section::Records, first_hash(slots.first), |key, head| {
-            let inside = slots.contains(key.hash.slot());
-            if let Some(item) = Header::decode(head).owned().filter(|_| inside) {
-                let pointer = Pointer { cell: self.state.id, epoch: item.epoch, proof: None };
-                owned.push((Bytes::copy_from_slice(key.bytes), pointer));
-            }
-            inside
-        });
-        owned
     }
 }

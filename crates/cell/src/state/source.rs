@@ -159,12 +159,9 @@ impl Applier<'_> {
 
     /// Forgets a move, and drops its pointers except where they are this home's directory.
     pub(super) fn close(&mut self, id: MoveId) {
-        self.release_remaining_parts(id);
+        self.end_parts(id);
         let Some(outgoing) = self.state.outgoing.remove(&id) else { return };
         layout::remove(self.table, Section::Outgoing, id);
-        if let Decision::SlotsInParts { parts: Some(parts), .. } = outgoing.decision {
-            self.drop_released_parts(id, parts);
-        }
         for (key, epoch) in &outgoing.released {
             let key = ItemKey::new(key);
             if !self.state.keeps_directory(key)

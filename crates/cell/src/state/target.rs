@@ -148,7 +148,8 @@ impl Applier<'_> {
                     positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());
                 released.for_each(|offered| self.own(&offered));
             }
-            _ => border.iter().for_each(|border| self.undo_parts(border)),
+            // Only a source that was lost or overridden leaves parts behind, so a recovery follows.
+            _ => border.iter().for_each(|border| self.sweep_slots(border.slots)),
         }
         Applied::Settled(number)
     }
