@@ -35,9 +35,31 @@ followers send readers to the leader, which checks with a ping. An old *program*
 ## A whole cell that was frozen
 
 Its servers vouch for each other, though the cell may have been [written off](bugs/98-frozen-written-off-cell-serves.md) meanwhile. By the argument above, word from outside must reach the request after it began.
-So two servers of one other cell *countersign*: they have passes, and their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
+So other cells *countersign*, two servers of each: they have passes, and their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
 
 The question goes out beside the read check, and all that wait share it. A write's reply waits likewise. The signers get no keys, and don't count in the fan-out. The coordinator has no part in it.
+
+Cells that were frozen together would sign for each other. So it takes enough to make half of all, as for a pass, but at most three. Any cells will do.
+
+### Why not half of a large cluster
+
+Whichever cells a request hears from may have been frozen and written off with its own. So nothing less than half of all, for every request, reaches [the limit](recovery.md#what-no-rule-can-do).
+
+- **Fixed signers, and a write-off that is refused if it includes them,** don't help. A cell and its signers may really be lost together, so the order needs a way out, and the operator can't tell dead from frozen.
+- **Each server asks half of the cells.** That is 660 messages for each read check, with 1,000 servers.
+- **One hub asks for all.** We built this. Two servers of a hub cell signed for each asker, and one of them only after half of the cells had signed for the hub. All who waited shared that round, so traffic grew only with the cells.
+  A silent hub was replaced by the next in a fixed order. In tests, six frozen cells of 13 answered nothing, and a hub's death cost 0.3 s.
+
+The hub needs far more CPU than any other server, and every read of the cluster waits for it. These are debug builds and `tallow,scale=0.01`, on an overloaded machine that gave the cluster about 1.5 cores.
+
+| servers | load | one signing cell | a hub |
+|---|---|---|---|
+| 48 | 32 clients that wait | 950 and 580 queries a second | 450 and 400 |
+| 150 | 32 clients that wait | 590 and 320 | 105 and 16 |
+| 150 | 200 a second | p50 10 ms, no error | 631 errors in 6 s |
+| 150 | 30 a second, with a hub that is asked less often and given up later | p50 10 ms, no error | 144 errors in 6 s |
+
+So it was undone: a large cluster must work when it is short of CPU. It wasn't measured with a machine for each server.
 
 ## What else rests on clocks
 

@@ -53,6 +53,9 @@ same number. To the existing code, every old disk is then simply old, and every 
 What only the old coordinator knew is assumed at its worst. The whole budget counts as spent for a
 minute, and no drain that was under way can be cancelled.
 
+A rebuild on servers that the others had given up has *strayed*: its map has the higher version, and lacks that write-off or override. The others refuse it, and send their own. The rebuild
+then begins again from that, and keeps only its hosts and its own write-offs. It can have done nothing else that matters, since that needs every cell.
+
 Any one cell may be all that is left, so whatever must not be forgotten is first *spread*: two servers of every cell sync the map that has it.
 An added cell holds nothing until then, and a capacity or budget is answered with `PENDING`. A rebuild needs a cell with a leader, whose servers have
 caught up with each other, so that an old disk can't hide that map. This also disarms an old coordinator that was only cut off: it reaches
@@ -74,7 +77,7 @@ The coordinator *clears* it to serve sooner if it can't have given anything away
 No slot may have changed hands, or have been about to. A coordinator that was itself rebuilt or overridden clears nobody.
 
 The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off. Moves need no pass, so each of their frames names its history, and other cells drop an old one's.
-A later override is numbered above the map's count, so any disk can still be chosen. One that acted on an older map may repeat a number: it is then never reported, and must be given again.
+A later override is numbered above the map's count, so any disk can still be chosen. One that acted on an older map may repeat a number: the map names the one that came first, and the other must be given again.
 
 ## Written-off servers that come back
 
@@ -89,6 +92,15 @@ key absent until every surviving cell has logged the write-off, and a pass has h
 | Two servers in each of a few cells, once after a start | 0.4. One may have missed the write-off, and the other have an old or empty disk. Many written-off cells answered each other, and one that ran on was never asked. |
 | Half of the cells, but at most three | Four cells that were cut off together kept each other serving. |
 | **To keep a pass, half of the cells. To get one, also a cell that serves, or else every cell** | Chosen. In a large cluster only leaders ask so many, and share their passes. |
+
+## During an upgrade
+
+An upgraded server renews its pass in every format, since 0.4 answers roll calls, and 0.3 greetings. Their leaders don't hold a recovery back, so an upgraded coordinator waits out a pass itself.
+The override of one cell among several waits for the upgrade's end.
+
+**A cell with a server that still runs 0.4 or 0.3 can't be stopped.** That program serves for as long as its cell has a leader, and its upgraded peers share its pass. Either the cell is dead, or it is cut off, and the others get the same messages in both cases.
+If it is dead, the write-off must go through, now and not after the upgrade, which that cell holds up. So it goes through in both. Nor can the coordinator know that a silent cell was upgraded, since a server may go back until the format is raised.
+So during an upgrade `huddle admin write-off` always says that the servers must be stopped. The same goes for two such servers that an override leaves behind.
 
 ## What no rule can do
 
@@ -120,6 +132,7 @@ no cell may hold a byte. The fault simulation has [one or two repairs in a run](
 
 ## Known limits
 
+- The coordinator greets each silent server once a second, also one that is gone for good, since it may return with no map. That is two small messages, or one attempt to connect, for each server that the map ever listed.
 - Every other cell must be up, or be written off too, for a recovery to end.
 - A home without room for its new pointers waits until the capacity is raised.
 - A rebuild learns of a change of seats, or the end of a drain, only when that cell's servers return, if no others had heard of it.

@@ -8,12 +8,12 @@
 
 **Fix.** A pass lasts 8 s, and is renewed by enough cells to make half of all. A recovery outwaits it (`crates/node/src/fence.rs`) before any key becomes absent. A cell that is being added can't
 keep another serving by itself. A pause ends a pass in a cluster of any size.
-What is left is a cell that keeps running in a cluster of two, or beside half of the cells, where [no fix exists](../recovery.md#what-no-rule-can-do); or one that was cut off before the format was 7.
-Refusing that order wouldn't help: the cell holds the upgrade up until it is written off, and an earlier program never stops by itself. `huddle admin write-off` says so in those cases.
+What is left is a cell that keeps running in a cluster of two, or beside half of the cells, where [no fix exists](../recovery.md#what-no-rule-can-do); or one that [still runs an earlier program](../recovery.md#during-an-upgrade).
+An upgraded cell renews its passes in every format. `huddle admin write-off` says so in those cases.
 
-**Test.** `a_cell_that_is_only_cut_off_…`, `four_cells_of_nine_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left.
+**Test.** `a_cell_that_is_only_cut_off_…`, `four_cells_of_nine_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left. `write_offs_in_upgrades.rs` has formats 5 and 6.
 
-**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to every other leader, and to every server if too few answer. Format 7 adds `SharedPass`.
+**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed, and always during an upgrade. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to every other leader, and to every server if too few answer. Format 7 adds `SharedPass`.
 
 **Review.** A review found a hole. In a cluster of two cells, one server that was only cut off kept its pass for ever, and shared it when its written-off peers booted. Now a pass is renewed only
 while a server of the same cell answers (`one_server_that_was_only_cut_off_keeps_no_pass_…`). So a cell that has had two servers down for 8 s needs the other cells' word again, as after a restart.

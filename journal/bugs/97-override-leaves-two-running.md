@@ -9,15 +9,15 @@ cells, and served for 0.2 s, until they heard from the third. A key read 36 afte
 
 **Fix.** The map [names each cell's history](../recovery.md#after-the-override), by how many overrides it has had. A server whose term shows fewer serves nothing, reports nothing and vouches for nobody, also after a restart.
 Other cells vouch only for a server that has that map. The new history serves only once the old one's passes have run out. A router that has that map takes no answer from the old one.
+Two overrides that know nothing of each other can have one number. So the map also names the one that it took, and the other serves nothing (`of_two_overrides_…`).
 
 **Still open.** Two servers that keep running, and hear from nobody who has the map, go on in a cluster of one or two cells, or beside half of the cells, for routers that lack the map ([one that has it](118-copies-of-a-history-left-behind.md) uses none of their copies). [No rule can stop them](../recovery.md#what-no-rule-can-do).
-So do two that were cut off before the format was 7.
-Two overrides of one cell can still share a number, if both histories are running and first reach the coordinator in the same moment.
+So do two that [still run an earlier program](../recovery.md#during-an-upgrade).
 
 **Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` is expected to fail.
 
-**Cost.** An overridden cell serves 10 s later, unless it is the only one. From then on every recovery takes at least that long. In format 7 the map's losses have an entry for each history that was given up, which earlier gateways
-show as a lost cell. Cells' numbers end at 32,766. An override that got the number of an earlier one must be given again.
+**Cost.** An overridden cell serves 10 s later, unless it is the only one. From then on every recovery takes at least that long. In format 7 the map's losses have an entry for each history that was given up, and three for its successor's name, which earlier gateways
+show as a lost cell. Cells' numbers end at 16,382. An override that got the number of an earlier one must be given again.
 
 **What failed.** At first a server only doubted itself, in memory, if it had missed the first step of the recovery. A restart ended the doubt, and a sound cell could fall under it.
 

@@ -6,19 +6,23 @@
 
 **Cause.** A server answers under a pass, which lasts 8 s by its own clock. Two thawed servers vouch for each other's reads, since neither knows of the write-off.
 
-**Fix.** With three cells or more, two servers of another cell [countersign](../frozen-clocks.md#a-whole-cell-that-was-frozen) every confirmed write, and every answer to a router that doesn't trust clocks, after its request arrived (`crates/node/src/node/countersigning.rs`).
+**Fix.** With three cells or more, other cells [countersign](../frozen-clocks.md#a-whole-cell-that-was-frozen) every confirmed write, and every answer to a router that doesn't trust clocks, after its request arrived (`crates/node/src/node/countersigning.rs`).
+It takes two servers in each of one cell of up to four, two of up to six, and three of more. That many cells can be frozen and written off together. In the format of 0.4 the question is a roll call, which that program answers too.
 
-**Still open.** A cluster of two cells, where [no fix exists](../recovery.md#what-no-rule-can-do), and a cell that was frozen before the format was 7. And two cells that were frozen and written off together sign for each other,
-for up to 8 s, and in a cluster of four for as long as they are cut off (bug 29); short freezes count too, once they add up to 1.5 s. In a cluster of five cells or more that could be closed, if half of all cells signed. Each read would then wait for a third of all servers, and that has not been built.
+**Still open.** Half of the cells, frozen and written off together, where [no fix exists](../recovery.md#what-no-rule-can-do). Four or more of a larger cluster, for up to 8 s: see below.
+A cell that [still runs an earlier program](../recovery.md#during-an-upgrade). And an upgraded one beside 0.3, for up to 8 s: no message between its servers shows which question it answers. Asking its status port for each read hasn't been tried.
 
-**Test.** `a_cell_that_was_frozen_and_written_off_answers_nothing`, in `crates/node/tests/cluster/frozen_clocks.rs`. `two_cells_that_were_frozen_…` is expected to fail.
+**Test.** In `crates/node/tests/cluster/frozen_clocks.rs`: `a_cell_that_was_frozen_…`, `two_cells_that_were_frozen_…` and `nor_do_three_of_seven_or_more`. In `write_offs_in_upgrades.rs`: `upgraded_cells_that_were_frozen_…`.
+`nor_do_half_of_the_cells`, `nor_do_four_of_nine` and `nor_do_they_in_the_format_of_0_3` are expected to fail.
 
-**Cost.** Four more small messages for each read check, and for each batch of writes. On a quiet machine, this and the other fixes of its time took [the rate](../frozen-clocks.md#what-it-costs) from 5,600 queries a second to 3,600.
+**Cost.** Four more small messages for each signing cell, for each read check, and for each batch of writes. On a quiet machine, this and the other fixes of its time took [the rate](../frozen-clocks.md#what-it-costs) from 5,600 queries a second to 3,600.
 In one run on an overloaded machine (`tallow`, scale 0.03, 18 servers), 32 clients that wait got 810 queries a second, not 920.
-At 500 a second the median wait rose from 4.8 to 8.5 ms. Fan-out is the same. If a signer dies, answers wait 20 to 100 ms for each try. A cell that reaches no other stops at once, not after 6 to 8 s, and its writes end as `UNKNOWN` after 2 s.
+At 500 a second the median wait rose from 4.8 to 8.5 ms. Fan-out is the same. If a signer dies, answers wait 20 to 100 ms for each try. A cell that reaches too few others stops at once, not after 6 to 8 s, and its writes end as `UNKNOWN` after 2 s.
 Format 7 adds `AskCountersign` and `Countersign`.
+Those figures are for one signing cell. With three, 150 servers that were short of CPU answered 166 queries a second, not 238, in one run each. At 30 a second, the median wait was 70 ms, not 33, and none failed.
 
 **What failed.** On paper: a router's clock, or a new pass for each new connection. A gateway that was frozen with the cell has neither.
+[Half of all cells, asked by one hub for everybody](../frozen-clocks.md#why-not-half-of-a-large-cluster), was built and was safe. It stopped a cluster of 150 servers that was short of CPU, and was undone.
 
 **Review.** A review found four faults, all mended (`crates/node/tests/cluster/countersigns.rs`). If signatures took over 20 ms, a cell's servers asked each other for ever, even when idle, and each came to call every server of the cluster.
 A cut of 0.6 s made saved writes `UNKNOWN`. And a written-off cell that had only been paused signed for a frozen one: a signer now needs a pass. Signers' deaths beside dead cells, and growing from two cells to three and back, broke nothing.

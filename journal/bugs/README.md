@@ -54,7 +54,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [46](46-gateway-memory.md) | A gateway's memory has no bound | fixed |
 | [47](47-chosen-keys-stall.md) | Chosen keys stall all three replicas, or a gateway's thread | fixed |
 | [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | **fixed in part** |
-| [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | **fixed in part** |
+| [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | fixed |
 | [50](50-colliding-keys-read-without-a-bound.md) | With chosen keys, one `MGET` takes a server's memory without a bound | fixed |
 | [51](51-patterns-hang-a-gateway.md) | A pattern hangs a gateway's thread | fixed |
 | [52](52-strangers-at-a-tls-gateway.md) | Strangers at a TLS gateway escape their limits on memory and time | fixed |
@@ -114,7 +114,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
-| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
+| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | fixed |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
 | [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | **fixed in part** |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |

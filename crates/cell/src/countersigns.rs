@@ -1,4 +1,4 @@
-//! Numbers the rounds in which another cell *countersigns* this one's answers (`huddle-node`).
+//! Numbers the rounds in which other cells *countersign* this one's answers (`huddle-node`).
 //!
 //! A request waits for a round that is asked after it arrived. No clock is involved.
 
@@ -16,7 +16,7 @@ pub struct Countersigns {
 impl Countersigns {
     /// A late answer to an earlier process must not count, so each starts at a random number.
     pub(crate) fn new(seed: u64) -> Self {
-        let start = seed / 2;
+        let start = seed / 4;
         Self { is_needed: false, wanted: start, wanted_here: start, asked: start, signed: start }
     }
 

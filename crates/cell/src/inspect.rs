@@ -77,14 +77,17 @@ impl Cell {
         self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
     }
 
-    /// Whether the map has given up this replica's history, for that of a later override.
+    /// Whether the map has given up this replica's history, for that of another override.
     pub fn is_left_behind(&self) -> bool {
         self.context.map.losses.has_left_behind(self.id(), self.context.replica.term())
+            || self.context.has_lost_override_number()
     }
 
-    /// Whether it leads a history whose override got the number of another, and so can't go on.
-    pub fn leads_with_taken_number(&self) -> bool {
-        self.leader.is_some() && self.context.is_override_number_taken()
+    /// Whether its history's override got the number of another, and so can't go on.
+    pub fn has_taken_number(&self) -> bool {
+        // A follower may only have yet to apply its mark.
+        (self.leader.is_some() && self.context.is_override_number_taken())
+            || self.context.has_lost_override_number()
     }
 
     /// Whether an override waits to hear that this server's map is the latest.

@@ -121,7 +121,6 @@ use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
-use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::{CellId, Map, ServerId, Time, WallClock};
 
 use backlog::Backlog;
@@ -219,9 +218,7 @@ impl Cell {
         // Before 0.5 no recovery could take from it what it had given to another cell.
         let has_others = map.live_cells().nth(1).is_some();
         self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
-        let started = map.live_cells().filter(|(_, entry)| !entry.is_being_added()).count();
-        let is_needed = map.format_version.is_at_least_0_5() && vouchers_needed(started) > 0;
-        self.context.countersigns.set_needed(is_needed);
+        self.context.countersigns.set_needed(map.signers_needed() > 0);
         self.context.map = map;
         let floor = overrides + u64::from(self.context.is_override_number_taken());
         self.context.replica.set_override_floor(floor);

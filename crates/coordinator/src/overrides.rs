@@ -4,6 +4,8 @@
 //! which needs every cell. It is *cleared* to serve sooner if it can't have forgotten giving
 //! anything away: each item that leaves a cell spends a permit, and slots move only toward the goal.
 //!
+//! The map also names the override. Of two with one count, only the first is ever answered.
+//!
 //! Nothing here is replicated. A cell asks until it has an answer, so a new leader at worst begins
 //! one recovery more than was needed.
 
@@ -45,7 +47,8 @@ impl Overrides {
     ) -> Option<Reconciliation> {
         let (losses, account) = (&state.map()?.losses, state.permits.account(cell));
         let (mark, count) = (news.mark, news.count);
-        if count < losses.override_count(cell) || count > u64::from(Losses::SERIAL_MAX) {
+        let has_lost = count <= losses.override_count(cell) && !losses.names(cell, mark);
+        if has_lost || count > u64::from(Losses::SERIAL_MAX) {
             return None;
         }
         let new = || Mark { mark, count, serial: None, committed_at: None };
@@ -73,6 +76,7 @@ impl Overrides {
         let account = state.permits.account(cell);
         // A rebuilt coordinator has its accounts from the cells themselves.
         !layout.map.is_rebuilt()
+            && layout.map.losses.names(cell, news.mark)
             && now - since >= stretched(PASS_WAIT)
             && account.granted.saturating_sub(account.returned) <= news.moved_total
             && self.are_homes_settled
@@ -103,16 +107,16 @@ impl Overrides {
         if !is_needed || !draft.map.format_version.is_at_least_0_5() {
             return;
         }
-        let overridden = Vec::from_iter(self.marks.iter().flat_map(|(&cell, mark)| {
-            (draft.map.losses.override_count(cell)..mark.count).map(move |_| cell)
-        }));
-        if latest as usize + overridden.len() >= Losses::SERIAL_MAX as usize {
+        let overridden =
+            Vec::from_iter(self.marks.iter().map(|(&cell, it)| (cell, it.count, it.mark)));
+        let mut losses = draft.map.losses.clone();
+        losses.begin_after_override(latest.min(Losses::SERIAL_MAX), &overridden);
+        if losses.serial() >= Losses::SERIAL_MAX {
             return;
         }
-        let losses = &mut draft.to_mut().map_mut().losses;
-        losses.begin_after_override(latest, &overridden);
         for mark in self.marks.values_mut().filter(|mark| is_unserved(mark)) {
             mark.serial = Some(losses.serial());
         }
+        draft.to_mut().map_mut().losses = losses;
     }
 }

@@ -9,6 +9,7 @@
 //! - Every drain counts as final, since its cell may have sealed itself.
 //! - Slots stay where they are, unless their cell is leaving, or another has under half a share.
 //! - A cell's latest seats, or the end of its drain, come from its servers when they return.
+//! - If it was made by servers that the others had given up, it begins again from the others' map.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +27,31 @@ use crate::state::State;
 pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
     let permits = Permits::all_spent(map.promised.move_budget);
     State { layout: Some(Layout::rebuild(map)), permits }.save(table);
+}
+
+/// The layout of a rebuild from the map that `stray` has strayed from. Only its hosts, its servers and
+/// its own write-offs are kept.
+pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
+    let mut layout = Layout::rebuild(Arc::new(Map {
+        version: stray.map.version,
+        format_version: stray.map.format_version.max(earlier.format_version),
+        coordinator: stray.map.coordinator,
+        capacity_serial: stray.map.version,
+        ..earlier.clone()
+    }));
+    let is_own = |id| earlier.server(id).is_none() || stray.map.coordinator.servers.contains(&id);
+    let own_servers = stray.map.servers.iter().filter(|it| is_own(it.id));
+    own_servers.for_each(|it| layout.register(it.clone()));
+    for cell in
+        stray.map.losses.written_off().filter(|&it| earlier.seats(Group::Cell(it)).is_some())
+    {
+        let heirs = layout.members().into_iter().filter(|&it| it != cell);
+        let rooms = Vec::from_iter(heirs.map(|heir| (heir, 0)));
+        if !rooms.is_empty() {
+            layout.write_off(cell, &rooms);
+        }
+    }
+    layout
 }
 
 /// Takes from an `earlier` map what the rebuild forgot of its cells, unless a server would then have

@@ -40,6 +40,7 @@ mod rebuilding;
 mod relay;
 mod replicas;
 mod roll_call;
+mod signers;
 mod stopping;
 mod witnesses;
 

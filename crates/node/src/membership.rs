@@ -163,7 +163,12 @@ impl Membership {
         let is_later = map.version > self.map_version()
             && map.coordinator.generation >= self.mapped_hosts().generation;
         if is_later {
-            if self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells) {
+            // Earlier maps of a rebuilt coordinator may have strayed.
+            let is_rebuild =
+                map.coordinator.generation > self.mapped_hosts().generation && map.is_rebuilt();
+            if is_rebuild
+                || self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells)
+            {
                 self.losses_version = map.version;
             }
             self.map = Some(Arc::clone(map));
@@ -176,14 +181,15 @@ impl Membership {
         is_later
     }
 
-    /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell.
-    /// It then keeps its own, which may be the last that says so.
+    /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell,
+    /// or a loss. It then keeps its own, which may be the last that says so.
     pub fn map_that_knows_better(&self, map: &Map) -> Option<&Arc<Map>> {
         self.map.as_ref().filter(|held| {
             let is_own = |(cell, known): (CellId, &CellEntry)| {
                 known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
             };
-            map.version > held.version && map.forgotten_cells(held).any(is_own)
+            (map.version > held.version && map.forgotten_cells(held).any(is_own))
+                || map.has_strayed_from(held)
         })
     }
 

@@ -10,7 +10,8 @@
 //!   other cell must vouch, since any one of them may have written off all the rest.
 //! - Either way a server of its own cell must answer too, and so bring its map up to date. Alone, it
 //!   may have missed the cell that wrote its own off, or keep a pass for peers that were stopped.
-//! - A server of its own cell may share what is left of its pass.
+//! - A server of its own cell may share what is left of its pass. One that runs an earlier program
+//!   never stops by itself, and shares a whole pass.
 //!
 //! A recovery makes no key absent until every surviving cell has logged the write-off, and a pass
 //! has then had time to run out. `journal/recovery.md` shows why no rule can stop half of the cells
@@ -82,6 +83,11 @@ impl RollCall {
         self.is_overridden
     }
 
+    /// Whether it is asking for a pass, or for a later one.
+    pub fn is_asking(&self) -> bool {
+        self.rounds > 0
+    }
+
     pub fn has_pass(&self, now: Time) -> bool {
         now < self.pass_until
     }
@@ -109,14 +115,13 @@ impl RollCall {
     }
 
     /// Extends the pass as far as the answers allow, and returns those that are to be asked now.
-    /// Until every server `can_renew`, a pass runs out only while its own server is paused.
-    pub fn advance(&mut self, now: Time, map: &Map, can_renew: bool, leads: bool) -> Vec<ServerId> {
+    pub fn advance(&mut self, now: Time, map: &Map, leads: bool) -> Vec<ServerId> {
         let is_due = now >= self.next_round;
         let has_answers = !self.answers.is_empty() || self.peer_asked_at.is_some();
         let has_news = has_answers && !self.has_pass(now);
         let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Vec::new() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
-        self.count_answers(now, &others, can_renew);
+        self.count_answers(now, &others);
         if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
@@ -130,8 +135,7 @@ impl RollCall {
         if self.rounds.is_multiple_of(ROUNDS_PER_WINDOW) {
             self.windows += 1;
         }
-        let asks_all = can_renew
-            && vouchers_needed(others.len() + 1) > WINDOW_CELLS
+        let asks_all = vouchers_needed(others.len() + 1) > WINDOW_CELLS
             && self.rounds % ROUNDS_PER_WINDOW == 1
             && (leads || self.rounds > FOLLOWERS_PATIENCE_ROUNDS);
         // Only leaders vouch, so its first try spares a large cluster the calls to all others.
@@ -147,18 +151,16 @@ impl RollCall {
         self.next_round
     }
 
-    fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)], can_renew: bool) {
+    fn count_answers(&mut self, now: Time, others: &[(CellId, &CellEntry)]) {
         self.answers.retain(|_, answer| now < answer.asked_at + PASS_SPAN);
         self.peer_asked_at.take_if(|&mut asked_at| now >= asked_at + PASS_SPAN);
         let all = Vec::from_iter(others.iter().map(|(_, cell)| self.word_of(cell)));
         // One that is being added may be active by now, or a rebuilt coordinator may not know it.
         let known = others.iter().zip(&all).filter(|((_, cell), _)| !cell.is_being_added());
         let known = Vec::from_iter(known.map(|(_, &word)| word));
-        let by_enough = |words: &[Option<Answer>]| {
-            vouched_since(now, words, if can_renew { vouchers_needed(words.len() + 1) } else { 0 })
-        };
-        let by_peer = if can_renew { self.peer_asked_at } else { Some(now) };
-        let renewed = by_enough(&all).min(by_enough(&known)).min(by_peer);
+        let by_enough =
+            |words: &[Option<Answer>]| vouched_since(now, words, vouchers_needed(words.len() + 1));
+        let renewed = by_enough(&all).min(by_enough(&known)).min(self.peer_asked_at);
         let by_all = vouched_since(now, &all, all.len()).min(self.peer_asked_at);
         let serving = all.iter().flatten().filter(|it| it.is_serving).map(|it| it.asked_at).max();
         let since = match self.has_pass(now) {

@@ -50,7 +50,8 @@ pub enum PeerMessage {
     Mirror(MirrorMessage),
     /// Between a relay and a cell. From 0.4.
     Feed(FeedMessage),
-    /// The answer to a roll call within one cell: the sender may serve for so long. From 0.5.
+    /// The answer to a roll call within one cell: the sender may serve for so long. From 0.5,
+    /// in any format, to a server whose handshake shows that program.
     SharedPass { cell: CellId, nonce: u64, left: Duration },
     /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
     ReportWithGrants { report: Report, granted_total: u64 },
@@ -64,7 +65,8 @@ pub enum PeerMessage {
     MapVersion { map_version: u64, nonce: u64 },
     /// Is `cell`, in the history that has had so many overrides, still in the map? From 0.5.
     AskCountersign { cell: CellId, overrides: u64, round: u64 },
-    /// It is. From a server of the same cell, this says that another cell has said so. From 0.5.
+    /// It is. From a server of the same cell, this says that other cells have said so. From 0.5,
+    /// in any format, to a server whose handshake shows that program.
     Countersign { cell: CellId, round: u64 },
 }
 

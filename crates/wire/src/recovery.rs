@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellEntry, CellId, CellStage, Map, Seats, ServerId, SlotRange};
+use crate::{CellEntry, CellId, CellStage, Group, Map, Seats, ServerId, SlotRange};
 
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
 /// several elections, and less than a write-off takes anyway.
@@ -27,12 +27,20 @@ pub fn vouchers_needed(cell_count: usize) -> usize {
     cell_count.saturating_sub(1) / 2
 }
 
+/// The most cells that countersign an answer. Guessed: half of up to eight. If half of a large
+/// cluster signed, it would stop when short of CPU (`journal/frozen-clocks.md`).
+const SIGNERS_MAX: usize = 3;
+
+/// An entry of the losses that names a history has so many bits of the name, and the next bit set.
+const NAME_BITS_PER_ENTRY: u32 = 14;
+
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
     /// Every cell that was ever written off, in order. The map calls them removed. From 0.5
     /// it also has [`Losses::OVERRIDE`] for each recovery that followed an override, and
-    /// [`Losses::history_of`] a cell for each history of it that an override has left behind.
+    /// [`Losses::history_of`] a cell for each history of it that an override has left behind. Three more
+    /// entries then name the history that took its place.
     pub cells: Vec<CellId>,
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
@@ -44,7 +52,7 @@ impl Losses {
     /// Stands for what an overridden cell may have forgotten. No cell has this number.
     pub const OVERRIDE: CellId = CellId(u16::MAX);
     /// No cell has this number or a higher one.
-    pub const CELLS_MAX: u16 = 1 << 15;
+    pub const CELLS_MAX: u16 = 1 << NAME_BITS_PER_ENTRY;
     /// Derived: each recovery raises epochs, which have a limit.
     pub const SERIAL_MAX: u32 = u16::MAX as u32;
 
@@ -55,7 +63,24 @@ impl Losses {
 
     /// Stands for a history of `cell` that an override has left behind.
     pub fn history_of(cell: CellId) -> CellId {
-        CellId(cell.0 | Self::CELLS_MAX)
+        CellId(cell.0 | (2 * Self::CELLS_MAX))
+    }
+
+    /// Whether the present history of `cell` began with the override that has this mark. Two
+    /// overrides that know nothing of each other have one count, and only one may have it here.
+    pub fn names(&self, cell: CellId, mark: u64) -> bool {
+        let last = self.cells.iter().rposition(|&it| it == Self::history_of(cell));
+        last.is_some_and(|at| self.cells[at + 1..].starts_with(&Self::name_of(mark)))
+    }
+
+    fn name_of(mark: u64) -> [CellId; 3] {
+        let mixed = mark.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        [1, 2, 3].map(|it| {
+            CellId(
+                ((mixed >> (64 - it * NAME_BITS_PER_ENTRY)) as u16 % Self::CELLS_MAX)
+                    | Self::CELLS_MAX,
+            )
+        })
     }
 
     /// How many overrides the present history of `cell` has had. One with fewer was left behind.
@@ -68,12 +93,18 @@ impl Losses {
         term / OVERRIDE_TERM_GAP < self.override_count(cell)
     }
 
-    /// Begins a recovery with a serial above `serial`, in place of any that is under way. It gives
-    /// up one history of each of the `overridden` cells.
-    pub fn begin_after_override(&mut self, serial: u32, overridden: &[CellId]) {
+    /// Begins a recovery with a serial above `serial`, in place of any that is under way. Each of
+    /// the `overridden` cells comes with its override's count and mark.
+    pub fn begin_after_override(&mut self, serial: u32, overridden: &[(CellId, u64, u64)]) {
         let lost = if self.is_writing_off() { self.cells.pop() } else { None };
         self.cells.resize(serial as usize + usize::from(lost.is_none()), Self::OVERRIDE);
-        self.cells.extend(overridden.iter().copied().map(Self::history_of).chain(lost));
+        for &(cell, count, mark) in overridden {
+            let given_up = self.override_count(cell)..count;
+            let name = (!given_up.is_empty()).then(|| Self::name_of(mark));
+            self.cells.extend(given_up.map(|_| Self::history_of(cell)));
+            self.cells.extend(name.into_iter().flatten());
+        }
+        self.cells.extend(lost);
         self.step = Some(RecoveryStep::Stop);
     }
 
@@ -205,6 +236,45 @@ impl Map {
             };
             (is_same && is_later).then_some((cell, known))
         })
+    }
+
+    /// Whether this map was rebuilt without a write-off or an override that every cell of `earlier`
+    /// had taken up, and still has one of those cells. It was then rebuilt by servers that the others
+    /// had given up, and can have done nothing that needs every cell.
+    pub fn has_strayed_from(&self, earlier: &Self) -> bool {
+        let (own, known) = (&self.losses, &earlier.losses);
+        if !self.is_rebuilt()
+            || self.version <= earlier.version
+            || !self.format_version.max(earlier.format_version).is_at_least_0_5()
+            || own.cells.starts_with(&known.cells)
+        {
+            return false;
+        }
+        // At the first step, the lost cell may have come back and served ever since.
+        let was_taken_up =
+            known.step != Some(RecoveryStep::Stop) || known.handover_count > own.handover_count;
+        let lacks_one = known.written_off().any(|cell| self.seats(Group::Cell(cell)).is_some())
+            || self
+                .live_cells()
+                .any(|(cell, _)| known.override_count(cell) > own.override_count(cell));
+        let is_shared = |(cell, entry): (CellId, &CellEntry)| {
+            let seats = self.seats(Group::Cell(cell));
+            !entry.is_being_added()
+                && seats
+                    .is_some_and(|it| it.servers.iter().any(|id| entry.seats.servers.contains(id)))
+        };
+        was_taken_up && lacks_one && earlier.live_cells().any(is_shared)
+    }
+
+    /// How many other cells must countersign a cell's answers. So this many can be frozen and
+    /// written off together, and are sure to answer nothing. 0.3 can't sign.
+    pub fn signers_needed(&self) -> usize {
+        let started = self.live_cells().filter(|(_, it)| !it.is_being_added()).count();
+        if self.format_version.is_at_least_0_4() {
+            vouchers_needed(started).min(SIGNERS_MAX)
+        } else {
+            0
+        }
     }
 
     /// Whether the coordinator has ever been rebuilt.

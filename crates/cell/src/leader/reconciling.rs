@@ -38,6 +38,16 @@ impl Context {
         is_map_too_old || override_count < self.map.losses.override_count(cell)
     }
 
+    /// Whether this history has told of its override, and the map has given the number to another.
+    pub fn has_lost_override_number(&self) -> bool {
+        let (reconciling, losses, cell) = (self.state.reconciling, &self.map.losses, self.state.id);
+        reconciling.mark.is_some_and(|mark| {
+            reconciling.override_count == self.replica.override_count()
+                && reconciling.override_count == losses.override_count(cell)
+                && !losses.names(cell, mark)
+        })
+    }
+
     /// Whether the cell has been overridden, and the recovery after that has yet to end.
     pub fn is_reconciling(&self) -> bool {
         self.is_marked() || self.state.reconciling.is_under_way()

@@ -74,7 +74,9 @@ impl Applier<'_> {
     pub(super) fn reconcile(&mut self, command: ReconcileCommand) {
         let before = self.state.reconciling;
         match command {
-            ReconcileCommand::Mark { override_count, mark } => {
+            ReconcileCommand::Mark { override_count, mark }
+                if override_count > before.override_count =>
+            {
                 probe::hit("cell: marked itself as overridden");
                 self.cancel_handovers_in_parts();
                 self.set_reconciling(Reconciling {
@@ -99,7 +101,9 @@ impl Applier<'_> {
             ReconcileCommand::Clear { mark } if before.mark == Some(mark) => {
                 self.set_reconciling(Reconciling { is_cleared: true, ..before });
             }
-            ReconcileCommand::Begin { .. } | ReconcileCommand::Clear { .. } => {}
+            ReconcileCommand::Mark { .. }
+            | ReconcileCommand::Begin { .. }
+            | ReconcileCommand::Clear { .. } => {}
             ReconcileCommand::Disown { slots, home } => {
                 probe::hit("cell: gave up slots that had a later home");
                 self.set_role(slots, SlotRole::GoneTo(home));

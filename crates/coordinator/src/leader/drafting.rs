@@ -8,6 +8,7 @@ use huddle_wire::{MoveBudget, ServerEntry, ServerId, probe};
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
 use crate::orders::Observations;
+use crate::overrides::Overrides;
 use crate::{SILENCE, draining, limits, rebuilding, upgrading};
 
 /// Every server must be sent each new map. So changes of slots' homes, which can wait, are batched
@@ -54,6 +55,11 @@ impl Leader {
         committed: &'a Layout,
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
+        if let Some(earlier) = self.earlier_map.take_if(|it| committed.map.has_strayed_from(it)) {
+            // What it has heard so far came from servers that had been given up.
+            self.overrides = Overrides::default();
+            return Cow::Owned(rebuilding::begin_again(committed, &earlier));
+        }
         self.overrides.begin_recovery(&mut draft, &self.bids);
         self.overrides.watch_handovers(context.now, committed, &self.bids);
         let earlier = self.earlier_map.take();
@@ -92,7 +98,9 @@ impl Leader {
             limits::restore_capacity(&mut draft);
         }
         observations.promise_move_budget(&mut draft);
-        observations.advance_recovery(&mut draft);
+        if !self.upgrade_fence.holds_back(now, &committed.map) {
+            observations.advance_recovery(&mut draft);
+        }
         if let Some((server, earlier)) = seated_twice.zip(earlier) {
             observations.free_for_recall(&mut draft, server, &earlier);
         }

@@ -26,6 +26,7 @@ use crate::liveness::Liveness;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
+use crate::recovery::UpgradeFence;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
@@ -70,6 +71,7 @@ pub(crate) struct Leader {
     pending_orders: PendingOrders,
     spread: Spread,
     overrides: Overrides,
+    upgrade_fence: UpgradeFence,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
     /// The index of the cycle in flight.
@@ -107,6 +109,7 @@ impl Leader {
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
             overrides: Overrides::default(),
+            upgrade_fence: UpgradeFence::default(),
             earlier_map: None,
             in_flight: None,
             last_cycle: now,
@@ -241,7 +244,10 @@ impl Leader {
     }
 
     pub fn handle_map(&mut self, context: &Context<'_>, earlier: Arc<Map>) {
-        if context.state.map().is_some_and(|map| map.forgotten_cells(&earlier).next().is_some()) {
+        let is_news = |map: &Arc<Map>| {
+            map.has_strayed_from(&earlier) || map.forgotten_cells(&earlier).next().is_some()
+        };
+        if context.state.map().is_some_and(is_news) {
             self.earlier_map = Some(earlier);
             self.schedule_cycle_soon();
         }

@@ -1,22 +1,25 @@
 //! Keeps a cell that was frozen with its clocks, and written off, from answering when it thaws.
 //!
 //! Its passes still seem to hold, and its servers vouch for each other. So before a server answers
-//! a request, two servers of another cell must *countersign*: say, after the request arrived, that
-//! their maps still have this cell and its history. A recovery gets past its first step only once
-//! two servers of every cell have the map that begins it, so one of any two would refuse.
+//! a request, other cells must *countersign*: two servers of each say, after the request arrived,
+//! that their maps still have this cell and its history. A recovery gets past its first step only
+//! once two servers of every cell have the map that begins it, so one of any two would refuse.
 //!
 //! The question goes out beside the read check or the log's sync, and all waiting requests share
 //! it. A server that reaches no other cell has a peer ask for it. With two cells nobody is asked,
 //! since each must serve while the other is down.
+//!
+//! In the format of 0.4 the question is a roll call, which that program answers from its map.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{CellId, ConnectionId, Group, Map, ServerId, Time};
+use huddle_wire::{CellId, ConnectionId, Group, ServerId, Time};
 
 use super::Node;
+use crate::signers::Signers;
 
 /// A round that is unanswered for this long is followed by a wider one. Guessed: less than a
 /// router's shortest hedge.
@@ -24,29 +27,28 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// While signatures are slow it waits twice as long as the last took, up to this. Guessed: a read
 /// still has time for several tries.
 const RETRY_AFTER_MAX: Duration = Duration::from_millis(100);
-/// How many other cells a wider round asks. Guessed.
-const RETRY_CELLS: usize = 2;
 /// A write's outcome is reported as unknown after this long. Derived: as long as one server's fault
 /// may stall a cell. A read gives up sooner, but it can be sent again.
 const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Or when so many wait behind it. Guessed: more than a leader has in flight.
 const HELD_MAX: usize = 4096;
+/// Set in the nonce of a roll call that asks for a signature. The rest is the round.
+const ROUND_FLAG: u64 = 1 << 63;
+
+pub(super) fn round_of(nonce: u64) -> Option<u64> {
+    nonce.checked_sub(ROUND_FLAG)
+}
 
 #[derive(Default)]
 pub(super) struct Countersigning {
     retry_at: Time,
-    /// How many times it has turned to other cells.
-    turns: usize,
     /// A round that isn't signed yet, and when it was asked.
     timed: Option<(u64, Time)>,
     /// How long the one before took.
     last_wait: Duration,
-    /// The two that signed last, who are asked first.
-    signers: Option<[ServerId; 2]>,
-    /// Whether a peer was quicker than any of those.
+    signers: Signers,
+    /// Whether a peer was quicker than other cells.
     needs_peers: bool,
-    /// Of each other cell, the server that has answered the latest round, and that round.
-    first_answers: BTreeMap<CellId, (ServerId, u64)>,
     /// The round that each peer has asked about, and this server's own that will answer it.
     relayed: BTreeMap<ServerId, (u64, u64)>,
     /// The round that the last write must wait for.
@@ -60,26 +62,13 @@ impl Countersigning {
         !self.held.is_empty()
     }
 
-    /// Whom to ask. Servers start with different cells and seats, which spreads the work.
-    fn choose(&self, map: &Map, me: ServerId, cell: CellId, is_retry: bool) -> Vec<ServerId> {
-        let mut asked = Vec::from_iter(self.signers.into_iter().flatten());
-        if is_retry || asked.is_empty() {
-            let others = map.live_cells().filter(|(id, it)| *id != cell && !it.is_being_added());
-            let others = Vec::from_iter(others.map(|(_, entry)| entry.seats.servers));
-            let first = me.0 as usize + self.turns * RETRY_CELLS;
-            let cells = (first..).take(RETRY_CELLS.min(others.len()));
-            asked.extend(cells.flat_map(|it| others[it % others.len()]));
-        }
-        asked.sort_unstable();
-        asked.dedup();
-        asked
-    }
-
     /// Notes that `round` is being asked. A first retry goes to the same cells as the last did, so
     /// that mere delays don't connect every server to every other.
     fn note_asked(&mut self, now: Time, round: u64) {
         let (first, _) = *self.timed.get_or_insert((round, now));
-        self.turns += usize::from(round > first + 1);
+        if round > first + 1 {
+            self.signers.turn();
+        }
         self.retry_at = now + (2 * self.last_wait).clamp(RETRY_AFTER, RETRY_AFTER_MAX);
     }
 }
@@ -166,10 +155,16 @@ impl Node {
         let asks_peers = rounds.is_wanted_here() && (is_retry || state.needs_peers);
         let peers =
             map.cell(cell).filter(|_| asks_peers).into_iter().flat_map(|it| it.seats.servers);
-        let mut asked = state.choose(map, me, cell, is_retry);
+        let mut asked = state.signers.choose(map, cell, is_retry);
         asked.extend(peers.filter(|&it| it != me));
+        let question = if map.format_version.is_at_least_0_5() {
+            PeerMessage::AskCountersign { cell, overrides, round }
+        } else {
+            let (server, map_version) = (self.membership.me().clone(), map.version);
+            PeerMessage::RollCall { server, map_version, cell, nonce: round | ROUND_FLAG }
+        };
         for to in asked {
-            self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
+            self.send(to, question.clone());
         }
     }
 
@@ -214,12 +209,10 @@ impl Node {
             state.needs_peers = rounds.sign(round);
             return;
         }
-        let (first, its_round) = *state.first_answers.entry(theirs).or_insert((from, round));
-        if round >= its_round {
-            state.first_answers.insert(theirs, (from, round));
-        }
-        if first != from && rounds.sign(round.min(its_round)) {
-            (state.signers, state.needs_peers) = (Some([first, from]), false);
+        if let Some(signed) = state.signers.note(map, (from, theirs), round, |it| rounds.awaits(it))
+        {
+            rounds.sign(signed);
+            state.needs_peers = false;
         }
     }
 }

@@ -164,8 +164,11 @@ impl Node {
 
     /// The coordinator's leader greets every silent server, and so offers its map again and again.
     fn handle_map(&mut self, now: Time, from: ServerId, map: Arc<Map>) {
+        // The rebuild may begin again from this server's map, so its peers must have updated that.
+        let is_current = self.cell().is_some_and(|it| it.replica().joined());
+        let may_tell = |held: &Map| is_current || !map.has_strayed_from(held);
         match self.membership.map_that_knows_better(&map).cloned() {
-            Some(held) if map.coordinator.servers.contains(&from) => {
+            Some(held) if map.coordinator.servers.contains(&from) && may_tell(&held) => {
                 self.send(from, PeerMessage::Map(held));
             }
             Some(_) => {}

@@ -12,7 +12,7 @@ use huddle_wire::recovery::{Losses, PASS_SPAN};
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, ServerId, Time};
 
-use super::Node;
+use super::{Node, countersigning};
 use crate::roll_call::Answer;
 
 /// A roll call that a leader answers once a peer has confirmed its lead. Its lease is no proof: its
@@ -35,9 +35,9 @@ impl Node {
         if is_first && self.membership.may_bootstrap(cell) && !map.is_rebuilt() {
             self.roll_call.extend_pass(now + PASS_SPAN);
         }
-        let (me, can_renew) = (self.id(), self.uses(FormatVersion::is_at_least_0_5));
+        let me = self.id();
         let leads = self.cell().is_some_and(|it| it.replica().leads());
-        let asked = self.roll_call.advance(now, map, can_renew, leads);
+        let asked = self.roll_call.advance(now, map, leads);
         for to in asked.into_iter().filter(|&to| to != me) {
             if self.uses(FormatVersion::is_at_least_0_4) {
                 self.call_roll(now, cell, to);
@@ -51,7 +51,8 @@ impl Node {
 
     /// Takes a greeting as the first half of a roll call, or from 0.3 as all the answer there is.
     pub(super) fn note_greeting(&mut self, now: Time, sender: Sender, map_version: u64) {
-        let is_asking = self.awaits_roll_call() && !self.uses(FormatVersion::is_at_least_0_4);
+        let is_asking = (self.awaits_roll_call() || self.roll_call.is_asking())
+            && !self.uses(FormatVersion::is_at_least_0_4);
         let Some(cell) = self.seated_cell().filter(|_| is_asking) else { return };
         // One with an older map has just been sent this one. A roll call would make it greet again.
         if map_version != self.membership.map_version() {
@@ -71,16 +72,19 @@ impl Node {
         (cell, nonce): (CellId, u64),
         map_version: u64,
     ) {
+        let is_new = self.both_run_0_5(asker);
+        if is_new && let Some(round) = countersigning::round_of(nonce) {
+            return self.countersign(now, asker.server, (cell, 0), round);
+        }
         let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
         let Some(own) = self.cell().filter(|it| is_listed && !it.is_left_behind()) else { return };
-        if own.id() == cell && self.uses(FormatVersion::is_at_least_0_5) {
+        if own.id() == cell && is_new {
             let left = self.roll_call.pass_left(now);
             return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
         }
         let may_vouch = own.replica().may_read(now) && self.may_vouch(cell, map_version);
         // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
-        let wants_followers = !asker.versions.supported.newest.is_at_least_0_5();
-        if own.id() == cell || (may_vouch && wants_followers) {
+        if own.id() == cell || (may_vouch && !is_new) {
             self.vouch(now, asker.server, cell, nonce);
         } else if may_vouch
             && own.replica().leads()
@@ -113,7 +117,9 @@ impl Node {
         let Some((own, map)) = self.cell().zip(self.map()) else { return false };
         let was_overridden =
             map.losses.override_count(cell) > 0 || own.has_written_off(Losses::history_of(cell));
-        let is_informed = map_version >= self.membership.losses_version() && !own.is_ahead_of_map();
+        // A later map than its own may be a stray rebuild's.
+        let informed = self.membership.losses_version()..=map.version;
+        let is_informed = informed.contains(&map_version) && !own.is_ahead_of_map();
         !own.has_written_off(cell) && !own.is_left_behind() && (is_informed || !was_overridden)
     }
 
@@ -130,13 +136,21 @@ impl Node {
         question: (CellId, u64),
         is_serving: bool,
     ) {
+        if let Some(round) = countersigning::round_of(question.1) {
+            // A peer that runs 0.4 answers without asking any other cell.
+            let is_peer = self.map().and_then(|map| map.cell_of(sender.server)) == Some(question.0);
+            if is_serving && !is_peer {
+                self.handle_countersign(sender.server, question.0, round);
+            }
+            return;
+        }
+        let is_new = self.both_run_0_5(sender);
         let Some(asked_at) = self.asked_at(now, question) else { return };
         let Some(theirs) = self.map().and_then(|map| map.cell_of(sender.server)) else { return };
         if theirs != question.0 {
-            let is_leaders = sender.versions.supported.newest.is_at_least_0_5();
             self.roll_call
-                .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders });
-        } else if is_serving && !self.uses(FormatVersion::is_at_least_0_5) {
+                .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders: is_new });
+        } else if is_serving && !is_new {
             self.roll_call.extend_pass(asked_at + PASS_SPAN);
         } else {
             self.note_peers_answer(now, asked_at);
@@ -169,18 +183,28 @@ impl Node {
 
     /// Names a question, so that its answer shows which incarnation asked, and when.
     pub(super) fn nonce(&self, now: Time) -> u64 {
-        self.membership.incarnation().wrapping_add(now.micros)
+        self.nonce_base() + now.micros
     }
 
     /// When this incarnation drew `nonce`. For another's it is no time that has passed.
     pub(super) fn time_of(&self, nonce: u64) -> Time {
-        Time { micros: nonce.wrapping_sub(self.membership.incarnation()) }
+        Time { micros: nonce.wrapping_sub(self.nonce_base()) }
+    }
+
+    /// Leaves the highest bit to `countersigning`.
+    fn nonce_base(&self) -> u64 {
+        self.membership.incarnation() % (1 << 62)
     }
 
     /// When this incarnation asked that about its present cell, if it did.
     fn asked_at(&self, now: Time, (cell, nonce): (CellId, u64)) -> Option<Time> {
         let asked_at = self.time_of(nonce);
         (asked_at <= now && self.seated_cell() == Some(cell)).then_some(asked_at)
+    }
+
+    fn both_run_0_5(&self, other: Sender) -> bool {
+        let own = self.membership.identity.versions();
+        own.supported.newest.min(other.versions.supported.newest).is_at_least_0_5()
     }
 
     fn seated_cell(&self) -> Option<CellId> {

@@ -25,17 +25,17 @@ impl Node {
             )
         });
         let has_joined = self.cell().is_some_and(|cell| cell.replica().joined());
-        let overridden = if self.is_left_behind() && has_joined {
+        let overridden = if self.cell().is_some_and(Cell::has_taken_number) {
+            Some(
+                "two overrides of its cell got the same number: to keep this disk, use the \
+                 override again",
+            )
+        } else if self.is_left_behind() && has_joined {
             Some("an override has left its disk behind: stop it, and move its folder aside")
         } else if self.cell().is_some_and(|cell| cell.replica().misses_override()) {
             Some(
                 "--trust-own-disk is ignored, since this folder is from before its cell's last \
                  override: to use it even so, first start once without it",
-            )
-        } else if self.cell().is_some_and(Cell::leads_with_taken_number) {
-            Some(
-                "two overrides of its cell got the same number: to keep this disk, use the \
-                 override again",
             )
         } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
             Some("the override waits for the upgrade to end: upgrade and start every server")

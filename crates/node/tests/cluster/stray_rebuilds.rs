@@ -5,37 +5,63 @@ use std::sync::Arc;
 use huddle_router::Options;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, RequestId, ServerId};
 
+use crate::harness::Packet;
+use crate::overrides::kill_one_of_cell_1;
 use crate::recovery::rebuild_coordinator;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
 
-/// The cut has ended, and the rebuilt map has the higher version.
-fn rebuild_beside_a_write_off() -> Shop {
-    let mut shop = Shop::open(9, 9);
-    cut_off(&mut shop, 6..9);
+/// Cuts these three servers off, and rebuilds the coordinator on them.
+fn rebuild_astray(shop: &mut Shop, first: u32) {
+    let hosts = [0, 1, 2].map(|seat| first + seat);
+    cut_off(shop, first..first + 3);
     shop.run(seconds(11));
-    let map = Arc::new(shop.map().with_new_coordinator([6, 7, 8].map(ServerId), 7));
-    for host in 6..9 {
+    let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+    for host in hosts {
         shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
     }
-    let leader = shop.coordinator_leader().unwrap();
-    shop.tell(leader, Control::Order { id: RequestId(1), order: Order::WriteOffCell(CellId(2)) });
+}
+
+/// Gives an order to the coordinator that the cluster began with.
+fn tell_first_hosts(shop: &mut Shop, order: Order) {
+    (0..3).for_each(|host| {
+        shop.tell(host, Control::Order { id: RequestId(1), order: order.clone() })
+    });
+}
+
+fn wait_for_recovery(shop: &mut Shop) {
     shop.wait_until("the recovery is over", |it| {
         it.node(0).map().is_some_and(|map| map.losses.serial() > 0 && map.losses.step.is_none())
     });
+}
+
+/// Ends the cut. The rebuilt map has the higher version.
+fn end_the_cut(shop: &mut Shop) {
     shop.loses = Box::new(|_| false);
-    assert_serve_nothing(&mut shop, 6..9);
+    assert_serve_nothing(shop, 6..9);
     shop.run(seconds(20));
-    assert_serve_nothing(&mut shop, 6..9);
-    shop
+    assert_serve_nothing(shop, 6..9);
 }
 
 #[test]
-fn a_write_off_that_a_stray_rebuild_has_undone_can_be_given_again() {
-    let mut shop = rebuild_beside_a_write_off();
+fn a_write_off_that_a_stray_rebuild_has_cut_short_can_be_given_again() {
+    let mut shop = Shop::open(9, 9);
+    rebuild_astray(&mut shop, 6);
+    // The recovery stays at its first step, since the coordinator doesn't hear that cell 1 took it.
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, message } => {
+            (from.0 >= 6) != (to.0 >= 6)
+                || (from.0 >= 3 && matches!(message, PeerMessage::Report(_)))
+        }
+        _ => false,
+    });
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    shop.run(seconds(3));
+    end_the_cut(&mut shop);
     let now = shop.now;
     let waits = shop.node(0).waits(now);
     (6..9).for_each(|server| shop.kill(server));
@@ -49,11 +75,50 @@ fn a_write_off_that_a_stray_rebuild_has_undone_can_be_given_again() {
     assert!(waits.iter().any(|it| it.contains("write it off again")));
 }
 
-// Expected to fail: bug 109.
 #[test]
-#[should_panic(expected = "the map has the cell again")]
-fn a_stray_rebuild_undoes_no_write_off() {
-    let mut shop = rebuild_beside_a_write_off();
+fn a_stray_rebuild_undoes_no_write_off_and_forgets_no_cell_that_was_added_since() {
+    let mut shop = Shop::open(12, 9);
+    rebuild_astray(&mut shop, 6);
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    wait_for_recovery(&mut shop);
+    tell_first_hosts(&mut shop, Order::AddCell);
+    shop.wait_until("it has slots", |it| {
+        it.node(0).map().is_some_and(|map| map.homes.runs().any(|(_, home)| home == CellId(3)))
+    });
+    end_the_cut(&mut shop);
+    for (_, node) in shop.nodes() {
+        let map = node.map().unwrap();
+        assert!(map.losses.cells.contains(&CellId(2)), "the map has the cell again");
+        assert!(map.is_rebuilt() && map.cells.len() == 4);
+    }
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_stray_rebuild_brings_back_no_history_that_an_override_has_left_behind() {
+    let mut shop = Shop::open(11, 9);
+    shop.wipe(10);
+    kill_one_of_cell_1(&mut shop);
+    let hosts = [4, 5, 9];
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { from, to, .. } => hosts.contains(&from.0) != hosts.contains(&to.0),
+        _ => false,
+    });
+    shop.run(seconds(11));
+    let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+    for host in hosts {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[10].borrowed_id = Some(ServerId(4));
+    [3, 10].into_iter().for_each(|server| shop.start(server));
+    wait_for_recovery(&mut shop);
+
+    [3, 10].into_iter().for_each(|server| shop.kill(server));
+    shop.loses = Box::new(|_| false);
+    (0..4).for_each(|_| assert_serve_nothing(&mut shop, 4..6));
     let map = shop.node(0).map().unwrap();
-    assert!(map.losses.cells.contains(&CellId(2)), "the map has the cell again");
+    assert!(map.is_rebuilt() && map.losses.override_count(CellId(1)) > 0);
 }

@@ -1,0 +1,65 @@
+//! A cell that has been upgraded stops when it is written off, though the cluster's upgrade goes on.
+#![cfg(debug_assertions)]
+
+use std::ops::Range;
+
+use huddle_wire::CellId;
+use huddle_wire::coordination::Order;
+use huddle_wire::recovery::{PASS_WAIT, RecoveryStep};
+use huddle_wire::version::{FormatVersion, rehearsal};
+
+use crate::frozen_clocks::thaw_in;
+use crate::recovery::order;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
+
+/// A cluster in that format, in which only the `upgraded` servers say that they run 0.5.
+fn open(format: u16, servers: u32, upgraded: Range<u32>) -> Shop {
+    rehearsal::support_at_most(Some(FormatVersion(format)));
+    let mut shop = Shop::open(servers, servers);
+    rehearsal::support_at_most(None);
+    for server in upgraded {
+        shop.kill(server);
+        shop.start(server);
+        shop.wait_until_ready();
+    }
+    shop.run(seconds(20));
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+    assert_eq!(shop.map().format_version, FormatVersion(format));
+    shop
+}
+
+#[test]
+fn an_upgraded_cell_that_is_only_cut_off_stops_in_either_earlier_format() {
+    for format in [5, 6] {
+        let mut shop = open(format, 9, 6..9);
+        cut_off(&mut shop, 6..9);
+        write_off(&mut shop, &[2]);
+        assert_serve_nothing(&mut shop, 6..9);
+    }
+}
+
+#[test]
+fn a_recovery_outwaits_the_passes_that_earlier_programs_may_have_given() {
+    let mut shop = open(6, 9, 0..3);
+    (6..9).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+    let ordered_at = shop.now;
+    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
+    assert!(shop.now - ordered_at > PASS_WAIT);
+}
+
+#[test]
+fn upgraded_cells_that_were_frozen_answer_nothing_in_the_format_of_0_4() {
+    thaw_in(open(6, 15, 9..15), 3..5, 9..15);
+}
+
+// Expected to fail: bug 98. 0.3 answers no question in a way that shows which one.
+#[test]
+#[should_panic(expected = "a written-off cell answered")]
+fn nor_do_they_in_the_format_of_0_3() {
+    thaw_in(open(5, 9, 6..9), 2..3, 6..9);
+}
