@@ -16,6 +16,7 @@ The last is one server of a cell, which then serves from the other two.
 
 **Test.** Six in `crates/coordinator/tests/scenarios/membership.rs`, from `a_server_with_the_data_address_of_another_gets_no_seat` on, and
 `add_cell_names_a_spare_that_does_not_answer_at_its_data_address` in `huddle/tests/cluster/addresses.rs`.
+Four of the six fail if the calls count for nothing, and the one on a firewall fails without its rule.
 
 **Cost.** A firewall must let servers reach all of each other's data ports, or none. With none, a wrong address isn't noticed. A spare or a host of the coordinator gets one call from each leader, or one a second while that fails.
 

@@ -13,10 +13,15 @@ If only replies are lost, the router's kernel shows nothing. So after a complain
 
 A leader that steps down because neither follower answers has the longest log, and could win again over the same bad link. If both had answered shortly before, it now lets them go first for four leases.
 
-**What is left.** With 35% of a leader's packets lost both ways, writes still stopped for over 2 s in a third of the trials, on a very busy machine.
+**What is left.** With 35% of a leader's packets lost both ways, writes still stopped for 2 to 3.5 s in 13 of 45 trials, on a very busy machine. The traces show three causes, which add up. The leader limps on for seconds, since
+each stall is too short for a complaint. TCP delivers its pings late, and each keeps a follower from voting for another lease. And some gateways found the new leader a second late, probably because they had called the old one again.
+
+**What failed.** Two more cures were built, and measured in 24 trials each, beside 24 without them, of which 6 took 2 s or more. A router that shuns, for 2 s, a server on whose link TCP has timed out: 6.
+That, and a leader that hands over as soon as TCP repeats packets to both followers: 3, and the worst still took 3 s. The handover itself needs the bad link. Neither was kept: they don't keep the promise, and
+congestion would set them off too. Not tried: a leader that resets its connections as it steps down, so that no late ping arrives.
 
 **Test.** `a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reach_it` and the one after it, in `crates/node/tests/cluster/stalls.rs`.
-`a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves`, in `crates/replica/tests/group/leases.rs`.
+`a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves`, in `crates/replica/tests/group/leases.rs`. The one after it shows the late pings, and is expected to fail.
 
 **Cost.** Version 7 has two more messages. A gateway whose own link fails for 0.8 s can change a leader, where it took 2 s; a server still hands over for that at most every 30 s.
 Only Linux can tell, and a router only once an upgrade is complete. Otherwise the wait is as before.

@@ -193,3 +193,21 @@ fn a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves() {
     group.wait_until("one leads", |group| group.leader().is_some());
     assert_ne!(group.leader(), Some(leader));
 }
+
+// Expected to fail: bug 74. TCP delivers a lossy link's pings late, and each renews a promise.
+#[test]
+#[should_panic(expected = "nobody leads after two seconds")]
+fn late_pings_of_a_leader_that_has_stepped_down_delay_no_election() {
+    let mut group = Group::started();
+    let leader = group.leader().unwrap();
+    group.isolate(leader);
+    group.run(500);
+    let is_ping =
+        |it: &ReplicaMessage| matches!(it, ReplicaMessage::Linked { body: Body::Ping(_), .. });
+    let mut pings = group.take_swallowed((leader, (leader + 1) % 3), is_ping).into_iter();
+    for _ in 0..3 {
+        group.deliver(pings.next().unwrap());
+        group.run(500);
+    }
+    assert!(group.leader().is_some(), "nobody leads after two seconds");
+}
