@@ -9,7 +9,7 @@ cells, and served for 0.2 s, until they heard from the third. A key read 36 afte
 
 **Fix.** The map [names each cell's history](../recovery.md#after-the-override), by how many overrides it has had. A server whose term shows fewer serves nothing, reports nothing and vouches for nobody, also after a restart.
 Other cells vouch only for a server that has that map. The new history serves only once the old one's passes have run out. A router that has that map takes no answer from the old one.
-Two overrides that know nothing of each other can have one number. So the map also names the one that it took, and the other serves nothing (`of_two_overrides_…`).
+Two overrides that know nothing of each other can have one number. So the map also names the one that it took, and the other serves nothing. Without that, in `of_two_overrides_…`, the two kept each other from ever serving.
 
 **Still open.** Two servers that keep running, and hear from nobody who has the map, go on in a cluster of one or two cells, or beside half of the cells, for routers that lack the map ([one that has it](118-copies-of-a-history-left-behind.md) uses none of their copies). [No rule can stop them](../recovery.md#what-no-rule-can-do).
 So do two that [still run an earlier program](../recovery.md#during-an-upgrade).
