@@ -21,6 +21,11 @@ fn override_beside_two_that_run() -> Shop {
     shop.servers[9].borrowed_id = Some(ServerId(4));
     [3, 9].into_iter().for_each(|server| shop.start(server));
     shop.run(seconds(20));
+    // Either may win the election, but this router reaches only the first machine with an id.
+    let now = shop.now;
+    shop.node(9).cell_mut().unwrap().replica_mut().resign(now);
+    shop.wait_until("server 3 leads", |it| it.node(3).cell().unwrap().replica().leads());
+    shop.node(9).cell_mut().unwrap().replica_mut().withdraw_resignation();
     shop.write(ITEMS);
     shop
 }
