@@ -25,6 +25,9 @@ use crate::Seat;
 /// The low bits of a life are random, so that two processes which claim at once get different ones.
 const LIFE_RANDOM_BITS: u32 = 24;
 
+/// The life of a process that joined before the upgrade ended. Any that is claimed is above it.
+pub(crate) const FIRST_LIFE: u64 = 1;
+
 /// A life above `latest`.
 pub(crate) fn next_life(latest: u64, random: &mut SmallRng) -> u64 {
     let low_bits = (1 << LIFE_RANDOM_BITS) - 1;

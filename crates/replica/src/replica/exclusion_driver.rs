@@ -37,6 +37,10 @@ impl Replica {
         if lineage.is_some() != self.format_version.is_at_least_0_5() {
             return;
         }
+        // A welcome's token may yet show that this is no fork.
+        if self.awaits_first_life() && lineage.is_some_and(|it| self.is_left_behind_by(&it)) {
+            return;
+        }
         if !self.may_have_forked(report.records, lineage) {
             if !self.compare_pasts(term, report.records, lineage) {
                 return;
@@ -86,7 +90,7 @@ impl Replica {
             return;
         }
         match self.exclusions.counts(seat) {
-            true => self.doubt_readmitted(seat),
+            true => self.doubt_newcomer(seat),
             false => self.forget_progress(seat),
         }
     }

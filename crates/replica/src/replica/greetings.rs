@@ -87,6 +87,7 @@ impl Replica {
         }
         let wants_answer = matches!(self.phase, Phase::Asking(_))
             || self.has_contested_seat()
+            || self.awaits_first_life()
             || self.guards.wants_welcome(peer);
         self.fencing.hello_due(peer, wants_answer)
     }
@@ -198,11 +199,15 @@ impl Replica {
             probe::hit("replica: its token shows a stand-in, and it rejoins");
             return self.begin_incarnation();
         }
+        let earns_first_life = self.earns_first_life(peer, token);
         if peer != self.seat && !self.may_take_token(peer, token, answer.status.overrides) {
             return;
         }
         if lineage.is_some_and(|it| self.disproves(&it)) && !answer.status.overrides {
             return self.send_farewell(self.server(peer));
+        }
+        if let Some(lineage) = lineage.filter(|_| answer.status.trusted) {
+            self.note_former_life(peer, &lineage);
         }
         if !answer.has_joined {
             self.doubt_seats_if_new(peer, token);
@@ -213,6 +218,9 @@ impl Replica {
         if peer != self.seat && (may_be_superseded || self.may_have_forked(exclusions, lineage)) {
             self.fencing.note_token(peer, token);
             return self.report_exclusions(peer, true);
+        }
+        if let Some(lineage) = lineage.filter(|_| earns_first_life) {
+            self.forget_untold_era(&lineage);
         }
         if !self.compare_pasts(answer.status.term, exclusions, lineage) {
             return;
@@ -226,6 +234,9 @@ impl Replica {
         self.doubts_seats &= !answer.status.leads;
         let shown_life = lineage.map(|it| it.lives[self.seat]);
         let ignores_it = planted::is_on(Bug::IgnoreLaterLife) && shown_life > self.life;
+        if earns_first_life {
+            return self.take_first_life();
+        }
         if self.life.is_some() && self.life != shown_life && !ignores_it {
             return self.send_claim(peer);
         }

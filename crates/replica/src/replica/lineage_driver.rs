@@ -35,13 +35,10 @@ impl Replica {
         self.peers().into_iter().chain([self.seat]).for_each(|peer| self.send_claim(peer));
     }
 
-    /// A seat's new holder saves its claim first, or it would later take it for another disk's.
+    /// It saves its claim first, or that would later be taken for another disk's.
     pub(super) fn send_claim(&mut self, peer: Seat) {
         let claim = self.address(peer, self.state.term, Body::Claim(Box::new(self.state.lineage)));
-        match claim {
-            Some(claim) if !self.state.trusted => self.writer.hold(claim),
-            claim => self.events.extend(claim),
-        }
+        claim.into_iter().for_each(|claim| self.writer.hold(claim));
     }
 
     pub(super) fn handle_claim(&mut self, peer: Seat, term: u64, lineage: Lineage) {
@@ -128,12 +125,17 @@ impl Replica {
                     own.pair_starts[seat].is_some_and(|it| it.readmissions == readmissions);
                 !lineage::knows(&theirs, era)
                     || (is_its_own && lineage::doubts_pair_start(era, seat, own, &theirs))
-            }) || lineage::is_left_behind(era, own, &theirs)
+            }) || self.is_left_behind_by(&theirs)
         };
         // A backup may have that mark too. One that is restored during the upgrade is taken for merely old.
         let went_on_unchecked =
             self.state.wrote_unchecked && (self.guards.is_unchecked || lineage.is_some());
         (missed.is_some() && went_on_unchecked) || lineage.is_some_and(is_unknown)
+    }
+
+    /// Whether it took entries among seats that a peer with this lineage had left.
+    pub(super) fn is_left_behind_by(&self, theirs: &Lineage) -> bool {
+        lineage::is_left_behind(self.state.written_era, &self.state.lineage, theirs)
     }
 
     /// The disk has taken entries, or a table.

@@ -59,6 +59,7 @@ use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
+use succession::FormerLives;
 use upgrade_guards::UpgradeGuards;
 
 /// A disk counts as slow while a log write or a read has taken this many ping intervals. Guessed.
@@ -92,6 +93,7 @@ pub struct Replica {
     doubts_seats: bool,
     /// The life that this incarnation has claimed.
     life: Option<u64>,
+    former_lives: FormerLives,
     guards: UpgradeGuards,
     farewells: Farewells,
     /// The latest milestone that the caller knows of.
@@ -160,6 +162,7 @@ impl Replica {
             greet_former_at: now,
             doubts_seats: config.doubts_seats,
             life: None,
+            former_lives: FormerLives::default(),
             guards: UpgradeGuards::default(),
             farewells: Farewells::default(),
             witnessed: Milestone::default(),

@@ -45,7 +45,7 @@ impl Replica {
                 probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
                 self.fencing.expect_successor(peer);
-                self.guards.note_new_holder(peer);
+                self.doubt_newcomer(peer);
             }
         }
     }

@@ -17,6 +17,7 @@ impl Replica {
         self.leave_quorums();
         self.fencing = Fencing::new(&mut self.random);
         self.guards.note_new_incarnation();
+        self.former_lives = Default::default();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {
             Some(seat) if self.state.is_forked => (self.seat, self.phase) = (seat, Phase::Forked),
@@ -233,8 +234,10 @@ impl Replica {
             probe::hit("replica: it relies on an answer from before it asked again");
             return Some(plan);
         }
-        let are_overdue = answers.are_overdue(self.now, timing);
-        let stands_in = answers.suffice_with_former(own, is_first_disk, are_overdue);
+        let may_do_with_one =
+            answers.are_overdue(self.now, timing) && self.former_lives.are_known();
+        let stands_in = answers.suffice_with_former(own, is_first_disk, may_do_with_one)
+            && !self.former_lives.show_stand_in();
         let with_former = answers.plan_with_former(own, self.seat).filter(|_| suffice || stands_in);
         let plan = with_former.filter(is_recent)?;
         probe::hit("replica: it relies on the disk of its seat's former holder");

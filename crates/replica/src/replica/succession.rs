@@ -15,13 +15,35 @@
 //! The new holder answers for its seat, so it needs a *floor*: a position that covers all that was saved
 //! with the former holder's help. It names that in its answers, and reaches it before it joins. Once it
 //! has *taken the seat up*, the former holder's disk may be out of date, and stands in for no later disk.
+//! Nor does the disk of a machine that another with its id had superseded.
 
-use huddle_wire::replica::{ExclusionStage as Stage, ReplicaMessage, ReplicaStatus};
+use huddle_wire::replica::{ExclusionStage as Stage, Lineage, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::Answers;
 use crate::{Event, Seat, third_seat};
+
+/// What a seat's new holder has heard, in this incarnation, of its former holder's lives.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FormerLives {
+    /// The lowest that a machine with the former holder's id has shown.
+    shown: Option<u64>,
+    /// The latest that anybody knows of.
+    latest: u64,
+}
+
+impl FormerLives {
+    /// Whether another machine may have saved writes in that seat which the one that answers lacks.
+    pub fn show_stand_in(self) -> bool {
+        self.shown.is_some_and(|it| it < self.latest)
+    }
+
+    /// Whether they would show that. A stand-in from during an upgrade has claimed no life.
+    pub fn are_known(self) -> bool {
+        self.shown > Some(0)
+    }
+}
 
 /// As a replica that keeps its seat, or has lost it.
 impl Replica {
@@ -115,6 +137,17 @@ impl Replica {
         let (seats, lineage) = (self.state.seats, &mut self.state.lineage);
         if seats.change.is_some_and(|change| change.successor == server) {
             lineage.taken_up = lineage.taken_up.max(seats.generation);
+        }
+    }
+
+    /// A successor's claim hides the former holder's life, and comes with the mark that the seat is taken up.
+    pub(super) fn note_former_life(&mut self, peer: Seat, theirs: &Lineage) {
+        if theirs.taken_up < self.state.seats.generation {
+            let (life, known) = (theirs.lives[self.seat], &mut self.former_lives);
+            known.latest = known.latest.max(life);
+            if peer == self.seat {
+                known.shown = Some(known.shown.map_or(life, |it| it.min(life)));
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 //!   peers, so it goes on only if a peer still has the same token for it.
 //! - A peer's token may also change because a stand-in has greeted that peer. So it takes a new one
 //!   only once the other peer has shown the same as before, and rejoins if that has changed too.
-//!   So it does with the token of a peer that has been readmitted.
+//!   So it does with the token of a peer that has been readmitted, or is new in its seat.
 //! - One that joined on its partner's word is *unchecked* until that exclusion ends. If it turns out
 //!   to have ended before, both disks were old.
 //! - One that joins beside an empty disk and no leader begins an era, which it can tell nobody yet.
@@ -13,10 +13,13 @@
 //! - Once its answers suffice, a replica asks for an *echo* over each token that they came with. So at
 //!   one instant it held all those tokens, and of two processes with one id, one came wholly later.
 //!
+//! They outlast the upgrade until a peer has shown, in the new format, the same token as before. Only
+//! then does the process get a life: a stand-in from during the upgrade has claimed none.
+//!
 //! It leaves out a superseded process that hears from neither peer, until it suspects a stand-in.
 
 use huddle_wire::replica::{
-    Body, ExclusionStage as Stage, Position, Pull, Pulled, ReplicaStatus, Token,
+    Body, Era, ExclusionStage as Stage, Lineage, Position, Pull, Pulled, ReplicaStatus, Token,
 };
 use huddle_wire::{Time, probe};
 use rand::Rng;
@@ -72,11 +75,6 @@ impl UpgradeGuards {
         (self.taken, self.doubted) = ([None; 3], None);
     }
 
-    pub fn note_new_holder(&mut self, peer: Seat) {
-        self.taken[peer] = None;
-        self.doubted.take_if(|it| it.0 == peer);
-    }
-
     /// Whether it waits for this peer's welcome, before it takes the other's new token.
     pub fn wants_welcome(&self, peer: Seat) -> bool {
         self.doubted.is_some_and(|it| it.0 != peer)
@@ -99,15 +97,51 @@ impl UpgradeGuards {
 
     /// Takes a peer's welcome, and says whether a stand-in may have greeted that peer.
     pub fn shows_stand_in(&mut self, peer: Seat, token: Token) -> bool {
-        self.tokens_before_solitude.take().is_some_and(|tokens| tokens[peer] != Some(token))
+        // The other peer must vouch for such a token anyway.
+        self.taken[peer] != Some(NO_TOKEN)
+            && self.tokens_before_solitude.take().is_some_and(|tokens| tokens[peer] != Some(token))
     }
 }
 
 impl Replica {
+    /// Whether no life could show that it has been superseded.
+    fn is_guarded(&self) -> bool {
+        let has_begun = matches!(self.phase, Phase::CatchingUp { .. } | Phase::Joined);
+        !self.format_version.is_at_least_0_5() || (has_begun && self.life.is_none())
+    }
+
+    fn counts_both_peers(&self) -> bool {
+        self.peers().into_iter().all(|it| self.exclusions.counts(it))
+    }
+
+    /// Whether it has joined before the upgrade ended, and wants a peer's welcome in the new format.
+    pub(super) fn awaits_first_life(&self) -> bool {
+        self.must_claim() && self.joined() && self.counts_both_peers()
+    }
+
+    /// Whether a welcome with this token shows that no stand-in came before the upgrade had ended.
+    pub(super) fn earns_first_life(&self, peer: Seat, token: Token) -> bool {
+        self.awaits_first_life() && self.guards.taken[peer] == Some(token)
+    }
+
+    /// That peer has been in one group with it all along, so no era that it lacks can be a fork.
+    pub(super) fn forget_untold_era(&mut self, theirs: &Lineage) {
+        if self.is_left_behind_by(theirs) {
+            self.state.written_era = Era::default();
+        }
+    }
+
+    pub(super) fn take_first_life(&mut self) {
+        let known = &mut self.state.lineage.lives[self.seat];
+        *known = lineage::FIRST_LIFE.max(*known);
+        (self.life, self.guards.solitude_ends) = (Some(*known), Time::NEVER);
+        self.peers().into_iter().for_each(|peer| self.send_claim(peer));
+    }
+
     pub(super) fn note_peer_heard(&mut self) {
-        self.guards.solitude_ends = match self.format_version.is_at_least_0_5() {
-            true => Time::NEVER,
-            false => self.now + self.config.timing.lease * SOLITUDE_LEASES,
+        self.guards.solitude_ends = match self.is_guarded() {
+            true => self.now + self.config.timing.lease * SOLITUDE_LEASES,
+            false => Time::NEVER,
         };
     }
 
@@ -140,10 +174,10 @@ impl Replica {
     /// Whether the token of a peer's welcome may be taken. Beside an exclusion the partner is in
     /// every quorum, so two processes can't save different writes.
     pub(super) fn may_take_token(&mut self, peer: Seat, token: Token, overrides: bool) -> bool {
-        let is_in_force = !self.format_version.is_at_least_0_5()
+        let is_in_force = self.is_guarded()
             && self.guards.taken[third_seat(self.seat, peer)].is_some()
             && !matches!(self.phase, Phase::Asking(_))
-            && self.peers().into_iter().all(|it| self.exclusions.counts(it));
+            && self.counts_both_peers();
         let guards = &mut self.guards;
         let doubted = guards.doubted.take();
         if !is_in_force || guards.taken[peer].is_none_or(|it| it == token) {
@@ -166,11 +200,12 @@ impl Replica {
         false
     }
 
-    /// Until now its partner was in every quorum, and may since have greeted a stand-in. So the
-    /// readmitted peer's token counts as a new one, which the partner must first vouch for.
-    pub(super) fn doubt_readmitted(&mut self, peer: Seat) {
-        if !self.format_version.is_at_least_0_5() && !matches!(self.phase, Phase::Asking(_)) {
+    /// The peer has been readmitted, or is new in its seat, and the other may have greeted a stand-in
+    /// without it. So its token counts as a new one, which the other must first vouch for.
+    pub(super) fn doubt_newcomer(&mut self, peer: Seat) {
+        if self.is_guarded() && !matches!(self.phase, Phase::Asking(_)) {
             self.guards.taken[peer] = Some(NO_TOKEN);
+            self.guards.doubted.take_if(|it| it.0 == peer);
             self.fencing.forget_answer(peer);
         }
     }

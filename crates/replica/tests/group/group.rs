@@ -91,7 +91,8 @@ impl Group {
 
     pub fn end_upgrade(&mut self) {
         self.format_version = WIRE_VERSION;
-        let running = self.servers.iter_mut().filter_map(|it| it.replica.as_mut());
+        let machines = self.servers.iter_mut().chain(&mut self.absent);
+        let running = machines.filter_map(|it| it.replica.as_mut());
         running.for_each(|replica| replica.set_format_version(WIRE_VERSION));
     }
 

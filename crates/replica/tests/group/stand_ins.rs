@@ -1,5 +1,7 @@
 //! A server is paused, another machine takes over with its id, and the first wakes.
 
+use huddle_replica::{Position, Wait};
+use huddle_wire::ServerId;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -167,6 +169,92 @@ fn during_an_upgrade_a_readmission_gives_a_superseded_machine_no_quorum() {
     group.start(1);
     [1, 0, 1, 0].into_iter().for_each(|peer| swap_and_meet_only(&mut group, peer));
     group.isolate(1);
+    group.write(5);
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+    group.heal();
+    group.settle();
+    group.write(1);
+}
+
+/// Server 0 and the stand-in save writes that server 1 lacks. Then the seat moves, and only the first
+/// machine and server 1 hear of that.
+#[track_caller]
+fn assert_the_successor_waits_for_server_0(mut group: Group) {
+    group.isolate(1);
+    group.write(5);
+    group.swap_machines(2);
+    let successor = group.hand_over_by(2, Position::default());
+    group.heal();
+    group.isolate(0);
+    group.cut(1, 2);
+    group.run(50);
+    group.heal();
+    group.isolate(0);
+    group.run(10_000);
+    assert_eq!(group.replica(successor).wait(), Some(Wait::Answer(ServerId(0))));
+
+    group.heal();
+    group.settle();
+    group.write(1);
+}
+
+#[test]
+fn a_superseded_machine_does_not_stand_in_for_its_seats_successor() {
+    for (format_version, ends_upgrade) in
+        [(WIRE_VERSION, false), (FormatVersion(6), false), (FormatVersion(6), true)]
+    {
+        let mut group = Group::started_in(format_version);
+        group.start_stand_in(2);
+        group.settle();
+        if ends_upgrade {
+            group.end_upgrade();
+        }
+        assert_the_successor_waits_for_server_0(group);
+    }
+}
+
+#[test]
+fn a_superseded_former_holder_and_an_empty_disk_are_two_bad_disks() {
+    let mut group = with_writes_by_a_stand_in(WIRE_VERSION);
+    group.swap_machines(2);
+    let successor = group.hand_over_by(2, Position::default());
+    group.heal();
+    group.cut(1, 2);
+    group.wipe(0);
+    group.servers[0].config.seats = group.seats;
+    group.start(0);
+    group.run(10_000);
+    assert_eq!(group.replica(successor).wait(), Some(Wait::SoundDisk));
+}
+
+#[test]
+fn a_machine_that_was_superseded_during_an_upgrade_rejoins_after_it() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.start_stand_in(2);
+    group.settle();
+    group.end_upgrade();
+    group.start(1);
+    group.settle();
+    group.isolate(1);
+    group.write(5);
+    assert_it_waits_for_server_0(group);
+}
+
+#[test]
+fn during_an_upgrade_a_superseded_machine_forms_no_quorum_with_a_successor() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.start_stand_in(2);
+    group.settle();
+    let successor = group.hand_over_by(1, Position::default());
+    group.cut(0, 2);
+    group.swap_machines(2);
+    group.run(300);
+    group.swap_machines(2);
+    group.heal();
+    group.isolate(successor);
     group.write(5);
     group.swap_machines(2);
     group.heal();

@@ -208,9 +208,8 @@ fn during_an_upgrade_one_restart_beside_an_exclusion_is_not_delayed() {
     }
 }
 
-// Expected to fail: bug 3. Its era was never told to a peer, as in a revived group.
+/// Its era was never told to a peer, as in a revived group.
 #[test]
-#[should_panic(expected = "a sound disk has stopped")]
 fn a_sound_disk_that_was_paused_from_the_upgrades_end_until_a_seat_moved_goes_on() {
     let mut group = Group::started_in(FormatVersion(6));
     group.write(5);
@@ -220,11 +219,13 @@ fn a_sound_disk_that_was_paused_from_the_upgrades_end_until_a_seat_moved_goes_on
     group.settle();
     group.servers[0].paused = true;
     group.end_upgrade();
+    group.run(100);
     let successor = group.hand_over(2);
     group.wait_until("the successor joins", |group| group.joined(successor));
     group.servers[0].paused = false;
     group.run(5000);
     assert_ne!(group.replica(0).wait(), Some(Wait::Forked), "a sound disk has stopped");
+    group.settle();
 }
 
 // Expected to fail: bug 9. Its disk is like that of an old pair which went on during the upgrade.
