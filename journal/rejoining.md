@@ -22,7 +22,7 @@ A and C stay, and B's seat goes to N. A disk is *empty* until it has first caugh
 
 Once its answers suffice, a replica claims a number above all that its seat has had, and asks again. Only answers that show its own number count.
 So both peers, or the one partner beside an exclusion, have saved the claim before it joins, and no earlier process can save anything that those answers lack.
-Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
+It saves its claim first. Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
 
 That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. Now votes, entries and pings are sent and taken only over a token that came in a welcome.
 
@@ -46,6 +46,9 @@ of the mark, and is then an ordinary empty disk, for which B's doesn't stand in.
 
 With C dead, N [may join on the word of A and B](seats.md#a-seat-of-the-coordinator-moves) if it is its seat's first incarnation. A peer's word for that now counts only
 if B still counted that peer when it left. 0.4 looked at the present records, which a readmission had reset (bug 7) and a half-done exclusion had spoilt (bug 60).
+
+B's disk stands in only if it is of the seat's latest life. A machine that a stand-in had superseded is an old disk, however sound it believes itself (bug 115).
+N's own claim hides B's life, so N notes what B and its peers showed before.
 
 ## Confirmation
 
@@ -97,6 +100,7 @@ The operator [chooses a history](../docs/operating.md#when-things-break): by the
 ## During an upgrade
 
 Below format 7 no message carries lives or eras. Floors, confirmation and [contested seats](former-holders.md) need none, and hold. Earlier releases ignore what is saved for them.
+Milestones go to each witness that has just answered a greeting as a server of 0.5. The rest is in `replica/upgrade_guards.rs` and `replica/untold_eras.rs`.
 
 - A seat moves only if its holder is silent, and the other two and the successor run 0.5. Refusing that too would let one death hold the upgrade back for ever.
   A coordinator whose leader is still of an earlier release doesn't know this rule.
@@ -105,14 +109,18 @@ Below format 7 no message carries lives or eras. Floors, confirmation and [conte
 - Before it joins, a replica has each peer echo a random number, over the token that came with that peer's answer. So of two machines with one id, one came wholly after the other.
   A refused pull is the echo, which every release gives.
 - A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
-  A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum.
+  A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
+- These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
-- A replica that joins on its partner's word saves that, until the exclusion ends. It has forked if the exclusion turns out to have ended before. This also covers backups from before the upgrade.
-- One that joins beside an empty disk and no leader begins an era by itself, so that successors in format 7 can tell a revived backup from before the upgrade.
-  It has also forked if it then finds that it has missed two changes of seats.
-- A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation.
+- A start without a leader begins an era. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
+  A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
+- That era ends when a successor is heard. A disk that took entries in it, and finds that it has missed two changes of seats, has forked.
+- A replica that joins on its partner's word saves that, until the exclusion ends, unless the partner's token shows that its own disk can't be old. It has forked if the exclusion turns out to have ended before.
+  In format 7 it is a mere backup if its peers know its era.
+- A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation, and only beside both peers.
 
-**Left open,** for want of lives and eras: parts of bugs [3](bugs/03-backup-and-two-former-members.md), [4](bugs/04-paused-server-and-its-stand-in.md) and [9](bugs/09-two-old-disks.md).
+**Left open** are the parts of bugs [3](bugs/03-backup-and-two-former-members.md), [4](bugs/04-paused-server-and-its-stand-in.md), [9](bugs/09-two-old-disks.md) and [99](bugs/99-superseded-witness.md) in which an old program is the one that would have to stop.
+Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no message of ours to go on. The same holds for a superseded machine and its peer.
 
 ## What no running server can know
 
@@ -143,7 +151,7 @@ Each is in the server's log and in `huddle status`, and the override ends it. Fo
 
 ## How it is checked
 
-    cargo test -p huddle-replica --test group -- stand_ins:: successors:: forks:: upgrades::
+    cargo test -p huddle-replica --test group -- stand_ins:: successors:: forks:: upgrades:: untold_eras::
     cargo test -p huddle-node --test cluster -- successors:: revivals::
     HUDDLE_SEEDS=0..5000 cargo test -p huddle-replica --test group beside_stand_ins
     cargo run --profile checked -p huddle-fault-sim -- --wide --seeds 4000

@@ -28,7 +28,7 @@ build since. So the raise is only a choice of moment, and three other rules make
 2. **The coordinator ends its turn after applying the raise.** Otherwise it could log an entry in the
    new format before its own folder said so.
 3. **An old build that applies the raise stops.** It can: the entry is in the old format, and it may be
-   the leader after a power cut. It would have gone on to label old bytes with the new number.
+   the leader after a power cut. It would have gone on to label old bytes with the new number. Since 0.5 it also stops when a refused call shows such a version (bug 116).
 
 All three came from reasoning, before any test failed. The third is reached by
 `a_server_that_goes_back_just_as_the_version_is_raised_takes_no_part_until_it_is_upgraded`.

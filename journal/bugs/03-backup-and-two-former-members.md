@@ -8,18 +8,19 @@
 
 **Fix.** The empty disk waits for the coordinator, or in the coordinator's own group for [a server outside it](../rejoining.md#confirmation). If the old group goes on even so,
 it [stops when it meets a successor](../rejoining.md#eras), and the sound disks take neither its log nor its map.
-It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know). While an upgrade is still under way, the backup stops when it finds that it has missed two changes of seats.
-Not so if it runs an old program, joined only after the other two had a leader, or hears of the changes one at a time. Nor is it noticed once the real group has had ten whole starts since.
+It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know).
+While an upgrade is still under way, the backup stops when it finds that it has missed two changes of seats, also if it joined late or hears of them one at a time. Not so if it runs an old program.
+Nor is it noticed once the real group has had ten whole starts since.
 A late greeting from a server outside counted as its answer. In format 7 it no longer does.
 
 **Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::they_do_so_during_an_upgrade_too` and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
-`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail,
-and so is `upgrades::…hears_of_one_change_at_a_time`.
+`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.
+For upgrades there are `untold_eras::` and `upgrades::…hears_of_one_change_at_a_time`.
 
 **Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.
 
 **Review.** A review revived the old group on real processes from a backup that 0.4 had made. It began no era, and the two sound disks took its log. So an era is now also begun below format 7.
-That has a cost: one backup from during an upgrade, made after a start beside an empty disk, may be taken for a fork when it is restored later. In one random run of thousands so was a sound disk, which was paused from the upgrade's end until a seat had moved:
-`upgrades::a_sound_disk_that_was_paused…` is expected to fail.
+That stopped sound disks and single backups too ([bug 117](117-waits-beside-former-members.md)), so replicas now [agree on its name](../rejoining.md#during-an-upgrade).
+What is left of that cost: a backup from the upgrade that is restored before its end, after two changes of seats, waits to be emptied. So does a disk whose era only old programs shared, if a seat moves before it has told a peer.
 The review also made two sound disks stop as forks, by an era that nobody had used. That is mended (`forks::sound_disks_do_not_fork_on_an_era_in_which_nobody_joined`).
 A second review read the numbered questions and the rule of two missed changes, and found no way round them but those above.

@@ -13,16 +13,16 @@ If it has lost its seat, [it keeps its disk, and they stop](../rejoining.md#rele
 
 Still open:
 - With no witness up, they serve old values until the third returns: [none can know](../rejoining.md#what-no-running-server-can-know). Witnesses also lack an exclusion's last second of writes.
-- Below format 7 there are no witnesses, and a pair that has restarted again doesn't stop for the third. Programs of 0.4 and 0.3 don't wait at all.
+- Programs of 0.4 and 0.3 neither wait nor stop, and are no witnesses.
 
-**Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail, as is `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::two_old_disks…` and `revivals::the_last_sound_disk…`.
+**Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
 
 **Cost.** If both survivors of a death restart together, their cell is down for 6 s more. During an upgrade so it is if one restarts beside an old program.
 After a fork, or two disks that a witness shows to be old, the cell waits for the operator.
 A group that ever had an exclusion sends eight small messages every 10 s, and every second while one holds. Witnesses sync a new file, `milestones`, in the background.
 A former holder's disk is deleted a second later, and not during an upgrade. A server that was once readmitted, and missed the end of its cell's drain, keeps that disk. It is no spare until the operator has moved it.
-One sound backup may be taken for a fork: if it was made during an upgrade beside a dead server, or after a pair's start that another such start and ten of the whole group have followed.
-`upgrades::one_backup_from_a_restart…` shows the first, and is expected to fail.
+One sound backup may be taken for a fork: if it was made after a pair's start during an upgrade and is restored before that ends, or after a pair's start that another such start and ten of the whole group have followed.
+During an upgrade each milestone takes a greeting and its answer first.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended
 (`upgrades::two_backups_from_before_the_upgrade_stop…`, `forks::two_old_disks_stop_even_if…`).

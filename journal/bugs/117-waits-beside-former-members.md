@@ -1,14 +1,18 @@
 # 117. A cell keeps waiting after bad disks beside its former members
 
-**Open.**
+**Fixed.**
 
-**How it showed.** Seeds 2037831, 2057859 and 2069747 of the simulation with `--wide`, at `58d6a1b`. Seats change hands, and a present or former member returns with an old or empty disk.
-A server of the first cell is still not ready when the run ends. Each run has an upgrade, or begins on an earlier release.
+**How it showed.** Seeds 2037831, 2057859 and 2069747 of the simulation with `--wide`, at `58d6a1b`. A server of the first cell is still not ready when the run ends. Safety needed none of these waits.
 
-**Cause.** Not traced. Each may be a hole in the rules for rejoining, or a wait that safety needs.
+**Cause.** There were three.
 
-**Fix.** None yet.
+- A backup with an era from an upgrade was taken for a fork once it had missed two changes of seats, even in format 7, where its peers knew that era.
+- The forked disk then held its peers up. It had a [contested seat](../former-holders.md), and greeted nobody who could have settled that.
+- A host of the coordinator had two empty peers, one of them a successor. It counted only one, since its map lacked the change that its replica had saved. So it invited neither.
 
-**Test.** Those seeds, in [the list of cases](../../checks/faults/bugs.txt). Any change to the servers' messages shifts them.
+**Fix.** The rule of two changes acts only below format 7. A forked disk contests no seat, as an empty one doesn't. A host counts its empty peers by its replica's seats.
 
-**Cost.** None so far.
+**Test.** `untold_eras::a_backup_from_the_upgrade_catches_up…` and `…a_disk_that_has_stopped_holds_up_neither…`, in `crates/replica/tests/group`.
+`successors::an_empty_host_and_an_empty_successor_are_invited…`, in `crates/node/tests/cluster`.
+
+**Cost.** None.

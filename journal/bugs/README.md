@@ -120,10 +120,11 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
 | [113](113-import-drops-field-expiries.md) | `import` drops the expiries of single fields, and doesn't say so | fixed |
 | [114](114-unsent-fence-spins.md) | A fence that can't be sent hangs a gateway's thread | fixed |
-| [115](115-superseded-former-holder.md) | A superseded machine stands in for a seat's successor, and a write is lost | **open** |
-| [116](116-two-old-disks-and-old-messages.md) | Beside two old disks and repeated messages, a server takes part without all that it had applied | **open** |
-| [117](117-waits-beside-former-members.md) | A cell keeps waiting after bad disks beside its former members | **open** |
+| [115](115-superseded-former-holder.md) | A superseded machine stands in for a seat's successor, and a write is lost | fixed |
+| [116](116-two-old-disks-on-an-outdated-release.md) | Two old disks go on beside the third, if they run a release that the cluster has left | fixed |
+| [117](117-waits-beside-former-members.md) | A cell keeps waiting after bad disks beside its former members | fixed |
 | [118](118-copies-of-a-history-left-behind.md) | A gateway that knows of an override still answers from the old history's copies | fixed |
 | [119](119-dropped-sibling-leaves-doubts.md) | A sibling that is dropped after an unknown write blocks its keys for good | fixed |
 | [120](120-large-results-cut-off-a-gateway.md) | Many writes that yield a large item end as `UNKNOWN`, with no fault | fixed |
+| [121](121-former-holder-taken-for-a-spare.md) | A former holder is given a seat in another cell, and answers as if it had no disk | fixed |
 | [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |

@@ -88,7 +88,10 @@ impl<'a> SeatAssigner<'a> {
             let heartbeat = self.liveness.alive(self.now, server.id)?;
             let obstacle = if claims[&*server.address] > 1 {
                 Some(format!("gives the data address {}, as another does", server.address))
-            } else if !heartbeat.disks.iter().all(is_allowed) {
+            } else if !heartbeat.disks.iter().all(is_allowed)
+                || (heartbeat.map_version < self.map.version
+                    && self.is_relied_on(server.id, wanted))
+            {
                 Some("still has another cell's disk".to_owned())
             } else {
                 self.liveness.data_port_problem(server).filter(|_| self.needs_data_port)
@@ -96,6 +99,19 @@ impl<'a> SeatAssigner<'a> {
             Some((server, obstacle))
         };
         self.map.servers.iter().filter(|it| !seated.contains(&it.id)).filter_map(judge).collect()
+    }
+
+    /// Whether another cell than `wanted` has given the server's seat to one that isn't ready. Its last
+    /// heartbeat may be from before it had that seat, and name no disk.
+    fn is_relied_on(self, server: ServerId, wanted: Option<Group>) -> bool {
+        self.map.live_cells().any(|(id, cell)| {
+            let group = Group::Cell(id);
+            let change =
+                cell.seats.change.filter(|it| it.former == server && Some(group) != wanted);
+            change.is_some_and(|it| {
+                !self.liveness.is_ready(self.now, it.successor, group, cell.seats)
+            })
+        })
     }
 
     fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {

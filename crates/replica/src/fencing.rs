@@ -13,7 +13,7 @@
 //!
 //! During an upgrade there are no [lives](crate::lineage). An incarnation that greets again after
 //! another has is then given a *marked* token, which tells it to rejoin. Earlier releases see no mark.
-//! Another mark says that the token's replica has joined, for which a welcome has no field then.
+//! Two other marks say that the token's replica has joined, for which a welcome has no field then.
 
 use huddle_wire::Time;
 use huddle_wire::replica::{Incarnation, Token};
@@ -26,6 +26,8 @@ use crate::Seat;
 const MARK: u64 = 0x7265_6a6f;
 /// The same, for a token that was drawn by a replica that had joined.
 const JOINED_MARK: u64 = 0x6a6f_696e;
+/// The same, if it may have gone on from two old disks.
+const UNCHECKED_MARK: u64 = 0x7061_6972;
 /// How many of a seat's latest incarnations are remembered. Guessed.
 const INCARNATIONS_KEPT: usize = 8;
 
@@ -36,7 +38,19 @@ pub(crate) fn is_marked(token: Token) -> bool {
 
 /// Whether the token says that its replica has joined.
 pub(crate) fn shows_joined(token: Token) -> bool {
+    [JOINED_MARK, UNCHECKED_MARK].contains(&(token.0 >> 32))
+}
+
+/// Whether it also says that its replica's disk can't be old.
+pub(crate) fn shows_checked(token: Token) -> bool {
     token.0 >> 32 == JOINED_MARK
+}
+
+/// What a token is to say of a replica that has joined during an upgrade.
+#[derive(Clone, Copy)]
+pub(crate) enum Joined {
+    Checked,
+    Unchecked,
 }
 
 /// This incarnation, and the tokens that it has exchanged with each peer.
@@ -109,9 +123,13 @@ impl Fencing {
 
     /// Marks the token that has just been drawn: if a later incarnation than this one has greeted,
     /// and otherwise if it is to show that this replica has joined.
-    pub fn mark(&mut self, peer: Seat, incarnation: Incarnation, shows_joined: bool) {
+    pub fn mark(&mut self, peer: Seat, incarnation: Incarnation, joined: Option<Joined>) {
         let is_superseded = self.greeted[peer][1..].contains(&Some(incarnation));
-        if let Some(mark) = is_superseded.then_some(MARK).or(shows_joined.then_some(JOINED_MARK)) {
+        let joined = joined.map(|it| match it {
+            Joined::Checked => JOINED_MARK,
+            Joined::Unchecked => UNCHECKED_MARK,
+        });
+        if let Some(mark) = is_superseded.then_some(MARK).or(joined) {
             let token = &mut self.links[peer].incoming;
             *token = Token(mark << 32 | token.0 >> 32);
         }

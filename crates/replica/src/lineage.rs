@@ -28,6 +28,9 @@ const LIFE_RANDOM_BITS: u32 = 24;
 /// The life of a process that joined before the upgrade ended. Any that is claimed is above it.
 pub(crate) const FIRST_LIFE: u64 = 1;
 
+/// The name of an era that proves nothing, and that everybody knows.
+pub(crate) const NO_NAME: u32 = 0;
+
 /// A life above `latest`.
 pub(crate) fn next_life(latest: u64, random: &mut SmallRng) -> u64 {
     let low_bits = (1 << LIFE_RANDOM_BITS) - 1;
@@ -35,10 +38,10 @@ pub(crate) fn next_life(latest: u64, random: &mut SmallRng) -> u64 {
 }
 
 /// Adds an era above all that are known, among the seats of `generation`.
-pub(crate) fn begin_era(known: &mut Lineage, generation: u64, random: &mut SmallRng) {
+pub(crate) fn begin_era(known: &mut Lineage, generation: u64, name: u32) {
     let count = known.eras[0].count.saturating_add(1);
     known.eras.rotate_right(1);
-    known.eras[0] = Era { count, name: random.random(), generation };
+    known.eras[0] = Era { count, name, generation };
 }
 
 /// The lineage of a group that starts anew, for which every era below `count` is too long ago to tell.
@@ -54,7 +57,12 @@ pub(crate) fn starting_above(count: u64, generation: u64) -> Lineage {
 
 /// Whether `era` is among those that are known, or too long ago to tell.
 pub(crate) fn knows(known: &Lineage, era: Era) -> bool {
-    era <= known.eras[ERAS_KEPT - 1] || known.eras.contains(&era)
+    era.name == NO_NAME || era <= known.eras[ERAS_KEPT - 1] || lists(known, era)
+}
+
+/// During an upgrade replicas agree on an era's name, but each counts for itself.
+pub(crate) fn lists(known: &Lineage, era: Era) -> bool {
+    known.eras.iter().any(|it| (it.name, it.generation) == (era.name, era.generation))
 }
 
 /// Whether a disk that knows `behind` took entries in `era`, after a start without `seat` of which

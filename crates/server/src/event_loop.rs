@@ -129,6 +129,15 @@ impl Server {
         Ok(())
     }
 
+    /// Takes a caller's hello, before it is admitted. The node hears no more of one that isn't.
+    pub fn note_call(&mut self, hello: &Hello) {
+        let own = self.node.as_sender().versions;
+        if let Some(sender) = sender_of(hello).filter(|it| !own.suit_server(it.versions)) {
+            self.node.handle_refused_peer(sender);
+            self.after_input();
+        }
+    }
+
     /// Adds a connection to the peer port. Its writing half may become the link to its caller.
     fn add_peer(
         &mut self,
@@ -255,15 +264,19 @@ impl RequestHandler for Server {
     }
 }
 
+fn sender_of(hello: &Hello) -> Option<Sender> {
+    let &Hello { caller, cluster_id, versions, address_hash, .. } = hello;
+    match caller {
+        Caller::Server(server) => Some(Sender { server, cluster_id, versions, address_hash }),
+        Caller::Router => None,
+    }
+}
+
 /// Serves one connection to the peer port until it ends.
 pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let Hello { caller, cluster_id, versions, address_hash, .. } = hello;
-    let sender = match caller {
-        Caller::Server(server) => Some(Sender { server, cluster_id, versions, address_hash }),
-        Caller::Router => None,
-    };
+    let (caller, sender) = (hello.caller, sender_of(&hello));
     let id = server.borrow_mut().add_peer(sender, writer, task);
     let ended = poll_fn(|context| {
         let mut server = server.borrow_mut();

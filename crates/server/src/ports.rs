@@ -125,6 +125,7 @@ pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listen
         let me = accept_config.welcome(&server);
         let (rivals, screener, welcome) = (rivals.clone(), server.clone(), me.clone());
         let screen = move |hello: &Hello| {
+            screener.borrow_mut().note_call(hello);
             let Some(map) = screener.borrow().node.map().cloned() else { return Ok(()) };
             rivals.borrow_mut().screen(clock::now(), hello, &welcome, &map)
         };

@@ -171,11 +171,6 @@ impl World {
     pub fn check_end_of_revival(&mut self) -> Checked {
         self.run_for(STOPS_WITHIN)?;
         let revival = self.wide().revivals.happened.as_ref().expect("there was one");
-        // Earlier formats can't carry the proof.
-        if !revival.map.format_version.is_at_least_0_5() {
-            probe::hit("open bugs 3 and 9: an older group went on during an upgrade");
-            return Ok(());
-        }
         for (server, group, entry) in &revival.sound_copies {
             let is_kept = self
                 .replica(*server, *group)

@@ -4,16 +4,20 @@
 //! an excluded peer ask every server meanwhile. A milestone only ever makes them wait, so an answer
 //! needn't be fresh, and none is waited for.
 //!
+//! During an upgrade each is first greeted, and sent a milestone only if its answer is from 0.5 or later.
+//!
 //! It leaves out the last moments before two disks were restored, and witnesses that are all down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Milestone;
 use huddle_wire::{Group, Map, Seats, ServerId, Time};
 
 use super::Node;
+use crate::witnesses::VERSION_THAT_ASKS;
 
 /// How many servers a leader tells. Guessed: two cells, and two more.
 const WITNESSES: usize = 8;
@@ -28,11 +32,13 @@ pub(super) struct Milestones {
     known: BTreeMap<Group, Milestone>,
     /// For each group in which it has a seat: when it last told or asked, and what it told.
     sent: BTreeMap<Group, (Time, Option<Milestone>)>,
+    /// For the same groups: the last message, and the servers whose greeting it awaits.
+    owed: BTreeMap<Group, (PeerMessage, BTreeSet<ServerId>)>,
 }
 
 impl Milestones {
     pub fn new(known: BTreeMap<Group, Milestone>) -> Self {
-        Self { known, sent: BTreeMap::new() }
+        Self { known, sent: BTreeMap::new(), owed: BTreeMap::new() }
     }
 }
 
@@ -45,7 +51,7 @@ impl Node {
             known.into_iter().for_each(|known| replica.set_milestone(known));
             let (reached, asks, seats) =
                 (replica.milestone(), replica.wants_milestone(), replica.seats());
-            if (reached.is_none() && !asks) || !self.uses(|it| it.is_at_least_0_5()) {
+            if reached.is_none() && !asks {
                 continue;
             }
             let is_due = self.milestones.sent.get(&group).is_none_or(|&(at, told)| {
@@ -54,15 +60,30 @@ impl Node {
                 returns(told) != returns(reached) || now - at >= interval
             });
             let Some(map) = self.map().filter(|_| is_due) else { continue };
-            let receivers = match asks {
+            let receivers: Vec<_> = match asks {
                 true => map.servers.iter().map(|it| it.id).filter(|&it| it != self.id()).collect(),
                 false => witnesses(map, seats),
             };
             self.milestones.sent.insert(group, (now, reached));
             let milestone = reached.or(known).unwrap_or_default();
-            for to in receivers {
-                self.send(to, PeerMessage::Milestone { group, milestone, is_reply: false });
+            let mut message = PeerMessage::Milestone { group, milestone, is_reply: false };
+            if !self.uses(|it| it.is_at_least_0_5()) {
+                let owed = (message, receivers.iter().copied().collect());
+                self.milestones.owed.insert(group, owed);
+                let server = self.membership.me().clone();
+                message = PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS };
             }
+            receivers.into_iter().for_each(|to| self.send(to, message.clone()));
+        }
+    }
+
+    /// The server has just greeted this one.
+    pub(super) fn send_owed_milestones(&mut self, to: Sender) {
+        if to.versions.supported.newest.is_at_least_0_5() {
+            let owed = self.milestones.owed.values_mut();
+            let due =
+                owed.filter_map(|(it, servers)| servers.remove(&to.server).then(|| it.clone()));
+            Vec::from_iter(due).into_iter().for_each(|message| self.send(to.server, message));
         }
     }
 

@@ -23,11 +23,26 @@ impl Node {
         let relation = identity.classify_sender(now, sender, &mut *self.replicas.storage);
         self.replicas.follow_format(identity.versions().active);
         match relation {
-            Relation::Foreign => {}
+            Relation::Foreign => self.handle_refused_peer(sender),
             _ if !self.duplicates.admit(now, sender) => {}
             Relation::SameCluster => self.handle_member(now, sender, message),
             Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
             Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
+        }
+    }
+
+    /// Takes note of a server whose call was refused. If the cluster's format has moved beyond one of
+    /// the two, that one must stop: it hears nobody who knows better, and its folder may be a backup.
+    pub fn handle_refused_peer(&mut self, sender: Sender) {
+        let own = self.as_sender();
+        if own.cluster_id.is_none() || own.cluster_id != sender.cluster_id {
+            return;
+        }
+        let (own, theirs) = (own.versions, sender.versions);
+        if let Some(version) = theirs.active.filter(|&it| it > own.supported.newest) {
+            self.replicas.close_as_outdated(version);
+        } else if own.active > Some(theirs.supported.newest) {
+            self.send(sender.server, self.membership.greeting());
         }
     }
 
@@ -116,6 +131,7 @@ impl Node {
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
                 self.note_greeting(now, sender, map_version);
+                self.send_owed_milestones(sender);
                 // Earlier formats have no better answer, though this may have been sent long ago.
                 if !self.uses(FormatVersion::is_at_least_0_5) {
                     self.note_map_version(now, from, map_version, None);

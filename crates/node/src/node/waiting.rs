@@ -109,7 +109,9 @@ impl Node {
     /// A host whose two peers are empty has nobody to answer it, and may invite nobody before that.
     /// So it asks the other servers, as an empty host does.
     pub(super) fn seek_leave_to_invite(&mut self, now: Time) {
-        let (me, hosts) = (self.id(), self.membership.hosts());
+        // Its replica may know of a change of seats that its map lacks.
+        let seats = self.coordinator().map(|it| it.replica().seats());
+        let (me, hosts) = (self.id(), seats.unwrap_or(self.membership.hosts()));
         let uninvited = self.membership.identity.uninvited(now);
         let empty_peers = uninvited.filter(|&it| it != me && hosts.servers.contains(&it)).count();
         let Some(map) = self.membership.map().filter(|_| empty_peers == 2) else {

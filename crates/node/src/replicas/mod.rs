@@ -178,7 +178,7 @@ impl Replicas {
         let is_wanted = |&(id, entry): &(CellId, &CellEntry)| {
             entry.seats.seat_left_by(me).is_some() && self.disks.contains(&Group::Cell(id))
         };
-        let left = map.live_cells().find(is_wanted).filter(|_| map.cell_of(me).is_none());
+        let left = map.live_cells().filter(|it| map.cell_of(me) != Some(it.0)).find(is_wanted);
         let Some((id, entry)) = left else { return };
         let running = running.filter(|&(cell, _)| cell == id).map(|(_, replica)| replica);
         let mut replica = running.unwrap_or_else(|| self.open(now, Group::Cell(id), entry.seats));

@@ -381,6 +381,28 @@ fn two_old_disks_of_the_coordinator_wait_if_a_spare_is_up() {
     assert_eq!((shop.coordinator_leader(), shop.leader_of(CellId(0))), (None, None));
 }
 
+#[test]
+#[cfg(debug_assertions)]
+fn during_an_upgrade_two_old_disks_wait_for_the_third_if_an_upgraded_witness_is_up() {
+    use huddle_wire::version::{FormatVersion, rehearsal};
+    let mut cluster = Cluster::unfounded(7, 6, hashed());
+    cluster.servers[6].node = None;
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    cluster.start(6);
+    rehearsal::support_at_most(None);
+    cluster.found();
+    let mut shop = Shop::stock(cluster);
+    shop.loses = Box::new(|it| {
+        let is_new = matches!(it, Packet::Peer { to: ServerId(6), .. }) && is_milestone(it);
+        assert!(!is_new, "an earlier release is sent a milestone");
+        false
+    });
+    with_two_old_folders(&mut shop);
+    assert!(!shop.map().format_version.is_at_least_0_5(), "set-up");
+    (3..5).for_each(|server| shop.start(server));
+    assert_the_pair_waits(&mut shop);
+}
+
 /// A coordinator of 0.4 gives a seat away whether or not its holder is excluded.
 #[test]
 #[cfg(debug_assertions)]

@@ -123,3 +123,23 @@ fn during_an_upgrade_only_a_silent_server_loses_its_seat() {
     shop.wait_until_ready();
     shop.read(ITEMS);
 }
+
+#[test]
+fn two_backups_that_run_a_release_which_the_cluster_has_left_stop() {
+    let mut shop = open_with_a_spare(6);
+    shop.kill(5);
+    shop.run(seconds(10));
+    let backups = [3, 4].map(|server| (server, crate::revivals::back_up(&shop, server)));
+    upgrade(&mut shop, [5, 0, 1, 2, 3, 4, 6]);
+    shop.wait_until("it is upgraded", |shop| shop.map().format_version == NEXT_VERSION);
+    shop.write(ITEMS);
+    (3..7).for_each(|server| shop.kill(server));
+    for (server, backup) in backups {
+        shop.servers[server as usize].folder.replace(backup);
+        restart_on(&mut shop, server, WIRE_VERSION);
+    }
+    shop.run(seconds(1));
+    for server in 3..5 {
+        assert_eq!(shop.node(server).unsupported_version(), Some(NEXT_VERSION));
+    }
+}

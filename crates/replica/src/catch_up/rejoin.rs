@@ -141,6 +141,10 @@ impl Answers {
         self.joined.contains(&true)
     }
 
+    pub fn is_any_rejoining(&self) -> bool {
+        (0..3).any(|seat| self.has_answered(seat) && !self.joined[seat])
+    }
+
     /// Whether one of them is from a disk that isn't old, unless two are.
     pub fn include_a_sound_disk(&self) -> bool {
         self.any(|it| it.leads)

@@ -45,7 +45,7 @@ pub(crate) struct HardState {
     /// The latest era in which this disk took entries.
     #[serde(skip)]
     pub written_era: Era,
-    /// Whether it took entries while it was unchecked: see `replica::upgrade_guards`.
+    /// Whether it took entries while it was unchecked: see `replica::untold_eras`.
     #[serde(skip)]
     pub wrote_unchecked: bool,
     /// Whether its history has turned out not to be the group's: see [`crate::lineage`].
@@ -96,13 +96,6 @@ impl HardState {
         self.trusted &=
             seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me)) && !is_successor;
         let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
-        // An era that it could tell nobody, among seats of which it has missed two changes. A sound
-        // disk misses at most one, since a seat moves only while the other two holders are ready.
-        self.is_forked |= keeps_seat
-            && self.lineage.lives == [0; 3]
-            && self.written_era.count > 0
-            && self.written_era.generation == self.seats.generation
-            && seats.generation > self.seats.generation + 1;
         self.standing = standing.filter(|_| !keeps_seat || is_successor).or(self.standing);
         self.contested_by = [0, 1, 2].map(|seat| {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);

@@ -11,9 +11,10 @@ use huddle_wire::{Seats, ServerId, Time, probe};
 use super::Replica;
 use crate::catch_up::rejoin::{Answer, Phase};
 use crate::exclusion::Records;
+use crate::fencing::{self, Joined};
 use crate::log::memory_log::{NUMBER_MAX, is_possible};
 use crate::log::recovery::HardState;
-use crate::{Event, Seat, Wait, fencing};
+use crate::{Event, Seat, Wait};
 
 /// A welcome of either format.
 pub(super) struct Welcome {
@@ -100,7 +101,11 @@ impl Replica {
             if is_upgrading {
                 self.fencing.remember(peer, incarnation);
             }
-            self.fencing.mark(peer, incarnation, is_upgrading && self.joined());
+            let joined = match self.guards.is_unchecked || self.state.wrote_unchecked {
+                true => Joined::Unchecked,
+                false => Joined::Checked,
+            };
+            self.fencing.mark(peer, incarnation, (is_upgrading && self.joined()).then_some(joined));
         }
         self.fencing.note_hello(peer, incarnation, token);
         self.welcome(peer);

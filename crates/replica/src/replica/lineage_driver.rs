@@ -7,11 +7,13 @@
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::probe;
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage, Pulled};
+use rand::Rng;
 
 use super::Replica;
+use crate::Seat;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
 use crate::exclusion::Records;
-use crate::{Seat, lineage};
+use crate::lineage::{self, NO_NAME};
 
 impl Replica {
     /// Whether it must still claim a life, before answers count.
@@ -27,7 +29,7 @@ impl Replica {
         let life = lineage::next_life(known.lives[self.seat], &mut self.random);
         (known.lives[self.seat], self.life) = (life, Some(life));
         if answers.could_be_from_an_old_group(own) {
-            lineage::begin_era(known, self.state.seats.generation, &mut self.random);
+            lineage::begin_era(known, self.state.seats.generation, self.random.random());
             self.note_pair_start(&answers);
         }
         self.take_up_seat();
@@ -127,9 +129,9 @@ impl Replica {
                     || (is_its_own && lineage::doubts_pair_start(era, seat, own, &theirs))
             }) || self.is_left_behind_by(&theirs)
         };
-        // A backup may have that mark too. One that is restored during the upgrade is taken for merely old.
-        let went_on_unchecked =
-            self.state.wrote_unchecked && (self.guards.is_unchecked || lineage.is_some());
+        // A backup may have that mark too. Once the upgrade has ended, its era shows that.
+        let is_backup = |theirs: Lineage| era.name != NO_NAME && lineage::lists(&theirs, era);
+        let went_on_unchecked = self.state.wrote_unchecked && !lineage.is_some_and(is_backup);
         (missed.is_some() && went_on_unchecked) || lineage.is_some_and(is_unknown)
     }
 

@@ -5,7 +5,7 @@
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
 //! `farewells` when its former holder's disk may be deleted, `milestones` what
-//! servers outside the group can prove, and `upgrade_guards` has the rules for a cluster that still uses an earlier format.
+//! servers outside the group can prove, and `upgrade_guards` and `untold_eras` have the rules for a cluster that still uses an earlier format.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -23,6 +23,7 @@ mod queries;
 mod read_check_driver;
 mod rejoining;
 mod succession;
+mod untold_eras;
 mod upgrade_guards;
 
 use std::collections::VecDeque;
@@ -247,6 +248,7 @@ impl Replica {
         self.advance_upgrade_guards();
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
+        self.note_linked_without_life(peer);
         match body {
             _ if self.state.is_forked => self.handle_after_fork(peer, &body),
             Body::Claim(lineage) => self.handle_claim(peer, term, *lineage),

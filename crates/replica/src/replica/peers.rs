@@ -31,7 +31,8 @@ impl Replica {
         self.state.change_seats(self.config.me, seats, self.exclusions.records());
         // In a generation that this replica never saw, another server may have had its seat.
         if seats.generation > former.generation + 1 || !self.joined() {
-            return self.begin_incarnation();
+            self.begin_incarnation();
+            return self.advance_untold_eras();
         }
         if seats.servers[self.seat] != self.config.me {
             self.begin_incarnation();
@@ -48,6 +49,7 @@ impl Replica {
                 self.doubt_newcomer(peer);
             }
         }
+        self.advance_untold_eras();
     }
 
     /// Deals with greetings, and returns any other message that may be acted on, with its term.

@@ -71,7 +71,9 @@ impl Replica {
                 // The upgrade has ended since it made its plan, which didn't wait for the third.
                 return self.begin_incarnation();
             }
-            self.guards.is_unchecked |= is_unchecked;
+            if is_unchecked {
+                self.note_unchecked_join();
+            }
             self.phase = Phase::Joined;
             self.restart_consensus();
             if self.campaigns_first() {
@@ -187,7 +189,7 @@ impl Replica {
         let answers = if self.life.is_some() { answers } else { self.echoed(answers) };
         let Some(safe_plan) = judge(self, answers) else { return };
         if let Some(plan) = safe_plan {
-            self.begin_era_without_life(&answers, own);
+            self.note_plan_without_life(&answers, own);
             return self.follow_plan(plan, self.seat_change_entry());
         }
         // The override also does without the missing replica's consent to a readmission.

@@ -62,7 +62,8 @@ impl Replica {
     }
 
     pub(super) fn advance_succession(&mut self) {
-        if self.config.trust_own_disk {
+        // One that has forked answers as an empty disk would.
+        if self.config.trust_own_disk || self.state.is_forked {
             self.state.contested_by = [None; 3];
         }
         // It may have caught up under a release that kept no record of that.

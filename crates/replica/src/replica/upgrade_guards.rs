@@ -1,15 +1,11 @@
-//! What stands in for [lives and eras](crate::lineage) while the cluster's format has neither.
+//! What stands in for [lives](crate::lineage) while the cluster's format has none. For eras, see
+//! `untold_eras`.
 //!
 //! - A replica that has long heard no peer may have had a stand-in. Any stand-in has greeted its
 //!   peers, so it goes on only if a peer still has the same token for it.
 //! - A peer's token may also change because a stand-in has greeted that peer. So it takes a new one
 //!   only once the other peer has shown the same as before, and rejoins if that has changed too.
 //!   So it does with the token of a peer that has been readmitted, or is new in its seat.
-//! - One that joined on its partner's word is *unchecked* until that exclusion ends. If it turns out
-//!   to have ended before, both disks were old.
-//! - One that joins beside an empty disk and no leader begins an era, which it can tell nobody yet.
-//!   So it drops that era if a seat changes hands before the upgrade has ended. If two have, it
-//!   has forked.
 //! - Once its answers suffice, a replica asks for an *echo* over each token that they came with. So at
 //!   one instant it held all those tokens, and of two processes with one id, one came wholly later.
 //!
@@ -18,9 +14,7 @@
 //!
 //! It leaves out a superseded process that hears from neither peer, until it suspects a stand-in.
 
-use huddle_wire::replica::{
-    Body, Era, ExclusionStage as Stage, Lineage, Position, Pull, Pulled, ReplicaStatus, Token,
-};
+use huddle_wire::replica::{Body, ExclusionStage as Stage, Position, Pull, Pulled, Token};
 use huddle_wire::{Time, probe};
 use rand::Rng;
 
@@ -31,6 +25,8 @@ use crate::{Seat, lineage, third_seat};
 /// After this many leases without a peer, a replica suspects a stand-in. Derived: less than the 3 s
 /// after which its peers listen to another machine with its id.
 const SOLITUDE_LEASES: u32 = 4;
+/// No entry has this term, so a pull of what follows one is refused.
+pub(super) const ECHO_TERM: u64 = u64::MAX;
 /// Differs from any that a peer draws.
 const NO_TOKEN: Token = Token(0);
 
@@ -124,13 +120,6 @@ impl Replica {
         self.awaits_first_life() && self.guards.taken[peer] == Some(token)
     }
 
-    /// That peer has been in one group with it all along, so no era that it lacks can be a fork.
-    pub(super) fn forget_untold_era(&mut self, theirs: &Lineage) {
-        if self.is_left_behind_by(theirs) {
-            self.state.written_era = Era::default();
-        }
-    }
-
     pub(super) fn take_first_life(&mut self) {
         let known = &mut self.state.lineage.lives[self.seat];
         *known = lineage::FIRST_LIFE.max(*known);
@@ -151,24 +140,7 @@ impl Replica {
             self.guards.solitude_ends = Time::NEVER;
             self.suspect_stand_in();
         }
-        let latest = self.state.lineage.eras[0];
-        let is_outdated = latest.count > 0 && latest.generation < self.state.seats.generation;
-        // Lives show that these eras were shared: the caller may not have named the format yet.
-        if is_outdated
-            && !self.format_version.is_at_least_0_5()
-            && self.state.lineage.lives == [0; 3]
-        {
-            (self.state.lineage.eras, self.state.written_era) = Default::default();
-        }
-        if !self.guards.is_unchecked && !self.state.wrote_unchecked {
-            return;
-        }
-        if !self.has_excluded_peer() {
-            (self.guards.is_unchecked, self.state.wrote_unchecked) = (false, false);
-        } else if self.format_version.is_at_least_0_5() && self.joined() && self.life.is_none() {
-            // An upgrade ends only while all three are up, so its disk is likely to be from before that.
-            self.begin_incarnation();
-        }
+        self.advance_untold_eras();
     }
 
     /// Whether the token of a peer's welcome may be taken. Beside an exclusion the partner is in
@@ -218,7 +190,7 @@ impl Replica {
         });
         self.guards.echoes.take_if(|it| it.tokens != tokens);
         let echoes = self.guards.echoes.get_or_insert_with(|| {
-            let after = Position { term: u64::MAX, index: self.random.random::<u32>().into() };
+            let after = Position { term: ECHO_TERM, index: self.random.random::<u32>().into() };
             Echoes { question: Pull::Entries(after), tokens, heard: [false; 3], ask_at: self.now }
         });
         let (question, heard) = (echoes.question, echoes.heard);
@@ -229,16 +201,6 @@ impl Replica {
             }
         }
         answers.only_from(heard)
-    }
-
-    /// These may be a backup from before the upgrade, and former members of its group.
-    pub(super) fn begin_era_without_life(&mut self, answers: &Answers, own: ReplicaStatus) {
-        let has_empty_disk = !own.trusted || answers.any(|it| !it.trusted);
-        let has_data = !own.is_blank || answers.any(|it| !it.is_blank);
-        if self.life.is_none() && has_empty_disk && has_data && !answers.any(|it| it.leads) {
-            let generation = self.state.seats.generation;
-            lineage::begin_era(&mut self.state.lineage, generation, &mut self.random);
-        }
     }
 
     pub(super) fn has_excluded_peer(&self) -> bool {

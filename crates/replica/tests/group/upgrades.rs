@@ -228,9 +228,7 @@ fn a_sound_disk_that_was_paused_from_the_upgrades_end_until_a_seat_moved_goes_on
     group.settle();
 }
 
-// Expected to fail: bug 9. Its disk is like that of an old pair which went on during the upgrade.
 #[test]
-#[should_panic(expected = "one old disk has stopped")]
 fn one_backup_from_a_restart_beside_a_dead_server_during_the_upgrade_catches_up() {
     let mut group = Group::started_in(FormatVersion(6));
     group.crash(2);
@@ -280,9 +278,7 @@ fn during_an_upgrade_the_override_ends_the_wait_of_a_restart_beside_a_death() {
     group.write(1);
 }
 
-// Expected to fail: bug 9. Below format 7, only the process that went on knows that it was unchecked.
 #[test]
-#[should_panic(expected = "two old disks go on beside the third")]
 fn during_an_upgrade_two_old_disks_that_have_restarted_again_stop_when_the_third_returns() {
     let mut group = crate::forks::with_two_old_disks(FormatVersion(6));
     group.crash(2);
@@ -295,9 +291,7 @@ fn during_an_upgrade_two_old_disks_that_have_restarted_again_stop_when_the_third
     assert_eq!(group.leader(), None, "two old disks go on beside the third");
 }
 
-// Expected to fail: bug 3. Below format 7, it takes each single change of seats for an ordinary one.
 #[test]
-#[should_panic(expected = "a revived disk passes for merely old")]
 fn during_an_upgrade_a_revived_disk_stops_though_it_hears_of_one_change_at_a_time() {
     let mut group = Group::started_in(FormatVersion(6));
     group.write(5);

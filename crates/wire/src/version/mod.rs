@@ -5,7 +5,8 @@
 //! a higher one. (CockroachDB's cluster version and Kafka's metadata version work in the same way.)
 //!
 //! Invariants:
-//! - Nothing is sent to a server, logged or stored in a format above the active version.
+//! - Nothing is sent to a server, logged or stored in a format above the active version. A
+//!   milestone is sent to one that has just shown that it can read it.
 //! - A server syncs a higher active version to its folder before it takes any message from a peer
 //!   that has it. So a folder's version covers everything in the folder.
 //! - A build that doesn't support a server's active version can't talk to it, nor open its folder.

@@ -13,8 +13,11 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::vouchers_needed;
-use huddle_wire::replica::{Body, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus, Token};
-use huddle_wire::{Group, Map, Seats, probe};
+use huddle_wire::replica::{
+    Body, Exclusion, ExclusionStage, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus,
+    Token,
+};
+use huddle_wire::{Group, Map, Seats, ServerId, probe};
 
 use super::{Checked, Promise, Violation};
 use crate::world::{MILLISECOND, Micros, SECOND, World};
@@ -94,10 +97,12 @@ impl World {
             }
             _ => true,
         };
-        if let ReplicaMessage::Welcome { incarnation, status, seats, .. }
-        | ReplicaMessage::WelcomeWithLineage { incarnation, status, seats, .. } = *message
+        if let ReplicaMessage::Welcome { incarnation, status, seats, exclusions, .. }
+        | ReplicaMessage::WelcomeWithLineage { incarnation, status, seats, exclusions, .. } =
+            *message
             && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
             && shows_lives
+            && !asker.is_some_and(|it| precedes_readmission(exclusions, it, to))
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
             match message {
@@ -320,4 +325,13 @@ fn replica_of(node: &Node, group: Group) -> Option<&Replica> {
         Group::Coordinator => Some(node.coordinator()?.replica()),
         Group::Cell(id) => Some(node.cell().filter(|cell| cell.id() == id)?.replica()),
     }
+}
+
+/// Whether an answer with these records is from before the asker was readmitted. Two old disks would
+/// give the same.
+fn precedes_readmission(records: [Exclusion; 3], asker: &Replica, server: usize) -> bool {
+    asker.seats().seat_of(ServerId(server as u32)).is_some_and(|seat| {
+        records[seat].stage == ExclusionStage::Excluded
+            && records[seat].readmissions < asker.readmissions()[seat]
+    })
 }
