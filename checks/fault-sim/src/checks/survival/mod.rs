@@ -64,7 +64,8 @@ impl Echo {
 struct LastToken {
     /// The asker's. Its own restart changes its tokens too, and that raises no doubt.
     incarnation: Incarnation,
-    token: Token,
+    /// With the sender's readmissions as the asker counts them. After one, the token counts as new.
+    token: (Token, Option<u64>),
     heard_at: Micros,
     changed_at: Option<Micros>,
 }
@@ -97,17 +98,30 @@ impl World {
             }
             _ => true,
         };
-        if let ReplicaMessage::Welcome { incarnation, status, seats, exclusions, .. }
-        | ReplicaMessage::WelcomeWithLineage { incarnation, status, seats, exclusions, .. } =
-            *message
+        if let ReplicaMessage::Welcome { incarnation, token, status, seats, exclusions, .. }
+        | ReplicaMessage::WelcomeWithLineage {
+            incarnation,
+            token,
+            status,
+            seats,
+            exclusions,
+            ..
+        } = *message
             && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
-            && shows_lives
+            && (shows_lives || asker.is_some_and(|it| it.joined() && it.life().is_none()))
             && !asker.is_some_and(|it| precedes_readmission(exclusions, it, to))
         {
             death.survival.answers.insert((to, group, from), (incarnation, status));
+            let readmissions =
+                asker.and_then(|it| Some(it.readmissions()[seats.seat_of(ServerId(from as u32))?]));
+            death.survival.note_token(
+                (to, group, from),
+                incarnation,
+                (token, readmissions),
+                self.now,
+            );
             match message {
-                &ReplicaMessage::Welcome { token, .. } => {
-                    death.survival.note_token((to, group, from), incarnation, token, self.now);
+                ReplicaMessage::Welcome { .. } => {
                     death.survival.without_lives.insert((to, group, from))
                 }
                 _ => death.survival.without_lives.remove(&(to, group, from)),
@@ -235,7 +249,7 @@ impl Survival {
         &mut self,
         key: (usize, Group, usize),
         incarnation: Incarnation,
-        token: Token,
+        token: (Token, Option<u64>),
         now: Micros,
     ) {
         let last = self.tokens.get(&key).filter(|it| it.incarnation == incarnation);
@@ -244,7 +258,7 @@ impl Survival {
         self.tokens.insert(key, LastToken { incarnation, token, heard_at: now, changed_at });
     }
 
-    /// Below format 7: whether `dead` hasn't answered `server` since its partner's token changed.
+    /// For a replica without a life: whether `dead` hasn't answered `server` since its partner's token changed.
     fn lacks_voucher(&self, group: Group, [server, partner]: [usize; 2], dead: usize) -> bool {
         let [partner, dead] = [partner, dead].map(|it| self.tokens.get(&(server, group, it)));
         partner.zip(dead).is_some_and(|(partner, dead)| partner.changed_at >= Some(dead.heard_at))

@@ -71,12 +71,12 @@ impl World {
         let [one, other] = survivors;
         let says_so = |server| {
             let wait = huddle_replica::Wait::Answer(ServerId(dead as u32));
-            self.replica(server, group).is_some_and(|it| it.joined() && it.wait() == Some(wait))
+            self.replica(server, group)
+                .is_some_and(|it| it.joined() && it.life().is_none() && it.wait() == Some(wait))
         };
-        if !map.format_version.is_at_least_0_5()
-            && [[one, other], [other, one]]
-                .iter()
-                .any(|&it| survival.lacks_voucher(group, it, dead) && says_so(it[0]))
+        if [[one, other], [other, one]]
+            .iter()
+            .any(|&it| survival.lacks_voucher(group, it, dead) && says_so(it[0]))
         {
             return Some(Wait::RestartBeforeExclusion);
         }
