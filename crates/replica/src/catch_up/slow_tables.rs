@@ -16,7 +16,7 @@ use crate::{Seat, Timing};
 pub(crate) struct SlowTables {
     slow_until: Time,
     crowded_until: Time,
-    stalled_until: [Time; 3],
+    stalled_at: [Option<Time>; 3],
 }
 
 impl SlowTables {
@@ -31,7 +31,7 @@ impl SlowTables {
         self.slow_until = now + timing.disk_stall;
         // A disk that hangs must slow nobody for long.
         if delay >= timing.disk_stall {
-            self.stalled_until[peer] = now + timing.lease;
+            self.stalled_at[peer] = Some(now);
         } else if is_crowded {
             // The next report comes with the next pong, which may be a little late.
             self.crowded_until = now + timing.renew * 2;
@@ -43,9 +43,10 @@ impl SlowTables {
         now < self.slow_until
     }
 
-    /// If so, an election would only add to the wait.
-    pub fn have_both_stalled(&self, now: Time) -> bool {
-        self.stalled_until.iter().filter(|&&until| now < until).count() == 2
+    /// Whether both have reported a stalled checkpoint within `span`. An election would then only add
+    /// to the wait.
+    pub fn have_both_stalled(&self, now: Time, span: Duration) -> bool {
+        self.stalled_at.iter().flatten().filter(|&&at| now - at < span).count() == 2
     }
 
     pub fn is_any_crowded(&self, now: Time) -> bool {

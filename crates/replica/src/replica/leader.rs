@@ -76,7 +76,8 @@ impl Replica {
         let read_is_late = self.read_delay >= self.config.timing.disk_stall;
         let is_stuck = table_is_full || read_is_late;
         let has_no_more_to_apply = is_stuck || self.applied.index == self.last_index();
-        let is_table_to_blame = (table_is_full && !self.slow_tables.have_both_stalled(now))
+        let is_table_to_blame = (table_is_full
+            && !self.slow_tables.have_both_stalled(now, self.config.timing.lease))
             || (self.table_is_crowded() && !self.slow_tables.was_any_slow(now));
         let Some(leases) = &mut self.leader_leases else { return };
         leases.note_table(now, is_table_to_blame, self.table.strides());
@@ -181,7 +182,7 @@ impl Replica {
             && self.consensus.committed_index() > self.consensus.synced_index();
         let checkpoint_has_stalled = self.checkpoints.delay(self.now)
             >= stall * CHECKPOINT_STALL_FACTOR
-            && !self.slow_tables.have_both_stalled(self.now);
+            && !self.slow_tables.have_both_stalled(self.now, stall * CHECKPOINT_STALL_FACTOR);
         log_is_behind || (checkpoint_has_stalled && self.table_is_full())
     }
 

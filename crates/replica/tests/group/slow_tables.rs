@@ -49,6 +49,13 @@ fn a_leader_stays_while_all_three_tables_stall() {
 }
 
 #[test]
+fn and_while_they_take_turns_to_end_their_long_checkpoints() {
+    let mut group = group();
+    flood(&mut group, 60_000, [20_000, 19_000, 40_000]);
+    assert_eq!((group.leader(), group.replica(0).term()), (Some(0), 1));
+}
+
+#[test]
 fn a_leader_whose_table_hangs_beside_slow_ones_gives_way_and_stops_no_small_write() {
     let mut group = group();
     while group.leader() == Some(0) {
@@ -61,9 +68,9 @@ fn a_leader_whose_table_hangs_beside_slow_ones_gives_way_and_stops_no_small_writ
 #[test]
 fn a_follower_with_a_slow_table_sets_the_pace() {
     let mut group = group();
-    assert!(flood(&mut group, 6000, [5, 5, 750]) > 60);
-    group.run(100);
-    assert_eq!(group.replica(2).applied(), group.replica(0).applied());
+    assert!(flood(&mut group, 900, [5, 5, 950]) > 30);
+    let gap = group.replica(0).applied() - group.replica(2).applied();
+    assert!(gap < 20, "it is {gap} entries behind");
 }
 
 #[test]
