@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 
@@ -43,7 +43,12 @@ A checkpoint of 50,000 small values takes a second, most of it in its sync, sinc
 | A router couldn't tell a write that waits from a leader that it can't hear. So a flooded leader waited for 4 s of silence. | After 1 s the router asks for a sign of life, which is answered at once (`router/src/router/sweep.rs`). Only a long turn now excuses a silence of 2 s. | `stalls::…writes_wait_for_room` and `heavy_writes.rs` in `node` |
 | A gateway that was paused for 2 s reported that as a silence, and deposed every leader that it was writing to. | A silence that a router notices late begins then. | `writing.rs` in `router` |
 
-Both scenarios have since passed on a disk and in memory, also at a load average of 290 on 32 cores.
+Both scenarios have since passed on a disk and in memory, also at a load average of 290 on 32 cores. `huge_writes` failed twice on the disk, when every server's syncs took up to 15 and 27 s.
+Those elections are why a leader now stays while both followers' checkpoints stall too.
+
+**What is left.** `huge_writes_and_faults` failed in two of five runs on one disk, which its six servers shared with other work. The flood alone writes 600 MB/s there.
+In both, every server's syncs rose to between 3 and 13 s, and the server that was copying the table was ready after 67 s, where 60 s are allowed. With syncs of under a second it takes 5 to 20 s.
+The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. Charging a write for its keys might. We haven't tried that.
 
 **Cost.** Version 7 has two new messages, `Behind` and `SlowCheckpoint`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
 always slower than the load sets its cell's pace. One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
