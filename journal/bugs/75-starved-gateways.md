@@ -1,21 +1,34 @@
 # 75. 240 gateways that once ran short of CPU never answer again
 
-**Open.**
+**Fixed.**
 
 **How it showed.** With 300 servers on eight cores, cut to three for 25 s before the sets had gathered, no query was answered for a minute afterwards.
 
-**Cause.** Known only in part. In one run on a busy machine, which left the cluster about three cores throughout, these fed on each other:
+**Cause.** Whatever was late was repeated, by everybody, and that alone filled the cores. We sampled the servers' messages. After the cores were back, gateways used five and servers the rest:
 
-- The cells that we looked at held an election every 6 s or so, for good. Their passes then ran out, so they served nothing.
-- The processes opened 12,000 connections a second, where the idle cluster opened about 130. Each router searches for all 100 leaders, each search at its own pace, and closes connections that are silent.
-- By reading: no router sheds. A query that times out never cuts the limit, one that can send nothing stops counting, and two are always admitted.
+- Routers opened 15,000 connections a second. Each searched for all 100 leaders, gave up on slow answers, and called all three servers of a cell at once.
+- Refused reads were sent again every 20 ms, and no router shed: two queries are always admitted.
+- A router that lost its relay subscribed to every leader again. Complaints of silent leaders can also cause elections.
+- 0.5 had added three more. A server without a fresh pass called every other twice a second: 30,000 calls. Fences were tried five times a second for each cell. And each renewal of a lease on copies costs ten messages.
 
-**Fix.** None yet.
+With no load at all, the roll call made 300 servers use 3.4 cores, where 0.4 used 1.0.
 
-**Test.** Expected to fail, in [the list of cases](../../checks/faults/bugs.txt): `starved_gateways_never_recover`.
+**Fix.** A router is in a *crowd* once it has heard of more than 32 routers, in a cluster of 24 cells or more. Nothing changes for any other.
 
-**Cost.** None so far.
+- In a crowd it opens one connection to a cell, and the others slowly. Retries back off to 320 ms, fences to 5 s, and calls to the seeds to 20 s. A lease is kept only if it pays.
+  It looks for another relay for 5 s before it turns to the leaders. While most leaders are lost, all its searches share ten steps a second.
+- If most cells take over 250 ms, twice in a row, the cluster is *starved* (`crates/router/src/overload/starvation.rs`). Queries are then spaced by up to 160 ms for each cell that they need, and the rest are refused.
+  Searches take four steps a second, silent connections are kept, and the router uses no copies and blames no leader.
+- From nine cells on, a leader asks few more cells than it needs for a pass, then those that haven't answered, ever more seldom (`crates/node/src/wide_calls.rs`). Followers ask their peers first.
+  Without a pass, a server asks widely only once some cell serves. The calls that a leader gets share a check. What counts as a pass is unchanged.
 
-**What failed.** We let a router's searches share a rate of ten steps a second, and refused queries of 16 cells or more during a pause that doubled with each starved one.
-It was never judged, and so wasn't kept: on a machine that was full of other work, the cluster wasn't ready after seven minutes, and one cell had reached term 77 without any query.
-So servers alone may fail to keep leaders when they are short enough of CPU. Try it on eight idle cores.
+The case now answers 460 to 500 queries a second from about 25 s after the cores are back. Idle, the servers use 2.0 cores.
+
+**Test.** `crates/router/tests/scenarios/crowds.rs`, and `a_server_of_a_large_cluster_makes_few_calls_however_few_are_answered`. The case is `starved_gateways_never_recover`.
+
+**Cost.** No format changes. In a crowd, an operation that meets an election may wait 0.3 s longer, and quiet routers keep no copies. A router that starts with its cluster needs about 15 s more to find all leaders.
+A cluster counts as starved for 10 to 26 s after the last sign of it, and so does one with most of its cells down or over 250 ms away. Meanwhile queries may be refused, and a leader that only routers can't reach stays.
+After a long cut, a pass may take 1 s longer to return, or 4 s with 100 cells.
+
+**What failed.** Shedding only wide queries: the cluster came back, gathered its sets, and sank again under narrow ones and their leases.
+Judging a query when the router next had time: a starved gateway then took late answers for prompt ones.

@@ -15,6 +15,8 @@ use crate::dialer::Dialer;
 
 /// Guessed: no more often than a router tries a cell that is down.
 const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for hundreds of routers, each of which is sent a large map by every seed. Guessed.
+const CROWD_ATTEMPT_INTERVAL: Duration = Duration::from_secs(20);
 
 type Attempt = Pin<Box<dyn Future<Output = Option<Arc<Map>>> + Send>>;
 
@@ -32,7 +34,8 @@ impl Rediscovery {
     /// It needs no timer of its own, since a router that is cut off keeps retrying.
     pub fn poll(&mut self, now: Time, context: &mut Context, router: &mut Router) {
         if self.attempt.is_none() && now >= self.next_attempt {
-            self.next_attempt = now + ATTEMPT_INTERVAL;
+            self.next_attempt =
+                now + if router.is_in_crowd() { CROWD_ATTEMPT_INTERVAL } else { ATTEMPT_INTERVAL };
             if router.is_cut_off() {
                 self.attempt = Some(Box::pin(self.dialer.clone().rediscover()));
             }

@@ -42,6 +42,7 @@ mod replicas;
 mod roll_call;
 mod signers;
 mod stopping;
+mod wide_calls;
 mod witnesses;
 
 pub use config::{Config, Storage};

@@ -17,24 +17,25 @@
 //! has then had time to run out. `journal/recovery.md` shows why no rule can stop half of the cells
 //! while they run. The replica needs no pass, so the cells that don't answer can be written off.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
 use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe, shrunk};
 
+use crate::wide_calls::{self, Reach, WideCalls};
+
 /// A pass is renewed once it is this old. Guessed: the rest of it outlasts several elections.
 const RENEWAL_AGE: Duration = Duration::from_secs(2);
-/// How often it asks again. Guessed: shorter than an election.
-const INTERVAL: Duration = Duration::from_millis(100);
 /// How many other cells it asks at a time, so that a large cluster doesn't connect every server to
 /// every other. Guessed: enough for up to eight cells.
 const WINDOW_CELLS: usize = 3;
 /// After this many rounds without a pass, it turns to the next cells. Guessed.
 const ROUNDS_PER_WINDOW: usize = 5;
-/// Where a window is too few, a leader asks all cells in one round of each window, and shares its
-/// pass. A follower does so only after this many rounds. Guessed: longer than an election.
-const FOLLOWERS_PATIENCE_ROUNDS: usize = 15;
+/// Where a window is too few (`wide_calls`), a first try asks one more cell for every so many that
+/// it needs. Guessed.
+const CELLS_PER_SPARE: usize = 8;
 
 /// A server of another cell has said that it knows of no write-off of this one.
 #[derive(Clone, Copy)]
@@ -63,6 +64,7 @@ pub(crate) struct RollCall {
     rounds: usize,
     /// How many times it has turned to other cells.
     windows: usize,
+    wide_calls: WideCalls,
     next_round: Time,
 }
 
@@ -125,26 +127,32 @@ impl RollCall {
         if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
-            (self.rounds, self.next_round) = (0, renew_at);
+            (self.rounds, self.next_round, self.wide_calls) = (0, renew_at, WideCalls::default());
             return Vec::new();
         }
         if !is_due {
             return Vec::new();
         }
-        (self.rounds, self.next_round) = (self.rounds + 1, now + INTERVAL);
+        let interval = wide_calls::interval(others.len());
+        (self.rounds, self.next_round) = (self.rounds + 1, now + interval);
         if self.rounds.is_multiple_of(ROUNDS_PER_WINDOW) {
             self.windows += 1;
         }
-        let asks_all = vouchers_needed(others.len() + 1) > WINDOW_CELLS
-            && self.rounds % ROUNDS_PER_WINDOW == 1
-            && (leads || self.rounds > FOLLOWERS_PATIENCE_ROUNDS);
-        // Only leaders vouch, so its first try spares a large cluster the calls to all others.
-        let is_first_try = asks_all && self.rounds == 1 && self.has_pass(now);
-        let asked = self.cells_to_ask(now, cell, &others, asks_all).flat_map(|entry| {
-            let leader = self.last_leader(entry).filter(|_| is_first_try);
-            entry.seats.servers.into_iter().filter(move |&it| leader.is_none_or(|one| one == it))
-        });
-        asked.chain(map.cell(cell).into_iter().flat_map(|it| it.seats.servers)).collect()
+        let own = others.partition_point(|&(id, _)| id < cell);
+        let mut asked = if vouchers_needed(others.len() + 1) > WINDOW_CELLS {
+            // After a cold start only the first cell asks all others. They ask it, and hear that it serves.
+            let has_hope =
+                self.has_pass(now) || own == 0 || self.answers.values().any(|it| it.is_serving);
+            match self.wide_calls.take_due(now, others.len(), leads, has_hope) {
+                None => Vec::new(),
+                Some(Reach::Probe) => self.servers_in_window(now, own, &others),
+                Some(reach) => self.servers_within(now, reach, own, &others),
+            }
+        } else {
+            self.servers_in_window(now, own, &others)
+        };
+        asked.extend(map.cell(cell).into_iter().flat_map(|it| it.seats.servers));
+        asked
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -176,9 +184,9 @@ impl RollCall {
         self.is_overridden &= renewed.is_none();
     }
 
-    fn last_leader(&self, cell: &CellEntry) -> Option<ServerId> {
-        let led = cell.seats.servers.into_iter().filter_map(|it| Some((self.led_at.get(&it)?, it)));
-        led.max().map(|(_, server)| server)
+    /// The server of a cell that has last answered as its leader, and when it was asked.
+    fn last_leader(&self, cell: &CellEntry) -> Option<(Time, ServerId)> {
+        cell.seats.servers.into_iter().filter_map(|it| Some((*self.led_at.get(&it)?, it))).max()
     }
 
     /// What a cell has said, if it vouches.
@@ -188,22 +196,48 @@ impl RollCall {
         leaders.or(answers().min_by_key(|it| it.asked_at).filter(|_| answers().count() >= 2))
     }
 
-    /// After a cold start only the first cell asks all others. They ask it, and hear that it serves.
-    fn cells_to_ask<'a>(
+    /// `own` is where this cell would be among the others. Without a pass, the first cell asks all
+    /// others, and they ask it.
+    fn servers_in_window(
         &self,
         now: Time,
-        cell: CellId,
-        others: &[(CellId, &'a CellEntry)],
-        asks_all: bool,
-    ) -> impl Iterator<Item = &'a CellEntry> {
-        let (has_pass, own) = (self.has_pass(now), others.partition_point(|&(id, _)| id < cell));
+        own: usize,
+        others: &[(CellId, &CellEntry)],
+    ) -> Vec<ServerId> {
         let (count, first) = (others.len(), own + self.windows * WINDOW_CELLS);
-        let is_asked = move |position: usize| {
+        let is_asked = |position: usize| {
             let is_in_window = (position + count - first % count) % count < WINDOW_CELLS;
-            asks_all || is_in_window || (!has_pass && (own == 0 || position == 0))
+            is_in_window || (!self.has_pass(now) && (own == 0 || position == 0))
         };
-        let asked = others.iter().enumerate().filter(move |&(position, _)| is_asked(position));
-        asked.map(|(_, &(_, entry))| entry)
+        let asked = others.iter().enumerate().filter(|&(position, _)| is_asked(position));
+        asked.flat_map(|(_, (_, entry))| entry.seats.servers).collect()
+    }
+
+    /// Cells that have answered last come first, and else those after its own, which spreads the work.
+    fn servers_within(
+        &self,
+        now: Time,
+        reach: Reach,
+        own: usize,
+        others: &[(CellId, &CellEntry)],
+    ) -> Vec<ServerId> {
+        let mut cells = Vec::from_iter(others.iter().map(|&(_, entry)| entry));
+        cells.rotate_left(own);
+        cells.retain(|it| self.word_of(it).is_none_or(|word| now - word.asked_at >= RENEWAL_AGE));
+        if reach == Reach::EnoughLeaders {
+            let needed = vouchers_needed(others.len() + 1);
+            cells.sort_by_cached_key(|it| Reverse(self.last_leader(it).map(|(at, _)| at)));
+            cells.truncate(needed + needed.div_ceil(CELLS_PER_SPARE));
+        }
+        let servers = cells.into_iter().flat_map(|entry| {
+            let leader = self.last_leader(entry).filter(|_| reach != Reach::AllServers);
+            entry
+                .seats
+                .servers
+                .into_iter()
+                .filter(move |&it| leader.is_none_or(|(_, one)| one == it))
+        });
+        servers.collect()
     }
 }
 

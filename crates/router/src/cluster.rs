@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_placement::Workload;
@@ -15,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
 use crate::common::Common;
+use crate::overload::MANY_CELLS;
 use crate::server::{InCell, Link, Need, Server};
 use crate::silence::Silences;
 use crate::slowness::MedianLatency;
@@ -26,6 +28,10 @@ const SLOTS_PER_RUN: u16 = 16;
 const LEADER_RETRY_WAIT: Duration = Duration::from_millis(50);
 /// How long requests wait for a connection to a leader before they try another replica. Guessed.
 const LEADER_CONNECT_WAIT: Duration = Duration::from_millis(200);
+/// In a crowd, a router opens a connection that it can do without at most this often. Guessed.
+const SPARE_CONNECTION_INTERVAL: Duration = Duration::from_millis(500);
+/// So many may be opened ahead of that, in place of ones that are slow. Guessed: enough for a few faults.
+const SPARE_CONNECTIONS_AHEAD: u32 = 16;
 /// A request for more keys than this is taken to be for a gathered set, and not for a few shared
 /// items that might be worth copying. Guessed.
 pub(crate) const STRAY_KEYS_MAX: usize = 4;
@@ -59,6 +65,7 @@ pub(crate) struct Cluster {
     workload: (Workload, Time),
     /// Whether the router's queries had long been waiting for their turn, at its last sweep.
     pub is_crowded: bool,
+    spare_connection_at: Time,
     pub silences: Silences,
     pub median_latency: MedianLatency,
     pub random: SmallRng,
@@ -84,6 +91,7 @@ impl Cluster {
             servers: FxHashMap::default(),
             workload: Default::default(),
             is_crowded: false,
+            spare_connection_at: Time::ZERO,
             silences: Silences::default(),
             random: SmallRng::seed_from_u64(seed),
             leaders_to_check: Vec::new(),
@@ -97,6 +105,16 @@ impl Cluster {
 
     pub fn map(&self) -> &Arc<Map> {
         &self.map
+    }
+
+    /// Whether this is one of many routers of a large cluster, so that what all do adds up.
+    pub fn is_in_crowd(&self) -> bool {
+        self.mirror_cells.len() >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
+    }
+
+    /// Whether most of that cluster has lately been too slow for it.
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.is_in_crowd() && self.common.starvation.read().is_starved(now)
     }
 
     /// How busy the cluster is, by what its servers' replies have said.
@@ -251,7 +269,9 @@ impl Cluster {
                 }
             }
         }
-        let candidates = seats.into_iter().filter(|&id| Some(id) != except);
+        let unopened = self.left_unopened(now, cell, seats, except);
+        let candidates =
+            seats.into_iter().filter(|&id| Some(id) != except && !unopened.contains(&Some(id)));
         let reports = seats.iter().filter_map(|id| Some(self.servers.get(id)?.last_report()));
         let (latest_load, leader) = (reports.max().unwrap_or_default().1, self.leader(cell));
         let ranked = candidates.filter_map(|id| {
@@ -260,6 +280,43 @@ impl Cluster {
             Some((self.connect(now, id).rank(now, need, in_cell, chance)?, id))
         });
         ranked.min().map(|(_, id)| id)
+    }
+
+    /// Hundreds of routers that each called every server at once would starve them all. So in a crowd a
+    /// pick opens at most one connection, and only now and then if it has another to the cell.
+    fn left_unopened(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        mut seats: [ServerId; 3],
+        except: Option<ServerId>,
+    ) -> [Option<ServerId>; 3] {
+        if !self.is_in_crowd() {
+            return [None; 3];
+        }
+        let leader = self.leader(cell);
+        seats.rotate_left(self.random.random_range(0..3));
+        seats.sort_by_key(|&id| Some(id) == leader);
+        let has_none = seats.iter().all(|&id| matches!(self.server(id).link, Link::Closed { .. }));
+        let seats = seats.map(|id| Some(id).filter(|_| Some(id) != except));
+        let is_allowed = match seats.iter().flatten().any(|&id| self.server(id).will_do(now)) {
+            true => self.spare_connection_at <= now && !self.is_starved(now),
+            false => {
+                self.spare_connection_at
+                    <= now + SPARE_CONNECTION_INTERVAL * SPARE_CONNECTIONS_AHEAD
+            }
+        };
+        let mut closed = seats.map(|id| id.filter(|&id| self.server(id).may_be_opened(now)));
+        if let Some(first) =
+            closed.iter_mut().find(|it| it.is_some()).filter(|_| has_none || is_allowed)
+        {
+            *first = None;
+            if !has_none {
+                self.spare_connection_at =
+                    self.spare_connection_at.max(now) + SPARE_CONNECTION_INTERVAL;
+            }
+        }
+        closed
     }
 
     /// How many servers could be mirrors.
@@ -334,13 +391,14 @@ impl Cluster {
     }
 
     fn connect(&mut self, now: Time, id: ServerId) -> &Server {
+        let is_starved = self.is_starved(now);
         let server =
             self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)));
-        if server.opening_is_overdue(now) {
+        if server.opening_is_overdue(now, is_starved) {
             self.outputs.push_back(Output::Close(id, Port::Data));
             server.give_up_opening(now);
         }
-        if matches!(server.link, Link::Closed { retry_at } if retry_at <= now) {
+        if server.may_be_opened(now) {
             self.outputs.push_back(Output::Connect(id, Port::Data));
             server.link = Link::Opening { since: now };
         }

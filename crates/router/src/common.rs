@@ -30,6 +30,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Leadership;
 use crate::copies::{Copies, Held};
 use crate::doubts::Doubts;
+use crate::overload::Starvation;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
@@ -56,6 +57,9 @@ pub struct Common {
     pub(crate) routers: AtomicU64,
     /// How many the whole cluster has, as a leader last said. Siblings count as one.
     pub(crate) cluster_routers: AtomicU32,
+    /// Whether that has ever been many. New leaders count few, just when it matters.
+    pub(crate) is_one_of_many: AtomicBool,
+    pub(crate) starvation: Lock<Starvation>,
     /// The part of `copies` that answers queries.
     pub(crate) held: Arc<Lock<Held>>,
     copies: Mutex<Copies>,
@@ -97,6 +101,8 @@ impl Common {
             background: Arc::default(),
             routers: AtomicU64::new(0),
             cluster_routers: AtomicU32::new(0),
+            is_one_of_many: AtomicBool::new(false),
+            starvation: Lock::default(),
             held: copies.held(),
             copies: Mutex::new(copies),
             liveness: Mutex::default(),

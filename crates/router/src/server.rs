@@ -19,6 +19,8 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(2);
 /// server that is busy with many handshakes would finish none, and be sent them all again. The
 /// limit is guessed; the doubling was measured (`journal/handshakes.md`).
 pub(crate) const OPENING_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// One that has taken longer may never open. Guessed.
+const PROMPT_OPENING: Duration = Duration::from_millis(500);
 /// The backoff before reconnecting doubles from the first of these to the second. Guessed.
 const REOPEN_WAIT_MIN: Duration = Duration::from_millis(20);
 const REOPEN_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -161,8 +163,22 @@ impl Server {
         self.failures > 0 && now - self.failed_at < span
     }
 
-    pub fn opening_is_overdue(&self, now: Time) -> bool {
-        let timeout = || backoff(OPENING_TIMEOUT, OPENING_TIMEOUT_MAX, self.slow_openings + 1);
+    pub fn may_be_opened(&self, now: Time) -> bool {
+        matches!(self.link, Link::Closed { retry_at } if retry_at <= now)
+    }
+
+    /// Whether it is likely to answer soon, so that no other replica need be called.
+    pub fn will_do(&self, now: Time) -> bool {
+        match self.link {
+            Link::Open => !self.is_stalled(now) && !self.refused_within(now, STALL_DURATION),
+            Link::Opening { since } => now - since < PROMPT_OPENING,
+            Link::Closed { .. } => false,
+        }
+    }
+
+    pub fn opening_is_overdue(&self, now: Time, is_starved: bool) -> bool {
+        let first = if is_starved { OPENING_TIMEOUT_MAX } else { OPENING_TIMEOUT };
+        let timeout = || backoff(first, OPENING_TIMEOUT_MAX, self.slow_openings + 1);
         matches!(self.link, Link::Opening { since } if now - since >= timeout())
     }
 

@@ -16,7 +16,7 @@ mod status;
 mod vouching;
 mod waiting;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use huddle_cell::Cell;
@@ -34,7 +34,7 @@ use rand::{Rng, SeedableRng};
 use self::countersigning::Countersigning;
 use self::milestones::Milestones;
 use self::mirroring::Holders;
-use self::vouching::UnansweredCall;
+use self::vouching::UnansweredCalls;
 use crate::duplicates::Duplicates;
 use crate::fence::Fence;
 use crate::identity::Identity;
@@ -60,8 +60,7 @@ pub struct Node {
     old_routers: BTreeSet<ConnectionId>,
     replicas: Replicas,
     roll_call: RollCall,
-    /// At most one of each server.
-    unanswered_calls: BTreeMap<ServerId, UnansweredCall>,
+    unanswered_calls: UnansweredCalls,
     fence: Fence,
     countersigning: Countersigning,
     witnesses: Witnesses,
@@ -99,7 +98,7 @@ impl Node {
             old_routers: BTreeSet::new(),
             replicas,
             roll_call,
-            unanswered_calls: BTreeMap::new(),
+            unanswered_calls: UnansweredCalls::default(),
             fence: Fence::default(),
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),

@@ -3,6 +3,7 @@
 //! 0.3 knows no roll call. So in its format a server first asks for a greeting, whose sender's
 //! handshake shows which program it runs. Only a later one is then asked properly.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_replica::ReadCheck;
@@ -14,20 +15,31 @@ use huddle_wire::{CellId, Group, ServerId, Time};
 
 use super::{Node, countersigning};
 use crate::roll_call::Answer;
+use crate::wide_calls::{INTERVAL_MIN, interval};
 
 /// A roll call that a leader answers once a peer has confirmed its lead. Its lease is no proof: its
 /// clock may have stood still while a successor logged the asker's write-off.
-pub(super) struct UnansweredCall {
+struct UnansweredCall {
     cell: CellId,
     nonce: u64,
     /// The asker's.
     map_version: u64,
-    check: ReadCheck,
+    /// None until the next one is requested.
+    check: Option<ReadCheck>,
+}
+
+/// At most one of each server. In a large cluster many share one check.
+#[derive(Default)]
+pub(super) struct UnansweredCalls {
+    by_asker: BTreeMap<ServerId, UnansweredCall>,
+    wants_check: bool,
+    next_check: Time,
 }
 
 impl Node {
     pub(super) fn advance_roll_call(&mut self, now: Time) {
         self.answer_confirmed_calls(now);
+        self.check_for_calls(now);
         let Some((cell, map)) = self.seated_cell().zip(self.membership.map()) else { return };
         self.roll_call.set_cell(cell);
         // A cluster's first cells needn't wait for each other to start.
@@ -86,27 +98,37 @@ impl Node {
         // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
         if own.id() == cell || (may_vouch && !is_new) {
             self.vouch(now, asker.server, cell, nonce);
-        } else if may_vouch
-            && own.replica().leads()
-            && let Some(own) = self.cell_mut()
-            && let Some(check) = own.replica_mut().request_read_check(now)
-        {
+        } else if may_vouch && own.replica().leads() {
             // The first is kept, or a slow peer would never be in time for any.
-            let call = UnansweredCall { cell, nonce, map_version, check };
-            self.unanswered_calls.entry(asker.server).or_insert(call);
+            let call = UnansweredCall { cell, nonce, map_version, check: None };
+            self.unanswered_calls.by_asker.entry(asker.server).or_insert(call);
+            self.unanswered_calls.wants_check = true;
+            self.check_for_calls(now);
         }
+    }
+
+    /// It needs no timer, since a leader advances at every ping.
+    fn check_for_calls(&mut self, now: Time) {
+        if !self.unanswered_calls.wants_check || now < self.unanswered_calls.next_check {
+            return;
+        }
+        let cells = self.map().map_or(0, |map| map.live_cells().count());
+        let check = self.cell_mut().and_then(|own| own.replica_mut().request_read_check(now));
+        let calls = &mut self.unanswered_calls;
+        (calls.wants_check, calls.next_check) = (false, now + (interval(cells) - INTERVAL_MIN) / 2);
+        calls.by_asker.values_mut().for_each(|call| call.check = call.check.or(check));
     }
 
     /// Those that it can't answer are dropped. Their servers ask again by themselves.
     fn answer_confirmed_calls(&mut self, now: Time) {
-        for (asker, call) in std::mem::take(&mut self.unanswered_calls) {
+        for (asker, call) in std::mem::take(&mut self.unanswered_calls.by_asker) {
             let Some(own) = self.cell().filter(|it| it.replica().may_read(now)) else { return };
             if !own.replica().leads() || !self.may_vouch(call.cell, call.map_version) {
                 continue;
             }
-            match own.replica().has_confirmed_lead(call.check) {
+            match call.check.is_some_and(|check| own.replica().has_confirmed_lead(check)) {
                 true => self.vouch(now, asker, call.cell, call.nonce),
-                false => _ = self.unanswered_calls.insert(asker, call),
+                false => _ = self.unanswered_calls.by_asker.insert(asker, call),
             }
         }
     }

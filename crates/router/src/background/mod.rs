@@ -29,6 +29,9 @@ use crate::subscriptions::Subscriptions;
 const PRICES_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between requests for a map that is known to be old. Guessed.
 const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
+/// In a crowd, a router that has lost its relay looks for another this long, before it turns to every
+/// leader. Guessed: news that it misses costs a redirect.
+const RELAY_PATIENCE: Duration = Duration::from_secs(5);
 /// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
 const SAMPLING_CELLS_MIN: usize = 5;
 
@@ -36,6 +39,7 @@ const SAMPLING_CELLS_MIN: usize = 5;
 pub(crate) struct Background {
     pub subscriptions: Subscriptions,
     relay: RelayChoice,
+    awaits_relay_until: Time,
     fetch: HintFetch,
     refresh: HintRefresh,
     /// The routers that wait to hear from each cell's leader.
@@ -81,16 +85,26 @@ impl Background {
         self.subscriptions.advance(now, &mut shared.cluster);
         self.relay.advance(now, &self.subscriptions, &mut shared.cluster);
         let is_relayed = self.relay.is_working(&shared.cluster);
-        self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
+        if is_relayed && shared.cluster.is_in_crowd() {
+            self.awaits_relay_until = now + RELAY_PATIENCE;
+        }
+        // Every leader's feed to every router is the last thing that starved servers need.
+        if is_relayed || (now >= self.awaits_relay_until && !shared.cluster.is_starved(now)) {
+            self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
+        }
         self.ask_for_hints(now, shared);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
         let subscriptions = &self.subscriptions;
         cluster.map_is_old |= errands.map_is_old;
         for (cell, report) in errands.reports {
-            subscriptions.send(cell, report, cluster);
+            if !cluster.is_starved(now) {
+                subscriptions.send(cell, report, cluster);
+            }
         }
         let mut copies = common.copies();
+        (copies.is_in_crowd, copies.is_suspended) =
+            (cluster.is_in_crowd(), cluster.is_starved(now));
         if copies.due() <= now {
             for (cell, keys) in copies.take_fills() {
                 subscriptions.send(cell, Control::Refill { router: shared.id, keys }, cluster);

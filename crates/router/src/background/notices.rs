@@ -10,6 +10,7 @@ use huddle_wire::{CellId, KeyHash, ServerId, Time};
 
 use super::Background;
 use crate::Output;
+use crate::overload::MANY_ROUTERS;
 use crate::shared::{Shared, Sighting};
 
 /// The most hints that are changed under one hold of their lock. Guessed: a query then waits about
@@ -42,6 +43,9 @@ impl Background {
                 // A new leader has few subscribers at first, so the count falls only slowly.
                 let known = &shared.common.cluster_routers;
                 known.store(routers.max(known.load(Relaxed) / 8 * 7), Relaxed);
+                shared.common.is_one_of_many.fetch_or(routers > MANY_ROUTERS, Relaxed);
+                // A crowd would otherwise change its relays at each answer of a new leader.
+                let routers = if cluster.is_in_crowd() { known.load(Relaxed) } else { routers };
                 self.relay.handle_count(now, routers, shared.id, cluster);
             }
             Notice::Status { status, .. } => {

@@ -78,6 +78,9 @@ impl Copies {
     /// A copy from `cell` would have saved so many visits. This starts a lease once that pays, and
     /// says whether one is being kept up now.
     pub(super) fn keep_lease(&mut self, now: Time, cell: CellId, visits: f32) -> bool {
+        if self.is_suspended {
+            return false;
+        }
         let lease = self.leases.entry(cell).or_default();
         lease.earn(now, visits, self.lease_visits_per_second);
         if lease.credit_visits >= LEASE_CREDIT_SECONDS.0 * self.lease_visits_per_second {
@@ -130,7 +133,8 @@ impl Copies {
         self.due = Time::NEVER;
         for (&cell, lease) in &mut self.leases {
             lease.refilling.retain(|_, refill| now < refill.until);
-            let idle = now - lease.useful_at > IDLE_MAX
+            let idle = self.is_suspended
+                || now - lease.useful_at > IDLE_MAX
                 || lease.credit_at(now, self.lease_visits_per_second) < 0.0;
             // Asking a little early lets one wake-up serve many cells.
             if lease.ask_at.is_some_and(|ask_at| ask_at <= now + RENEW_AHEAD / 5) {

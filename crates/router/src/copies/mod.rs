@@ -58,6 +58,10 @@ pub(crate) struct Copies {
     held_bytes: u64,
     leases: BTreeMap<CellId, Lease>,
     lease_visits_per_second: f32,
+    /// Whether it keeps no lease up, because the cluster is starved.
+    pub is_suspended: bool,
+    /// If so a lease is never free, since hundreds of routers' renewals would outnumber their queries.
+    pub is_in_crowd: bool,
     /// The time in the last renewal, to any cell.
     renewed_at: Time,
     /// The siblings with a query that waits for a refill or a confirmation.
@@ -69,6 +73,8 @@ impl Copies {
     pub fn new(copies_max: usize) -> Self {
         Self {
             enabled: copies_max > 0,
+            is_suspended: false,
+            is_in_crowd: false,
             chooser: CopyChooser::new(copies_max),
             held: Arc::default(),
             held_bytes: 0,
@@ -124,7 +130,8 @@ impl Copies {
         workload: Workload,
         items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
-        self.lease_visits_per_second = leases::visits_per_second(workload.utilization);
+        let utilization = if self.is_in_crowd { 1.0 } else { workload.utilization };
+        self.lease_visits_per_second = leases::visits_per_second(utilization);
         self.chooser.count_query(workload, items);
     }
 

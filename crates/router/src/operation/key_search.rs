@@ -18,6 +18,9 @@ const FAILURES_WITHOUT_PAUSE: u8 = 2;
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// The longest pause. Guessed: short, so that it adds little to the wait for an election.
 const PAUSE_MAX: Duration = Duration::from_millis(20);
+/// The same two in a crowd of routers, whose retries add up. Guessed.
+const CROWD_PAUSE_MIN: Duration = Duration::from_millis(20);
+const CROWD_PAUSE_MAX: Duration = Duration::from_millis(320);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -66,6 +69,7 @@ pub(super) struct KeySearch {
     pub needs_leader: bool,
     /// Whether the router has decided already to ask that cell for a copy.
     pub wants_copy: bool,
+    pub is_in_crowd: bool,
     redirects: u8,
     failures: u8,
     /// Whether the hinted cell knew nothing of the key.
@@ -82,6 +86,7 @@ impl KeySearch {
             proof: None,
             needs_leader: false,
             wants_copy: false,
+            is_in_crowd: false,
             redirects: 0,
             failures: 0,
             hint_was_wrong: false,
@@ -105,7 +110,7 @@ impl KeySearch {
     /// The request came to nothing.
     pub fn retry(&mut self, now: Time) {
         self.failures = self.failures.saturating_add(1);
-        self.stage = ready_after(now, self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE));
+        self.stage = self.ready_after(now, self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE));
     }
 
     /// A follower has said that only the leader can answer. The second time, that means that the
@@ -143,7 +148,7 @@ impl KeySearch {
         }
         shared.counters.redirects += 1;
         self.redirects = self.redirects.saturating_add(1);
-        self.stage = ready_after(now, self.redirects.saturating_sub(REDIRECTS_WITHOUT_PAUSE));
+        self.stage = self.ready_after(now, self.redirects.saturating_sub(REDIRECTS_WITHOUT_PAUSE));
     }
 
     /// `cell` has answered for the key. The hints learn whatever they had wrong.
@@ -172,11 +177,15 @@ impl KeySearch {
             _ => {}
         }
     }
-}
 
-fn ready_after(now: Time, attempts: u8) -> Stage {
-    match attempts {
-        0 => Stage::NOW,
-        _ => Stage::Ready(now + backoff(PAUSE_MIN, PAUSE_MAX, u32::from(attempts))),
+    fn ready_after(&self, now: Time, attempts: u8) -> Stage {
+        let (first, most) = match self.is_in_crowd {
+            true => (CROWD_PAUSE_MIN, CROWD_PAUSE_MAX),
+            false => (PAUSE_MIN, PAUSE_MAX),
+        };
+        match attempts {
+            0 => Stage::NOW,
+            _ => Stage::Ready(now + backoff(first, most, u32::from(attempts))),
+        }
     }
 }

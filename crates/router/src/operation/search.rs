@@ -73,9 +73,12 @@ impl Search {
     pub fn from_key_searches(
         now: Time,
         ticket: Ticket,
-        per_key: Vec<KeySearch>,
+        mut per_key: Vec<KeySearch>,
         shared: &Shared,
     ) -> Self {
+        if shared.cluster.is_in_crowd() {
+            per_key.iter_mut().for_each(|key_search| key_search.is_in_crowd = true);
+        }
         let fall_back_at = now + shared.options.deadline / FALLBACK_DIVISOR;
         let deadline = Self::deadline_after(now, shared);
         let (began_at, is_hasty, contacted) = (now, false, Vec::new());

@@ -6,6 +6,7 @@
 //! - `limit` bounds the bytes that running queries have asked for, by the delay that they see;
 //! - `admission` keeps the other queries waiting, in order, at almost no cost;
 //! - `shedding` says when a backlog should be refused rather than worked off;
+//! - `starvation` spaces out queries while most of a large cluster is too slow for them;
 //! - `budget` keeps hedges and look-ups at homes to a small share of all requests.
 //!
 //! None of this can change an answer. `journal/overload.md` has the measurements.
@@ -14,7 +15,9 @@ mod admission;
 mod budget;
 mod limit;
 mod shedding;
+mod starvation;
 
 pub(crate) use admission::{Admission, Sample, WaitingQuery};
 pub(crate) use budget::Budget;
 pub use shedding::Shedding;
+pub(crate) use starvation::{MANY_CELLS, MANY_ROUTERS, SLOW_AFTER, Starvation};

@@ -18,6 +18,9 @@ const PAUSE_DIVISOR: u32 = 50;
 const PAUSE_MIN: Duration = Duration::from_micros(1);
 /// The longest pause. Guessed: a cell that stays down then costs little.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// The same two in a crowd of routers, whose tries add up. Guessed.
+const CROWD_PAUSE_DIVISOR: u32 = 2;
+const CROWD_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// The tries for one writer in one cell.
 pub(crate) struct Fencing {
@@ -50,9 +53,12 @@ impl Router {
                 common.doubts.write().end_fence(writer, cell);
                 return true;
             }
-            let pause = (now - fencing.began_at) / PAUSE_DIVISOR;
+            let pause = match cluster.is_in_crowd() {
+                true => ((now - fencing.began_at) / CROWD_PAUSE_DIVISOR).min(CROWD_PAUSE_MAX),
+                false => ((now - fencing.began_at) / PAUSE_DIVISOR).min(PAUSE_MAX),
+            };
             if !planted::is_on(Bug::RepeatFenceAtOnce) {
-                fencing.next_at = now + pause.clamp(PAUSE_MIN, PAUSE_MAX);
+                fencing.next_at = now + pause.max(PAUSE_MIN);
             }
             let Some(server) = cluster.pick(now, cell, Need::Leader, None) else { return true };
             // No operation has this ticket.

@@ -27,6 +27,8 @@ pub(crate) use fencing::Fencing;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+/// The same while the cluster is starved, whose cores it may share. Guessed.
+const STARVED_SWEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One router.
 pub struct Router {
@@ -103,6 +105,11 @@ impl Router {
         self.background.as_ref().is_some_and(|it| it.subscriptions.are_all_lost())
     }
 
+    /// Whether it is one of many routers of a large cluster, so that whatever all of them do adds up.
+    pub fn is_in_crowd(&self) -> bool {
+        self.shared.cluster.is_in_crowd()
+    }
+
     /// Takes a map that didn't come through one of its own connections.
     pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
         if let Some(background) = &mut self.background {
@@ -149,7 +156,9 @@ impl Router {
             let idle = self.operations.is_empty()
                 && !self.shared.write_windows.has_sent()
                 && self.shared.fencing.is_empty();
-            self.sweep_at = if idle { Time::NEVER } else { now + SWEEP_INTERVAL };
+            let is_starved = self.shared.cluster.is_starved(now);
+            let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
+            self.sweep_at = if idle { Time::NEVER } else { now + interval };
         }
         let has_errands = self.shared.leave_errands();
         match &mut self.background {

@@ -125,6 +125,9 @@ impl Router {
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             let ticket = sent.ticket;
             self.to_advance.push(ticket);
+            if let Operation::Query(query) = operation {
+                query.report_slow_cells(now, &self.shared);
+            }
             operation.handle_reply(now, sent, reply, &mut self.shared);
             self.shared.learn_places();
             if matches!(operation, Operation::Query(query) if query.is_crowded_out()) {

@@ -127,14 +127,18 @@ impl Router {
     pub(super) fn begin_waiting_queries(&mut self, now: Time) {
         while let Some(query) = self.admission.pop_refused(now) {
             probe::hit("router: refused a query that had waited");
-            self.keys_in_flight -= query.keys.len();
-            self.shared.counters.overloaded += 1;
-            self.shared.cluster.outputs.push_back(Output::Refused(query.ticket));
+            self.refuse(query.ticket, query.keys.len());
         }
         while let Some(waiting) = self.admission.pop_admitted(now) {
             let WaitingQuery { ticket, keys, want, projections, follows, .. } = waiting;
-            let shared = &mut self.shared;
-            let mut query = Query::new(now, ticket, keys, want, projections, follows, shared);
+            let (shared, count) = (&mut self.shared, keys.len());
+            let Some(mut query) = Query::new(now, ticket, keys, want, projections, follows, shared)
+            else {
+                probe::hit("router: refused a query, for the sake of starved servers");
+                self.admission.finish(now, ticket, None);
+                self.refuse(ticket, count);
+                continue;
+            };
             query.backdate(waiting.arrived_at, shared);
             query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
@@ -143,6 +147,12 @@ impl Router {
                 self.hasten(ticket);
             }
         }
+    }
+
+    fn refuse(&mut self, ticket: Ticket, keys: usize) {
+        self.keys_in_flight -= keys;
+        self.shared.counters.overloaded += 1;
+        self.shared.cluster.outputs.push_back(Output::Refused(ticket));
     }
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.

@@ -21,6 +21,9 @@ const ASK_AFTER: Duration = Duration::from_secs(1);
 /// While queries wait for their turn, a hedge costs the budget this many requests. Measured
 /// (`journal/overload.md`).
 const CROWDED_HEDGE_PRICE: usize = 8;
+/// Starved servers may be silent for this many deadlines, since new connections would only add to
+/// their work. Guessed.
+const STARVED_PATIENCE: u32 = 4;
 
 impl Router {
     pub(super) fn hedge_late_requests(&mut self, now: Time) {
@@ -98,7 +101,9 @@ impl Router {
     /// Forgets requests that have outlived their deadline, and closes a connection that has been
     /// silent all that time.
     pub(super) fn abandon_old_requests(&mut self, now: Time) {
-        let timeout = self.shared.options.deadline.max(Duration::from_secs(1));
+        let factor = if self.shared.cluster.is_starved(now) { STARVED_PATIENCE } else { 1 };
+        let timeout =
+            self.shared.options.deadline.max(Duration::from_secs(1)).saturating_mul(factor);
         while let Some((id, sent)) = self.shared.in_flight.oldest()
             && now - sent.sent_at > timeout
         {

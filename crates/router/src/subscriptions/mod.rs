@@ -23,6 +23,12 @@ const RELAYED_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// After this many misses at one replica the router tries the next, since this one may be cut off
 /// from its group. Guessed.
 const MISSES_PER_SEAT: u32 = 5;
+/// In a crowd, while the cluster is starved or most of its leaders are being searched for, all the
+/// router's steps share one pace. Otherwise they keep servers too busy to elect any. Guessed.
+const STARVED_STEP_INTERVAL: Duration = Duration::from_millis(250);
+const PACED_STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// When that ends, the steps that wait are taken this many times as fast. Guessed.
+const UNPACED_SPEEDUP: u32 = 4;
 
 /// Every cell's subscription, indexed by cell.
 #[derive(Debug, Default)]
@@ -32,6 +38,9 @@ pub(crate) struct Subscriptions {
     is_relayed: bool,
     /// No subscription is due before this.
     due: Time,
+    /// The last turn that a paced step has been given.
+    last_turn: Time,
+    is_paced: bool,
 }
 
 impl Subscriptions {
@@ -51,6 +60,7 @@ impl Subscriptions {
                 misses: 0,
                 timeouts: 0,
                 subscribed: false,
+                has_turn: false,
                 feed_seen_through: None,
             });
         }
@@ -83,7 +93,9 @@ impl Subscriptions {
     /// Whether the search for every cell's leader has gone on for longer than an election takes.
     pub fn are_all_lost(&self) -> bool {
         let is_lost = |subscription: &Subscription| {
-            subscription.misses > MISSES_PER_SEAT || subscription.due == Time::NEVER
+            subscription.misses > MISSES_PER_SEAT
+                || subscription.due == Time::NEVER
+                || (self.is_paced && subscription.is_searching())
         };
         self.subscriptions.iter().all(is_lost)
     }
@@ -157,7 +169,7 @@ impl Subscriptions {
     ) {
         let (status, silence_max) = (status.filter(|status| status.id == cell), self.silence_max());
         self.change(cell, |subscription| {
-            subscription.timeouts = 0;
+            (subscription.timeouts, subscription.has_turn) = (0, false);
             if let Some(status) = status.filter(|status| status.leads) {
                 cluster.learn_leader(
                     now,
@@ -197,7 +209,10 @@ impl Subscriptions {
             missed = subscription.feed_seen_through.is_none_or(|seen| after > seen);
             subscription.feed_seen_through = subscription.feed_seen_through.max(Some(through));
             // The feed postpones the next check, unless a suspicion has made that check imminent.
-            if subscription.phase == Phase::Leading && subscription.due - now > SEARCH_PAUSE {
+            if subscription.phase == Phase::Leading
+                && subscription.due - now > SEARCH_PAUSE
+                && !subscription.has_turn
+            {
                 subscription.due = now + silence_max;
             }
         });
@@ -230,7 +245,9 @@ impl Subscriptions {
     /// Asks soon whether the cell's leader still leads.
     pub fn check_leader(&mut self, cell: CellId) {
         self.change(cell, |subscription| {
-            if matches!(subscription.phase, Phase::Following | Phase::Leading) {
+            if matches!(subscription.phase, Phase::Following | Phase::Leading)
+                && !subscription.has_turn
+            {
                 subscription.due = subscription.due.min(subscription.asked_at + SEARCH_PAUSE);
             }
         });
@@ -241,8 +258,25 @@ impl Subscriptions {
             return;
         }
         self.due = Time::NEVER;
+        let searches = || self.subscriptions.iter().filter(|it| it.is_searching()).count();
+        let is_paced = cluster.is_starved(now)
+            || (cluster.is_in_crowd() && searches() > self.subscriptions.len() / 2);
+        let interval =
+            if cluster.is_starved(now) { STARVED_STEP_INTERVAL } else { PACED_STEP_INTERVAL };
+        let was_paced = std::mem::replace(&mut self.is_paced, is_paced);
         for (cell, subscription) in (0..=u16::MAX).map(CellId).zip(&mut self.subscriptions) {
+            if was_paced && !is_paced && subscription.has_turn {
+                // Sooner, but not all at once.
+                subscription.due = now + (subscription.due - now) / UNPACED_SPEEDUP;
+                self.last_turn = now;
+            }
             while subscription.due <= now {
+                // Giving up on an answer is a step too, so slow servers get more time.
+                if !std::mem::take(&mut subscription.has_turn) && is_paced {
+                    self.last_turn = self.last_turn.max(now) + interval;
+                    (subscription.due, subscription.has_turn) = (self.last_turn, true);
+                    break;
+                }
                 subscription.advance(now, cell, cluster);
             }
             self.due = self.due.min(subscription.due);

@@ -46,6 +46,8 @@ pub(super) struct Subscription {
     /// answer.
     pub timeouts: u32,
     pub subscribed: bool,
+    /// Whether it is due at its turn among paced steps.
+    pub has_turn: bool,
     /// The log index up to which the cell's feed has been seen.
     pub feed_seen_through: Option<u64>,
 }
@@ -53,6 +55,11 @@ pub(super) struct Subscription {
 impl Subscription {
     pub fn is_open(&self) -> bool {
         !matches!(self.phase, Phase::Closed | Phase::Opening)
+    }
+
+    /// Whether it has missed its leader, by more than a first guess explains.
+    pub fn is_searching(&self) -> bool {
+        (self.misses > 2 || self.timeouts > 0) && self.due != Time::NEVER
     }
 
     pub fn pause(&self) -> Duration {
@@ -86,6 +93,7 @@ impl Subscription {
         self.send(cluster, Control::GetClusterPrices);
         self.send(cluster, Control::GetStatus { id: RequestId(0) });
         (self.phase, self.due, self.asked_at) = (Phase::Asking, now + timeout, now);
+        self.has_turn = false;
     }
 
     pub fn close(&mut self, now: Time, cluster: &mut Cluster) {
@@ -98,6 +106,7 @@ impl Subscription {
     pub fn closed(&mut self, now: Time) {
         let pause = if self.misses <= 2 { Duration::ZERO } else { self.pause() };
         (self.phase, self.due, self.subscribed) = (Phase::Closed, now + pause, false);
+        self.has_turn = false;
     }
 
     pub fn advance(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {

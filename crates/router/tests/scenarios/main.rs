@@ -1,6 +1,7 @@
 //! One router against a fake cluster. Every query's fan-out is checked against what was sent.
 
 mod copies;
+mod crowds;
 mod failover;
 mod fake_cluster;
 mod finding;

@@ -33,7 +33,8 @@ pub(super) struct Mirroring {
 impl Query {
     /// Sets aside the keys to read at a mirror. Copies and hints must have been consulted.
     pub(super) fn choose_mirrored(&mut self, now: Time, shared: &mut Shared) {
-        if self.want != Want::Values || !shared.may_use_mirrors() {
+        if self.want != Want::Values || !shared.may_use_mirrors() || shared.cluster.is_starved(now)
+        {
             return;
         }
         let per_key = &mut self.search.per_key;

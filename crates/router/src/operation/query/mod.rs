@@ -11,6 +11,7 @@ mod copied;
 mod mirroring;
 mod receiving;
 mod sending;
+mod starving;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -57,6 +58,8 @@ pub(crate) struct Query {
     mark: Option<Mark>,
     has_awaited_refill: bool,
     hashed_fanout: u32,
+    /// How many cells it needs, until it has told `starving` how they fared.
+    unreported_cells: usize,
     /// The memory of its values, and the part of that which never crossed the network.
     value_bytes: usize,
     decoding_bytes: usize,
@@ -76,6 +79,7 @@ pub(crate) struct Query {
 }
 
 impl Query {
+    /// None if the cluster is too starved for it.
     pub fn new(
         now: Time,
         ticket: Ticket,
@@ -84,13 +88,14 @@ impl Query {
         projections: Option<Vec<Projection>>,
         follows: Option<Time>,
         shared: &mut Shared,
-    ) -> Self {
+    ) -> Option<Self> {
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
         let projections =
             projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
+        let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
         search.follow_writes(follows, shared);
         let (summarized_to, slow, unwitnessed) = Default::default();
@@ -107,6 +112,7 @@ impl Query {
             mark: None,
             has_awaited_refill: false,
             hashed_fanout,
+            unreported_cells,
             value_bytes: 0,
             decoding_bytes: 0,
             value_bytes_max: usize::MAX,
@@ -127,7 +133,7 @@ impl Query {
             query.sampling = Sampling::begin(&mut query.search.per_key);
             shared.counters.queries_sampled += u64::from(query.sampling.is_some());
         }
-        query
+        Some(query)
     }
 
     pub fn len(&self) -> usize {
@@ -187,6 +193,7 @@ impl Query {
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
+        self.report_slow_cells(now, shared);
         // Its cell may only have been slow.
         self.too_large |= self.has_given_way && self.can_be_cut();
         if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {

@@ -30,6 +30,7 @@ const WIDE_QUERIES_PER_ADVICE: u32 = 16;
 impl Query {
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        self.report_slow_cells(now, shared);
         self.unshare(now);
         self.search.release_fenced(shared);
         self.read_awaited_copies(now, shared);

@@ -240,6 +240,10 @@ impl FakeCluster {
         answered
     }
 
+    pub fn data_connections(&self) -> usize {
+        self.open.iter().filter(|(_, port)| *port == Port::Data).count()
+    }
+
     pub fn servers_asked(&self) -> BTreeSet<ServerId> {
         self.requests.iter().map(|&(server, _)| server).collect()
     }

@@ -1,0 +1,115 @@
+//! One of hundreds of routers, in a large cluster that is short of CPU.
+
+use std::time::Duration;
+
+use huddle_router::{Change, Options, Want};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::data::RequestBody;
+use huddle_wire::{CellId, ServerId};
+
+use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+
+const CELLS: u16 = 60;
+
+fn crowd() -> FakeCluster {
+    let mut cluster = FakeCluster::warm(CELLS, Options::default());
+    cluster.notify(CellId(0), Notice::Subscribers(240));
+    cluster.put(&keys("key", 100), None);
+    cluster
+}
+
+fn all_servers() -> impl Iterator<Item = ServerId> {
+    (0..CELLS).flat_map(|cell| seats(CellId(cell)))
+}
+
+/// Two queries a second, for so many seconds. Gives how many were refused.
+fn offer(cluster: &mut FakeCluster, keys_each: usize, seconds: usize) -> usize {
+    let all = keys("key", 100);
+    cluster.refused.clear();
+    cluster.requests.clear();
+    cluster.controls.clear();
+    for some in all.chunks(keys_each).cycle().take(2 * seconds) {
+        cluster.begin_read(some, Want::Values);
+        cluster.wait(millis(500));
+    }
+    cluster.refused.len()
+}
+
+#[test]
+fn a_router_asks_little_of_a_starved_cluster_and_everything_once_that_has_recovered() {
+    for keys_each in [100, 10] {
+        let mut cluster = crowd();
+        offer(&mut cluster, keys_each, 5);
+        cluster.delays.extend(all_servers().map(|it| (it, Duration::from_secs(2))));
+        offer(&mut cluster, keys_each, 20);
+        offer(&mut cluster, keys_each, 30);
+        let requests = cluster.requests.len();
+        assert!(requests < 30 * 20, "{requests} requests in 30 s");
+
+        cluster.delays.clear();
+        offer(&mut cluster, keys_each, 30);
+        assert_eq!(offer(&mut cluster, keys_each, 10), 0);
+    }
+}
+
+#[test]
+fn it_searches_slowly_while_no_cell_has_a_leader_and_then_finds_them_all() {
+    let mut cluster = crowd();
+    for cell in (0..CELLS).map(CellId) {
+        let former = cluster.leader(cell);
+        cluster.elect(cell, None);
+        cluster.kill(former);
+    }
+    cluster.wait(Duration::from_secs(2));
+    cluster.controls.clear();
+    cluster.wait(Duration::from_secs(20));
+    let count = |cluster: &FakeCluster, is_it: fn(&Control) -> bool| {
+        cluster.controls.iter().filter(|(_, control)| is_it(control)).count()
+    };
+    let questions = count(&cluster, |it| matches!(it, Control::GetStatus { .. }));
+    assert!(questions <= 20 * 11, "{questions} questions in 20 s");
+
+    (0..CELLS).map(CellId).for_each(|cell| cluster.elect(cell, Some(seats(cell)[0])));
+    cluster.wait(Duration::from_secs(30));
+    assert!(count(&cluster, |it| matches!(it, Control::Subscribe { .. })) >= usize::from(CELLS));
+}
+
+#[test]
+fn its_first_query_opens_about_one_connection_to_each_cell_and_a_dead_server_is_still_avoided() {
+    let mut cluster = crowd();
+    let all = keys("key", 100);
+    let fanout = cluster.read(&all).fanout as usize;
+    assert!(cluster.data_connections() <= fanout + 2, "{}", cluster.data_connections());
+
+    cluster.servers_asked().into_iter().for_each(|server| cluster.kill(server));
+    let began = cluster.now;
+    cluster.read(&all);
+    assert!(cluster.now - began < millis(250));
+}
+
+#[test]
+fn it_asks_ever_more_seldom_for_a_fence() {
+    let mut cluster = crowd();
+    let key = keys("key", 1).remove(0);
+    let cell = cluster.home(&key);
+    cluster.write(vec![Change::set(key.clone(), "first")]);
+    let (leader, ticket) = (cluster.leader(cell), cluster.begin_write(vec![Change::set(key, "")]));
+    cluster.kill(leader);
+    cluster.elect(cell, None);
+    cluster.end_write(ticket);
+    cluster.wait(Duration::from_secs(10));
+    cluster.requests.clear();
+    cluster.wait(Duration::from_secs(20));
+    let fences = cluster.requests.iter().filter(|it| matches!(it.1.body, RequestBody::Fence(..)));
+    let count = fences.count();
+    assert!((1..=5).contains(&count), "{count} fences in 20 s");
+}
+
+#[test]
+fn it_refuses_nothing_for_a_few_dead_cells() {
+    for keys_each in [100, 5, 1] {
+        let mut cluster = crowd();
+        all_servers().take(usize::from(CELLS) / 2).for_each(|server| cluster.kill(server));
+        assert_eq!(offer(&mut cluster, keys_each, 60), 0);
+    }
+}
