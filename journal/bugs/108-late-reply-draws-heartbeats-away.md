@@ -9,9 +9,10 @@ The simulation gives seats away after 3 s of silence. With the default of five m
 So its heartbeats went to a server without a seat, and it asked for no answer for 4 s. The check was right, though the surge played no part.
 
 **Fix.** When a second server answers as the leader, heartbeats go to all three hosts for 4 s (`crates/node/src/membership.rs`).
+And the leader announces itself to each server that it hasn't heard for 1.5 s, which is before it calls that server silent. That doesn't depend on why the heartbeats went astray.
 
-**Test.** `a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead`, in `crates/node/tests/cluster/seats.rs`.
+**Test.** `a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead` and `nor_does_one_that_comes_while_the_server_knows_no_leader`, in `crates/node/tests/cluster/seats.rs`.
 
-**Cost.** A few more heartbeats, after such a reply.
+**Cost.** A few more heartbeats, after such a reply. One or two more small messages to a server that has fallen silent.
 
-**Review.** By reading only. If a server knows no leader, the real one's reply is lost, and a former one's comes late, its heartbeats can still go astray for 4 s. That wasn't tried.
+**Review.** A review found that the first rule misses a server that knows no leader, if the real one's reply is lost and a former one's comes late. The second test showed that, and led to the second rule.

@@ -383,6 +383,9 @@ impl Leader {
                 let greeting =
                     PeerMessage::Greeting { server: me.clone(), map_version: map.version };
                 context.send(server, greeting);
+            }
+            // Its heartbeats may be going to a former leader. This is in time to end that.
+            for server in self.liveness.silent(context.now, map, SILENCE / 2) {
                 context.send(server, PeerMessage::CoordinatorLeads);
             }
         }

@@ -179,3 +179,26 @@ fn a_late_reply_from_a_former_leader_does_not_make_a_server_seem_dead() {
         }
     }
 }
+
+#[test]
+fn nor_does_one_that_comes_while_the_server_knows_no_leader() {
+    let mut shop = open();
+    let is_for_4 = |it: &Packet, kind: fn(&PeerMessage) -> bool| matches!(it, Packet::Peer { to: ServerId(4), message, .. } if kind(message));
+    let is_reply =
+        move |it: &Packet| is_for_4(it, |it| matches!(it, PeerMessage::HeartbeatReply(_)));
+    shop.wait_until("a heartbeat is answered", |it| it.network.iter().any(is_reply));
+    let late = shop.network.iter().find(|it| is_reply(it)).unwrap().clone();
+    let Packet::Peer { from: former, .. } = late else { unreachable!() };
+    shop.order(Order::Replace(former)).unwrap();
+    shop.run(seconds(5));
+
+    // The real leader's replies are lost, until the server has given it up and asked every host.
+    shop.loses = Box::new(is_reply);
+    shop.run(seconds(7));
+    shop.loses = Box::new(|_| false);
+    shop.deliver(late);
+    for _ in 0..60 {
+        shop.run(Duration::from_millis(100));
+        assert_eq!(shop.overview().unwrap().silent, []);
+    }
+}
