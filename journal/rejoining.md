@@ -112,7 +112,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
   A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
 - These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
-- A start without a leader begins an era. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
+- A start without a leader begins an era, even a cell's very first. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
   A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
 - That era ends when a successor is heard. A disk that took entries in it, and finds that it has missed two changes of seats, has forked.
 - A replica that joins on its partner's word saves that, until the exclusion ends, unless the partner's token shows that its own disk can't be old. It has forked if the exclusion turns out to have ended before.

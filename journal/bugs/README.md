@@ -110,7 +110,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
 | [103](103-override-outlasts-its-use.md) | The override stays in force on a server that is cut off before its cell serves | fixed |
 | [104](104-old-time-of-day-after-a-freeze.md) | The first write after a freeze gets the time of day from before it | fixed |
-| [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | **fixed in part** |
+| [105](105-old-group-starts-its-cell-anew.md) | A disk of a cell that an old group started anew passes for merely old | fixed |
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |

@@ -68,6 +68,9 @@ pub enum PeerMessage {
     /// It is. From a server of the same cell, this says that other cells have said so. From 0.5,
     /// in any format, to a server whose handshake shows that program.
     Countersign { cell: CellId, round: u64 },
+    /// To a server of a new cell: a program from before 0.5 keeps the format from being raised. It
+    /// goes only to a server whose handshake shows 0.5 or later.
+    EarlierReleaseRuns,
 }
 
 impl PeerMessage {

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::Node;
+use super::waiting::waits_for_format;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
 use huddle_wire::coordination::HeartbeatReply;
@@ -124,6 +125,7 @@ impl Node {
             }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
+                self.tell_of_earlier_release(sender);
                 if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_heartbeat(now, heartbeat);
                 }
@@ -171,10 +173,24 @@ impl Node {
                     self.send(from, PeerMessage::Milestone { group, milestone, is_reply: true });
                 }
             }
+            PeerMessage::EarlierReleaseRuns => {
+                self.membership.identity.note_earlier_release();
+                self.replicas.update_bootstrap(&self.membership);
+            }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.handle_map(now, from, map),
+        }
+    }
+
+    /// A server of a new cell would otherwise wait for a format that can't come yet.
+    fn tell_of_earlier_release(&mut self, to: Sender) {
+        if self.membership.identity.knows_earlier_release()
+            && to.versions.supported.newest.is_at_least_0_5()
+            && self.map().is_some_and(|map| waits_for_format(map, to.server))
+        {
+            self.send(to.server, PeerMessage::EarlierReleaseRuns);
         }
     }
 

@@ -1,19 +1,32 @@
 //! Confirms the seats of replicas whose disks are empty, and says what the server is waiting for.
 
 use huddle_cell::Cell;
+use huddle_replica::Wait;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{Group, ServerId, Time};
+use huddle_wire::{CellStage, Group, Map, ServerId, Time};
 
 use super::Node;
 use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};
 
+/// Whether `server` sits in a cell that hasn't started, in a cluster that is below format 7.
+pub(super) fn waits_for_format(map: &Map, server: ServerId) -> bool {
+    !map.format_version.is_at_least_0_5()
+        && (map.cell_of(server).and_then(|cell| map.cell(cell)))
+            .is_some_and(|entry| entry.stage == CellStage::New)
+}
+
 impl Node {
     /// Why its replicas take no part, a sentence for each. An operator may have to act.
     pub fn waits(&self, now: Time) -> Vec<String> {
+        let is_held_back = self.map().is_some_and(|map| waits_for_format(map, self.id()));
         let waits = self.replicas.each().filter_map(|(group, replica)| {
             let wait = replica.wait()?;
             Some(match group {
+                Group::Cell(cell) if is_held_back && wait == Wait::SoundDisk => format!(
+                    "cell {cell} is new, and starts once the format has been raised: start every \
+                     server, on the latest release"
+                ),
                 Group::Cell(cell) => format!("its replica of cell {cell} waits: {wait}"),
                 Group::Coordinator => format!("its replica of the coordinator waits: {wait}"),
             })

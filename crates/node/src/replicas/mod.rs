@@ -19,7 +19,7 @@ use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::FormatVersion;
+use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId, Time, probe};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -65,6 +65,8 @@ pub(crate) struct Replicas {
     new_seats: BTreeMap<Group, u64>,
     /// Whether it started with disks, which may be a backup.
     had_disks: bool,
+    /// False only where a rehearsal stands for an earlier release.
+    has_eras: bool,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
@@ -95,6 +97,7 @@ impl Replicas {
             format_version: None,
             had_map: false,
             had_disks: !disks.is_empty(),
+            has_eras: Supported::by_this_build().newest.is_at_least_0_5(),
             disks,
             overridden,
             sealed: None,
@@ -235,10 +238,11 @@ impl Replicas {
     }
 
     pub fn update_bootstrap(&mut self, membership: &Membership) {
-        // A revived coordinator may call the cell new. Only a start with lives then begins an era.
+        // A revived coordinator may call the cell new. Only a start with lives then gives all three
+        // disks an era, so it waits for those, unless an earlier release rules them out.
         let has_lives = self.format_version.is_some_and(FormatVersion::is_at_least_0_5);
         let is_new = |seat: &Seat| {
-            (has_lives || !self.had_disks)
+            (has_lives || (membership.identity.knows_earlier_release() && !self.had_disks))
                 && membership.may_bootstrap(seat.id)
                 && !self.has_history(Group::Cell(seat.id))
         };
@@ -294,6 +298,7 @@ impl Replicas {
             trust_own_disk,
             is_new_holder: is_new && self.is_successor(group, seats),
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
+            doubts_bootstrap: group != Group::Coordinator && self.has_eras,
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };

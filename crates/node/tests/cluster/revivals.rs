@@ -136,10 +136,24 @@ fn a_disk_of_a_cell_that_an_old_group_started_anew_stops_when_it_meets_the_succe
     assert!(!has_joined, "the old group's disk takes part");
 }
 
-// Expected to fail: bug 105.
 #[test]
-#[should_panic(expected = "the old group's disk takes part")]
 fn so_does_one_of_a_cell_that_three_emptied_servers_started_anew_under_an_old_coordinator() {
+    empty_a_cell_under_an_old_coordinator(|_| {});
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn even_if_an_earlier_release_runs_beside_them() {
+    use huddle_wire::version::{FormatVersion, rehearsal};
+    empty_a_cell_under_an_old_coordinator(|shop| {
+        shop.kill(1);
+        rehearsal::support_at_most(Some(FormatVersion(6)));
+        shop.start(1);
+        rehearsal::support_at_most(None);
+    });
+}
+
+fn empty_a_cell_under_an_old_coordinator(meanwhile: impl FnOnce(&mut Shop)) {
     let mut cluster = Cluster::unfounded(6, 6, hashed());
     cluster.wait_until("there is a map", |it| {
         it.init(Duration::ZERO);
@@ -163,6 +177,7 @@ fn so_does_one_of_a_cell_that_three_emptied_servers_started_anew_under_an_old_co
         shop.servers[server].folder.replace(backup);
     }
     (0..5).for_each(|server| shop.start(server));
+    meanwhile(&mut shop);
     shop.run(seconds(20));
     shop.kill(2);
     shop.run(seconds(5));
@@ -178,6 +193,15 @@ fn so_does_one_of_a_cell_that_three_emptied_servers_started_anew_under_an_old_co
     shop.run(seconds(30));
     let has_joined = shop.node(3).cell().unwrap().replica().joined();
     assert!(!(has_started && has_joined), "the old group's disk takes part");
+
+    // Two of the coordinator's three present disks are the old group's, so all wait for the override.
+    [0, 3].into_iter().for_each(|server| shop.wipe(server));
+    [1, 6].into_iter().for_each(|server| shop.kill(server));
+    shop.servers[6].trusts_own_disk = true;
+    [0, 3, 6].into_iter().for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! When the format version rises. The next release is [`rehearsal`]'s, which only debug builds have.
 #![cfg(debug_assertions)]
 
+use std::time::Duration;
+
 use huddle_router::{Change, Options, Router, Want};
 use huddle_wire::coordination::Order;
 use huddle_wire::item::{Operation, Projection};
@@ -8,7 +10,7 @@ use huddle_wire::version::rehearsal::{self, NEXT_VERSION};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{Map, RouterId, ServerId};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Packet};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed};
 
@@ -141,5 +143,33 @@ fn two_backups_that_run_a_release_which_the_cluster_has_left_stop() {
     shop.run(seconds(1));
     for server in 3..5 {
         assert_eq!(shop.node(server).unsupported_version(), Some(NEXT_VERSION));
+    }
+}
+
+#[test]
+fn a_new_cell_waits_for_the_raise_unless_an_earlier_release_holds_that_back() {
+    for release in [5, 6, 7].map(FormatVersion) {
+        let mut cluster = Cluster::unfounded(7, 7, hashed());
+        cluster.wait_until("there is a map", |it| {
+            it.init(Duration::ZERO);
+            it.nodes().any(|(_, node)| node.map().is_some())
+        });
+        // The spare is no peer of anybody's, so only the coordinator can hear of it.
+        cluster.loses = Box::new(|it| matches!(it, Packet::Peer { from: ServerId(6), .. }));
+        (0..3).for_each(|host| cluster.kill(host));
+        cluster.kill(6);
+        (0..3).for_each(|host| cluster.start(host));
+        cluster.run(seconds(10));
+        let now = cluster.now;
+        assert!(!cluster.node(3).cell().unwrap().replica().joined(), "it has started");
+        assert!(cluster.node(3).waits(now)[0].contains("once the format has been raised"));
+
+        cluster.loses = Box::new(|_| false);
+        rehearsal::support_at_most(Some(release));
+        cluster.start(6);
+        rehearsal::support_at_most(None);
+        cluster.wait_until("it starts", |it| it.node(3).cell().unwrap().replica().joined());
+        cluster.run(seconds(1));
+        assert_eq!(cluster.map().format_version, release);
     }
 }

@@ -43,7 +43,9 @@ impl Replica {
     pub(super) fn note_plan_without_life(&mut self, answers: &Answers, own: ReplicaStatus) {
         let has_data = !own.is_blank || answers.any(|it| !it.is_blank);
         let may_be_old = !own.trusted || answers.is_any_rejoining();
-        if self.life.is_none() && has_data && may_be_old && !answers.any(|it| it.leads) {
+        let may_revive = has_data && may_be_old && !answers.any(|it| it.leads);
+        let may_start_anew = self.config.may_bootstrap && self.config.doubts_bootstrap;
+        if self.life.is_none() && (may_revive || may_start_anew) {
             self.begin_untold_era();
         }
     }
