@@ -1,6 +1,6 @@
 # 111. A backup replaces the one from before an override
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** By reading, and then in the test: an empty backup replaced the only copy of a key that `--trust-own-disk` had lost.
 
@@ -8,13 +8,12 @@
 
 **Fix.** The status and the file count the cells' overrides. An earlier file with another count is kept, and a backup fails if the count changes while it runs.
 The map alone won't do: the only cell serves without the coordinator, and so before the map has its override. So the count is also taken from the servers' terms.
+Two overrides that never heard of each other can get one number. So the first leader after each also logs a random name for its history (`crates/cell/src/leader/reconciling.rs`), and the names are compared too.
+Below format 7 there are no names, so an overridden cluster's earlier file is always kept.
 
-**Test.** `a_backup_from_before_an_override_is_kept`.
+**Test.** `a_backup_from_before_an_override_is_kept`, and `so_is_one_from_between_two_overrides_that_have_one_number`.
 
-**Cost.** A field `overrides` in the status, and in the file's first frame, which earlier releases ignore. A backup that spans an override must be run again.
-It needs a gateway of 0.5.
+**Cost.** Fields `overrides` and `histories` in the status, and in the file's first frame, which earlier releases ignore. One more log entry, and a question for the name. A backup that spans an override must be run again.
+One file more is kept when an overridden cell has been drained. It needs a gateway of 0.5.
 
-**What is left.** Two overrides that get the same number count as one, so a backup from between them is replaced. That takes a second old disk, beside no server that knows of the first override.
-`so_is_one_from_between_two_overrides_that_have_one_number` is expected to fail. Left to try: a random name for the history, such as its era's, in the servers' status and in the file.
-
-**Review.** A review showed that remainder on real processes. It also saw one order raise the count by two, before the cell served. So the count tells histories apart, but isn't the number of orders.
+**Review.** A review showed two overrides with one number on real processes. It also saw one order raise the count by two, before the cell served. So the count tells histories apart, but isn't the number of orders.

@@ -77,6 +77,12 @@ impl Cell {
         self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
     }
 
+    /// The name of the history that its last override began, once it has applied that.
+    pub fn history_name(&self) -> Option<u64> {
+        let (count, name) = self.context.state.reconciling.history;
+        (count > 0 && count == self.context.replica.override_count()).then_some(name)
+    }
+
     /// Whether the map has given up this replica's history, for that of another override.
     pub fn is_left_behind(&self) -> bool {
         self.context.map.losses.has_left_behind(self.id(), self.context.replica.term())

@@ -11,6 +11,7 @@ use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::CopyHolders;
+use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -139,11 +140,14 @@ impl Client {
         }
         let is_map_old = answers.values().flatten().any(|it| it.map_version > map.version);
         let mut waits = self.ask_for_waits(&map, &answers).await;
+        let mut histories = self.ask_for_histories(&map, &answers).await;
         let state = |&ServerEntry { id, .. }: &ServerEntry| {
             let answer = answers.remove(&id).flatten();
             let (cell, up) = (map.cell_of(id), answer.is_some());
             let waits = waits.remove(&id).unwrap_or_default();
-            ServerState { id, cell, up, replica: answer.and_then(|status| status.cell), waits }
+            let (replica, history) =
+                (answer.and_then(|it| it.cell), histories.remove(&id).flatten());
+            ServerState { id, cell, up, replica, waits, history }
         };
         let mut servers: Vec<_> = map.servers.iter().map(state).collect();
         servers.sort_unstable_by_key(|server| server.id);
@@ -181,6 +185,32 @@ impl Client {
                 match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Waits { waits, .. }) => (server.id, waits),
                     _ => (server.id, Vec::new()),
+                }
+            });
+        }
+        asking.join_all().await.into_iter().collect()
+    }
+
+    /// Asks the servers whose terms show an override.
+    async fn ask_for_histories(
+        &self,
+        map: &Map,
+        answers: &Answers,
+    ) -> BTreeMap<ServerId, Option<u64>> {
+        let was_overridden = |status: &&ServerStatus| {
+            map.format_version.is_at_least_0_5()
+                && status.cell.as_ref().is_some_and(|cell| cell.term >= OVERRIDE_TERM_GAP)
+        };
+        let mut asking = JoinSet::new();
+        for server in
+            answers.values().flatten().filter(was_overridden).filter_map(|it| map.server(it.id))
+        {
+            let (client, server) = (self.clone(), server.clone());
+            asking.spawn(async move {
+                let question = Control::GetHistory { id: REQUEST_ID };
+                match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
+                    Ok(Notice::History { name, .. }) => (server.id, name),
+                    _ => (server.id, None),
                 }
             });
         }

@@ -166,11 +166,24 @@ impl ClusterStatus {
     /// How many overrides all cells have had. The only cell serves before the map has its override,
     /// and the terms of a drained cell are gone, so it takes both.
     pub fn overrides(&self) -> u64 {
-        let count = |cell| {
-            let shown = self.replicas_of(cell).map(|it| it.term / OVERRIDE_TERM_GAP);
-            shown.fold(self.map.losses.override_count(cell), u64::max)
-        };
-        (0..).map(CellId).take(self.map.cells.len()).map(count).sum()
+        (0..).map(CellId).take(self.map.cells.len()).map(|cell| self.overrides_of(cell)).sum()
+    }
+
+    /// Each cell that was overridden, with its history's name if a server that is ready gave one.
+    /// Two overrides that never heard of each other can get one number, but not one name.
+    pub fn histories(&self) -> impl Iterator<Item = (CellId, Option<u64>)> {
+        let counts = self.map.live_cells().map(|(cell, _)| (cell, self.overrides_of(cell)));
+        counts.filter(|&(_, count)| count > 0).map(|(cell, count)| {
+            let is_current =
+                |it: &CellStatus| it.id == cell && it.ready && it.term / OVERRIDE_TERM_GAP == count;
+            let mut current = self.servers.iter().filter(|it| it.replica.iter().any(is_current));
+            (cell, current.find_map(|server| server.history))
+        })
+    }
+
+    fn overrides_of(&self, cell: CellId) -> u64 {
+        let shown = self.replicas_of(cell).map(|it| it.term / OVERRIDE_TERM_GAP);
+        shown.fold(self.map.losses.override_count(cell), u64::max)
     }
 
     fn replicas_of(&self, cell: CellId) -> impl Iterator<Item = &CellStatus> {
@@ -199,4 +212,6 @@ pub struct ServerState {
     pub replica: Option<CellStatus>,
     /// Why its replicas take no part, a sentence for each. Only its log says so during an upgrade.
     pub waits: Vec<String>,
+    /// The random name of the history that its cell's last override began.
+    pub history: Option<u64>,
 }

@@ -76,6 +76,8 @@ pub enum Control {
     GetWaits { id: RequestId },
     /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost. From 0.5.
     LeaderLosesPackets { leader: ServerId },
+    /// Asks any server for its [`Notice::History`]. From 0.5.
+    GetHistory { id: RequestId },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -145,6 +147,8 @@ pub enum Notice {
     Newcomers(Vec<ServerEntry>),
     /// Why the server's replicas take no part, a sentence for each.
     Waits { id: RequestId, waits: Vec<String> },
+    /// The random name of the history that its cell's last override began, if it knows one.
+    History { id: RequestId, name: Option<u64> },
 }
 
 /// What a server says of itself.

@@ -7,6 +7,7 @@
 //! and no cell was written off or overridden meanwhile. It is not a snapshot: each key is read at its
 //! own instant.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::ops::Range;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 use huddle_net::clock;
 use huddle_wire::dump::entries;
 use huddle_wire::keyspace::Cursor;
+use huddle_wire::version::FormatVersion;
 use indicatif::{HumanBytes, ProgressBar};
 
 use crate::connection::convert;
@@ -67,11 +69,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
     let (started, cluster) = (Instant::now(), Cluster::find(options)?);
     let draft = Draft::create(to)?;
-    let Losses { lost_cells, overrides, .. } = cluster.link().status()?;
+    let Losses { lost_cells, overrides, histories, .. } = named_losses(&mut cluster.link())?;
     let origin = Origin {
         cluster_id: cluster.id.clone(),
         lost_cells,
         overrides,
+        histories,
         started_unix_millis: clock::wall_clock().at(clock::now()).0,
     };
     let job = Job {
@@ -102,20 +105,39 @@ struct Losses {
     overrides: u64,
     #[serde(default)]
     may_miss_losses: bool,
+    #[serde(default)]
+    histories: BTreeMap<String, Option<String>>,
+    format_version: Option<FormatVersion>,
+}
+
+/// The status, once it names the history of each overridden cell, if its format has such names.
+fn named_losses(link: &mut Link) -> anyhow::Result<Losses> {
+    let started = Instant::now();
+    loop {
+        let losses: Losses = link.status()?;
+        let has_names = losses.format_version.is_some_and(FormatVersion::is_at_least_0_5);
+        if !has_names || losses.histories.values().all(Option::is_some) {
+            return Ok(losses);
+        }
+        link.pause(started, anyhow!("a cell that was overridden doesn't serve"))?;
+    }
 }
 
 /// It needs every cell, as the reading did, but not the coordinator.
 fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
-        let Losses { lost_cells, overrides, may_miss_losses } = link.status()?;
+        let Losses { lost_cells, overrides, may_miss_losses, histories, .. } = named_losses(link)?;
         ensure!(
             lost_cells.iter().all(|cell| origin.lost_cells.contains(cell)),
             "a cell was written off meanwhile, so some of its items would be missing"
         );
         if !may_miss_losses {
+            let is_renamed = |(cell, name): (&String, &Option<String>)| {
+                origin.histories.get(cell).is_some_and(|it| it.is_some() && it != name)
+            };
             ensure!(
-                overrides == origin.overrides,
+                overrides == origin.overrides && !histories.iter().any(is_renamed),
                 "a cell may have been overridden meanwhile, so some items could be missing or old"
             );
             return Ok(());

@@ -62,6 +62,10 @@ pub(super) fn opening(
 ) -> Option<ReconcileCommand> {
     let (reconciling, override_count) =
         (context.state.reconciling, context.replica.override_count());
+    if override_count > reconciling.history.0 && context.map.format_version.is_at_least_0_5() {
+        let name = context.config.seed ^ override_count;
+        return Some(ReconcileCommand::Name { override_count, name });
+    }
     if override_count > reconciling.override_count {
         let mark =
             ReconcileCommand::Mark { override_count, mark: context.config.seed ^ override_count };

@@ -33,6 +33,8 @@ pub(crate) struct Reconciling {
     pub serial: Option<u32>,
     /// Whether the coordinator has shown that it holds nothing that it had given away.
     pub is_cleared: bool,
+    /// How many overrides its term showed when it last named its history, and that random name.
+    pub history: (u64, u64),
 }
 
 impl Reconciling {
@@ -44,7 +46,7 @@ impl Reconciling {
 /// A log entry. From 0.5.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReconcileCommand {
-    /// The first entry after an override.
+    /// Begins what follows an override.
     Mark { override_count: u64, mark: u64 },
     /// Takes the coordinator's answer. Moves from the cells that are `gone` ended long ago.
     Begin { answer: Reconciliation, gone: Vec<CellId> },
@@ -54,6 +56,8 @@ pub(crate) enum ReconcileCommand {
     Drop { keys: Vec<(Bytes, u64)> },
     /// Lets the cell serve before the recovery has ended.
     Clear { mark: u64 },
+    /// Tells this history from any other that has had as many overrides. It needs no coordinator.
+    Name { override_count: u64, name: u64 },
 }
 
 impl State {
@@ -84,7 +88,11 @@ impl Applier<'_> {
                     mark: Some(mark),
                     serial: None,
                     is_cleared: false,
+                    ..before
                 });
+            }
+            ReconcileCommand::Name { override_count, name } => {
+                self.set_reconciling(Reconciling { history: (override_count, name), ..before });
             }
             ReconcileCommand::Begin { answer, gone } if before.mark == Some(answer.mark) => {
                 self.set_reconciling(Reconciling {

@@ -4,6 +4,8 @@
 
 #![allow(missing_docs, reason = "a field has a comment only where its name doesn't say it all")]
 
+use std::collections::BTreeMap;
+
 use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
@@ -58,6 +60,9 @@ pub struct Status {
     /// Rises whenever `--trust-own-disk` decides a cell's history.
     #[serde(default)]
     pub overrides: u64,
+    /// A name for the history of each cell that was overridden; none while it isn't known.
+    #[serde(default)]
+    pub histories: BTreeMap<String, Option<String>>,
     /// Whether `lost_cells` or `overrides` may be out of date, since a cell or a map is out of reach.
     #[serde(default)]
     pub may_miss_losses: bool,
@@ -157,6 +162,9 @@ impl Status {
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
             overrides: cluster.overrides(),
+            histories: (cluster.histories())
+                .map(|(cell, name)| (cell.to_string(), name.map(|it| format!("{it:016x}"))))
+                .collect(),
             may_miss_losses: !cluster.shows_all_losses(),
             cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),

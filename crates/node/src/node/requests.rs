@@ -132,6 +132,9 @@ impl Node {
             }
             Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
             Control::GetWaits { id } => Some(Notice::Waits { id, waits: self.waits(now) }),
+            Control::GetHistory { id } => {
+                Some(Notice::History { id, name: self.cell().and_then(|it| it.history_name()) })
+            }
             Control::GetNewcomers => Some(Notice::Newcomers(self.membership.newcomers())),
             Control::SubscribeToRelay => {
                 if self.map_for_routers().is_some_and(|map| map.format_version.is_at_least_0_4()) {

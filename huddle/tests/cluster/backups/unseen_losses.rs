@@ -78,9 +78,7 @@ fn a_backup_from_before_an_override_is_kept() {
     assert!(report(&cluster, "backup --to", &path)["earlier_backup_kept_as"].is_null());
 }
 
-// Expected to fail: bug 111.
 #[test]
-#[should_panic(expected = "the only copy is gone")]
 fn so_is_one_from_between_two_overrides_that_have_one_number() {
     let mut cluster = TestCluster::start(3);
     wait_until("the upgrade is over", || cluster.status()["format_version"] == 7);

@@ -8,6 +8,7 @@ mod replace;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -36,6 +37,9 @@ pub struct Origin {
     /// How many overrides its cells had had. Files from before 0.5 don't say.
     #[serde(default)]
     pub overrides: u64,
+    /// The name of each overridden cell's history, which has none during an upgrade to 0.5.
+    #[serde(default)]
+    pub histories: BTreeMap<String, Option<String>>,
     pub started_unix_millis: i64,
 }
 

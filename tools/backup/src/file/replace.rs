@@ -60,8 +60,11 @@ impl Draft {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let has_same_losses =
-            |old: &Origin| old.lost_cells == new.lost_cells && old.overrides == new.overrides;
+        let has_same_losses = |old: &Origin| {
+            (&old.lost_cells, old.overrides, &old.histories) == (&new.lost_cells, new.overrides, &new.histories)
+            // Two histories without names may be different ones.
+            && new.histories.values().all(Option::is_some)
+        };
         let started = match Reader::new(&earlier).map(|(_, old)| old) {
             Ok(old) if old.cluster_id == new.cluster_id && has_same_losses(&old) => {
                 return Ok(None);
