@@ -6,8 +6,9 @@ use std::sync::Arc;
 pub(crate) use huddle_node::memory_folder::Folder;
 use huddle_store::memory_disk::{Image, MemoryDisk};
 use huddle_wire::founding::Affiliation;
+use huddle_wire::recovery::OverrideStart;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map};
+use huddle_wire::{Group, Map, ServerId};
 
 /// A backup of a folder.
 #[derive(Clone, Default)]
@@ -16,6 +17,7 @@ pub(crate) struct Backup {
     pub format_version: Option<FormatVersion>,
     pub images: BTreeMap<Group, Image>,
     pub new_seats: BTreeMap<Group, u64>,
+    pub override_starts: BTreeMap<ServerId, OverrideStart>,
     pub map: Option<Arc<Map>>,
 }
 
@@ -27,6 +29,7 @@ impl Backup {
             format_version: folder.format_version,
             images,
             new_seats: folder.new_seats.clone(),
+            override_starts: folder.override_starts.clone(),
             map: folder.map.clone(),
         }
     }
@@ -42,6 +45,7 @@ impl Backup {
             format_version: self.format_version,
             disks: disks.collect(),
             new_seats: self.new_seats,
+            override_starts: self.override_starts,
             synced_map: self.map.clone(),
             map: self.map,
             ..Folder::default()

@@ -7,9 +7,10 @@ use std::time::Duration;
 use huddle_replica::Timing;
 use huddle_store::Disk;
 use huddle_wire::founding::{Affiliation, Host};
+use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map, ServerEntry, Settings};
+use huddle_wire::{Group, Map, ServerEntry, ServerId, Settings};
 
 /// How one server starts. The same configuration serves for every restart.
 #[derive(Clone, Debug)]
@@ -96,6 +97,10 @@ pub trait Storage {
     fn load_milestones(&self) -> BTreeMap<Group, Milestone>;
     /// Saves those. It returns at once, and the sync follows.
     fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>);
+    /// Each server's last start with the override, as far as this one knows.
+    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart>;
+    /// Saves those, and returns once they are synced.
+    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>);
     /// A map from the last one synced to the last one saved; none if it is missing or damaged.
     fn load_map(&mut self) -> Option<Map>;
     /// Saves the map, without waiting for a sync.

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use huddle_store::Disk;
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map};
+use huddle_wire::{Group, Map, ServerId};
 
 use crate::Storage;
 
@@ -28,6 +29,8 @@ pub struct Folder {
     pub new_seats: BTreeMap<Group, u64>,
     /// What it has witnessed of each group.
     pub milestones: BTreeMap<Group, Milestone>,
+    /// Each server's last start with the override.
+    pub override_starts: BTreeMap<ServerId, OverrideStart>,
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
@@ -94,6 +97,14 @@ impl Storage for SharedFolder {
 
     fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
         self.folder.borrow_mut().milestones = milestones.clone();
+    }
+
+    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
+        self.folder.borrow().override_starts.clone()
+    }
+
+    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>) {
+        self.folder.borrow_mut().override_starts = starts.clone();
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -90,6 +90,13 @@ impl RollCall {
         self.rounds > 0
     }
 
+    /// Does without the override, and without any pass that it gave.
+    pub fn withdraw_override(&mut self) {
+        if std::mem::take(&mut self.is_overridden) {
+            self.pass_until = Time::ZERO;
+        }
+    }
+
     pub fn has_pass(&self, now: Time) -> bool {
         now < self.pass_until
     }

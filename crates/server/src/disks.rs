@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
-use huddle_wire::Map;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
+use huddle_wire::{Map, ServerId};
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
@@ -197,6 +198,17 @@ impl Storage for Disks {
 
     fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
         self.folder.sync_milestones_soon(milestones);
+    }
+
+    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
+        self.folder.load_override_starts()
+    }
+
+    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>) {
+        // A full disk must not stop a witness. Forgetting a start costs no answer.
+        if let Err(error) = self.folder.sync_override_starts(starts) {
+            tracing::warn!(%error, "can't save the starts with --trust-own-disk");
+        }
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -7,6 +7,7 @@
 //! milestones     how far other groups have got, as this server has witnessed
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! override-used  there while the last start had `--trust-own-disk`
+//! overriders     each server's last start with that option
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
 //! ```
@@ -25,6 +26,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
 use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use huddle_wire::{CellId, Map, ServerId};
@@ -36,6 +38,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
 const OVERRIDE_FILE: &str = "override-used";
+const OVERRIDERS_FILE: &str = "overriders";
 const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
 const MILESTONES_FILE: &str = "milestones";
@@ -276,6 +279,19 @@ impl Folder {
         write_and_sync(&self.path, NEW_SEATS_FILE, &self.encode(seats))
     }
 
+    /// Each server's last start with the override.
+    pub fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
+        self.load(OVERRIDERS_FILE).unwrap_or_default()
+    }
+
+    /// Saves those, with a sync.
+    pub fn sync_override_starts(
+        &self,
+        starts: &BTreeMap<ServerId, OverrideStart>,
+    ) -> io::Result<()> {
+        write_and_sync(&self.path, OVERRIDERS_FILE, &self.encode(starts))
+    }
+
     /// What it has witnessed of each group.
     pub fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
         self.load(MILESTONES_FILE).unwrap_or_default()
@@ -390,7 +406,7 @@ fn disk_name(group: Group) -> String {
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
     [IDENTITY_FILE, OVERRIDE_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
-        || [MILESTONES_FILE, NEW_SEATS_FILE].contains(&stem)
+        || [MILESTONES_FILE, NEW_SEATS_FILE, OVERRIDERS_FILE].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
 

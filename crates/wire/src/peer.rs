@@ -14,7 +14,7 @@ use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
-use crate::recovery::{Override, Reconciliation};
+use crate::recovery::{Override, OverrideStart, Reconciliation};
 use crate::replica::{Milestone, ReplicaMessage};
 use crate::{CellId, ConnectionId, Group, Map, ServerEntry, ServerId};
 
@@ -71,6 +71,10 @@ pub enum PeerMessage {
     /// To a server of a new cell: a program from before 0.5 keeps the format from being raised. It
     /// goes only to a server whose handshake shows 0.5 or later.
     EarlierReleaseRuns,
+    /// The sender's last start with the override. The receiver saves it, and answers. From 0.5.
+    TellOverrideStart(OverrideStart),
+    /// The receiver's last such start, as far as the sender knows. From 0.5.
+    KnownOverrideStart(OverrideStart),
 }
 
 impl PeerMessage {

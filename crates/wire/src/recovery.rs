@@ -157,6 +157,15 @@ pub enum RecoveryMessage {
     Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
 }
 
+/// One start of a server with `--trust-own-disk`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OverrideStart {
+    /// One more than that of the last that its folder knew.
+    pub count: u64,
+    /// Drawn at random.
+    pub name: u64,
+}
+
 /// What a cell that was overridden tells the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Override {

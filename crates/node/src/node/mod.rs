@@ -9,6 +9,7 @@ mod countersigning;
 mod milestones;
 mod mirroring;
 mod old_routers;
+mod override_starts;
 mod peers;
 mod relaying;
 mod requests;
@@ -34,6 +35,7 @@ use rand::{Rng, SeedableRng};
 use self::countersigning::Countersigning;
 use self::milestones::Milestones;
 use self::mirroring::Holders;
+use self::override_starts::OverrideStarts;
 use self::vouching::UnansweredCalls;
 use crate::duplicates::Duplicates;
 use crate::fence::Fence;
@@ -67,6 +69,7 @@ pub struct Node {
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
     milestones: Milestones,
+    override_starts: OverrideStarts,
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
@@ -89,6 +92,10 @@ impl Node {
         config.seed = random.random();
         let roll_call = RollCall::new(config.trust_own_disk);
         let milestones = Milestones::new(storage.load_milestones());
+        let mut override_starts = OverrideStarts::load(&*storage);
+        if config.trust_own_disk {
+            override_starts.begin(now, config.server.id, membership.incarnation(), &mut *storage);
+        }
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         let mut node = Self {
@@ -104,6 +111,7 @@ impl Node {
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
             milestones,
+            override_starts,
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
@@ -153,6 +161,7 @@ impl Node {
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
             self.exchange_milestones(now);
+            self.tell_override_start(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);

@@ -90,6 +90,8 @@ impl Node {
     fn handle_member(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
         match message {
+            PeerMessage::Cell { .. } | PeerMessage::CoordinatorReplica(_)
+                if self.override_starts.awaits_witnesses(now) => {}
             PeerMessage::Cell { cell, message } => {
                 self.handle_cell_message(now, from, cell, message)
             }
@@ -134,6 +136,7 @@ impl Node {
                 self.compare_maps(&server, map_version);
                 self.note_greeting(now, sender, map_version);
                 self.send_owed_milestones(sender);
+                self.remind_of_override_start(from);
                 // Earlier formats have no better answer, though this may have been sent long ago.
                 if !self.uses(FormatVersion::is_at_least_0_5) {
                     self.note_map_version(now, from, map_version, None);
@@ -177,6 +180,8 @@ impl Node {
                 self.membership.identity.note_earlier_release();
                 self.replicas.update_bootstrap(&self.membership);
             }
+            PeerMessage::TellOverrideStart(start) => self.witness_override_start(from, start),
+            PeerMessage::KnownOverrideStart(start) => self.handle_known_override_start(from, start),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),

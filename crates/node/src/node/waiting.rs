@@ -50,6 +50,11 @@ impl Node {
                 "--trust-own-disk is ignored, since this folder is from before its cell's last \
                  override: to use it even so, first start once without it",
             )
+        } else if self.override_starts.is_refused && !self.is_ready(now) {
+            Some(
+                "--trust-own-disk is ignored, since this folder is from before it was last given: \
+                 to use it even so, first start once without it",
+            )
         } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
             Some("the override waits for the upgrade to end: upgrade and start every server")
         } else {

@@ -308,6 +308,14 @@ impl Replicas {
         replica
     }
 
+    /// Does without the operator's override, wherever it hasn't acted yet.
+    pub fn withdraw_override(&mut self) {
+        self.overridden.clear();
+        for group in self.seated_groups().into_iter().flatten() {
+            self.seated_replica(group).into_iter().for_each(Replica::withdraw_override);
+        }
+    }
+
     /// Tells the storage which disks have caught up, before their replicas acknowledge anything.
     pub fn note_caught_up(&mut self) {
         let caught_up = {
