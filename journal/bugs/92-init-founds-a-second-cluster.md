@@ -9,15 +9,16 @@ The others return with a saved key on their sound disks, and a new gateway reads
 
 **Fix.** The first cluster's servers call the three hosts as soon as they are back, and were refused without a trace. A server now remembers
 such callers for 10 s (`crates/server/src/rivals.rs`). If two of them aren't in its map, or they are most of those that are, it refuses every new
-router that names no cluster id, and says why. The shipped `gateway.toml` now has `cluster-id`, which rules the bug out altogether.
+router that names no cluster id, and says why. A router that had already joined without an id keeps an idle connection to each host. The host hangs up and refuses its next call,
+and the router then fails every read and write (`crates/client/src/contests.rs`). The shipped `gateway.toml` now has `cluster-id`, which rules the bug out altogether.
 
-**Test.** `founding::a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it`. The case is `init_founds_a_second_cluster`. For what
+**Test.** `founding::a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it`, and `a_gateway_that_had_joined_the_second_stops_…`. The case is `init_founds_a_second_cluster`. For what
 is open: `founding::a_new_gateway_refuses_a_second_cluster_while_the_first_is_down`, which is expected to fail.
 
-**Cost.** While two leftover servers of an abandoned cluster of the same name call a host, `init` and gateways without `--cluster-id` are refused there.
-Stopping those servers ends that. The shipped `gateway.toml` needs the id that `init` printed.
+**Cost.** While two leftover servers of an abandoned cluster of the same name call a host, `init` and gateways without `--cluster-id` are refused there, and running ones stop, even if theirs is the right cluster.
+Stopping those servers ends that within about 10 s. Each router without an id has three more connections, which it renews every 30 s. The shipped `gateway.toml` needs the id that `init` printed.
 
-**What is left.** A gateway without `--cluster-id` that starts before the hosts have had those calls serves the second cluster, and stays with it.
+**What is left.** A gateway without `--cluster-id` that starts before the hosts have had those calls serves the second cluster until they have, and a moment longer: a round trip, or up to 30 s if a host had vanished without closing its connection.
 No rule can prevent that. Take two runs: a first founding, and this one. Until a server of the first cluster is heard, `init`, the three hosts and
 the gateway have the same options, the same empty disks and the same messages in both. They must serve in the first, so they serve in the second.
 Only an input that differs can help, and that is the id. Requiring it would stop every command line that starts a gateway today.
@@ -25,5 +26,4 @@ Only an input that differs can help, and that is the id. Requiring it would stop
 **Review.** A review found that a router which was refused so went on to its next seed. If that was a leftover server, the rule steered it to the
 wrong cluster. It now gives up at such a refusal, and a gateway begins again with its first seed (`new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few`).
 So a seed of the right cluster no longer helps if a contested one answers first. A seed of the wrong one that answers first is still believed.
-A second review agrees with the proof, which reaches up to the first call. After it, a gateway that had already joined goes on, though the hosts now know of a rival. They could refuse it too,
-but then two leftover servers of an abandoned cluster would stop every running gateway that has no `--cluster-id`. That is not built.
+A second review agrees with the proof, which reaches up to the first call. It found that a gateway which had already joined went on after that, which led to the idle connections.

@@ -90,6 +90,16 @@ impl Dialer {
         }
         Ok(connected?.0)
     }
+
+    /// Calls a peer port as a new router would. Whoever answers may be of another cluster.
+    pub async fn dial_without_id(
+        &self,
+        server: &ServerEntry,
+    ) -> Result<Connection, huddle_net::Error> {
+        let hello =
+            Hello { cluster: Some(self.cluster.to_string()), ..Hello::from_router(Port::Peer) };
+        Ok(huddle_net::connect(&server.peer_address, &self.security, &hello).await?.0)
+    }
 }
 
 async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), String> {

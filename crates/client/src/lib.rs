@@ -4,6 +4,7 @@ mod admin;
 mod admin_connections;
 mod commands;
 mod connections;
+mod contests;
 mod crowded;
 mod dialer;
 mod driver;
@@ -53,6 +54,7 @@ pub use unsaved::Unsaved;
 
 use admin::MoveCounts;
 use admin_connections::AdminConnections;
+use contests::Contests;
 use dialer::Dialer;
 use driver::{Call, Caller, Patience, Task};
 
@@ -76,6 +78,7 @@ struct Inner {
     admin: Arc<AdminConnections>,
     moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
+    contests: Arc<Contests>,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
 }
@@ -94,8 +97,13 @@ impl Client {
 
         let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
         let (task, settled) = Task::spawn(router, &admin.dialer);
+        let mut contests = Contests::default();
+        if options.cluster_id.is_none() {
+            contests.watch(&admin.dialer, &task.common);
+        }
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
+        let contests = Arc::new(contests);
+        let inner = Arc::new(Inner { task, admin, moves, deadline, contests, _first: None });
         Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
@@ -108,11 +116,12 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
+        let Inner { task, admin, moves, deadline, contests, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
-        let inner = Inner { task, admin, moves, deadline: *deadline, _first: Some(first) };
+        let (deadline, contests) = (*deadline, contests.clone());
+        let inner = Inner { task, admin, moves, deadline, contests, _first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 
@@ -245,6 +254,7 @@ impl Client {
     }
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
+        self.inner.contests.check()?;
         let (caller, result) = oneshot::channel();
         self.inner
             .task

@@ -31,6 +31,11 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How the refusal begins when two clusters claim a server, and a router hasn't said which it means.
 pub const CONTESTED: &str = "two clusters claim this server";
 
+/// How that refusal goes on, in a server of the cluster `id`.
+pub fn contested_in(id: ClusterId) -> String {
+    format!("{CONTESTED}: its folder belongs to {id}")
+}
+
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.
 const FIRST_WITH_RANGE: FormatVersion = FormatVersion(5);

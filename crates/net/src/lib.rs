@@ -32,7 +32,9 @@ mod strangers;
 mod tcp_state;
 
 pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
-pub use hello::{CONTESTED, Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
+pub use hello::{
+    CONTESTED, Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect, contested_in,
+};
 pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
 pub use password::{Password, read_password};

@@ -124,13 +124,16 @@ pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listen
         let (call, server) = (listener.accept().await, server.clone());
         let me = accept_config.welcome(&server);
         let (rivals, screener, welcome) = (rivals.clone(), server.clone(), me.clone());
+        let contested = rivals.borrow().contested.clone();
         let screen = move |hello: &Hello| {
             screener.borrow_mut().note_call(hello);
             let Some(map) = screener.borrow().node.map().cloned() else { return Ok(()) };
             rivals.borrow_mut().screen(clock::now(), hello, &welcome, &map)
         };
         handshakes.begin(call, me, screen, async move |connection, hello| {
-            event_loop::serve_peer(server, connection, hello).await;
+            let is_unsure = hello.caller == Caller::Router && hello.cluster_id.is_none();
+            let hang_up = is_unsure.then(|| contested.notified());
+            event_loop::serve_peer(server, connection, hello, hang_up).await;
         });
     }
 }

@@ -90,9 +90,9 @@ fn emptied_first_hosts_give_errors_and_never_an_empty_store() {
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
 }
 
-/// Founds a second cluster on the first three hosts, while the rest of the first is down. Then says
-/// whether a new gateway takes it for the only one, after the rest has come back or not.
-fn is_a_second_cluster_served(rest_returns: bool) -> bool {
+/// Founds a second cluster on the first three hosts, while the rest of the first is down. Returns its
+/// id too. The gateway is down, and has those hosts as seeds.
+fn found_a_second_cluster() -> (TestCluster, String) {
     let mut cluster = TestCluster::start(3);
     (0..3).for_each(|_| _ = cluster.add_server().unwrap());
     cluster.wait_ready().unwrap();
@@ -104,10 +104,19 @@ fn is_a_second_cluster_served(rest_returns: bool) -> bool {
         cluster.manifest.servers[..3].iter().map(|it| it.peer_address.clone()).collect();
     let init = format!("init --json --listen-for 0 --timeout 120 --seeds {}", hosts[0]);
     let second = founded(huddle(&init))["cluster_id"].as_str().unwrap().to_owned();
+    let command = &mut cluster.manifest.gateways[0].command;
+    let seeds = command.iter().position(|word| word == "--seeds").unwrap() + 1;
+    command[seeds] = hosts.join(",");
+    (cluster, second)
+}
+
+/// Whether a new gateway takes it for the only one, after the rest has come back or not.
+fn is_a_second_cluster_served(rest_returns: bool) -> bool {
+    let (mut cluster, second) = found_a_second_cluster();
     if rest_returns {
         (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        for host in &hosts {
+        for host in cluster.manifest.servers[..3].iter().map(|it| &it.peer_address) {
             let hello = Hello::from_router(Port::Peer);
             let call = || runtime.block_on(huddle_net::connect(host, &Security::Plain, &hello));
             wait_until("it refuses new routers", || matches!(call(), Err(Error::Refused(_))));
@@ -116,9 +125,6 @@ fn is_a_second_cluster_served(rest_returns: bool) -> bool {
     let log = cluster.log_path(GATEWAY);
     let (has_reached, has_refused) = (format!("cluster_id={second}"), "two clusters claim");
     let has_logged = |text: &str| fs::read_to_string(&log).unwrap().contains(text);
-    let command = &mut cluster.manifest.gateways[0].command;
-    let seeds = command.iter().position(|word| word == "--seeds").unwrap() + 1;
-    command[seeds] = hosts.join(",");
     cluster.restart(GATEWAY).unwrap();
     wait_until("it decides", || has_logged(&has_reached) || has_logged(has_refused));
     if has_logged(&has_reached) {
@@ -135,6 +141,30 @@ fn is_a_second_cluster_served(rest_returns: bool) -> bool {
 #[test]
 fn a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it() {
     assert!(!is_a_second_cluster_served(true));
+}
+
+#[test]
+fn a_gateway_that_had_joined_the_second_stops_while_the_first_calls_unless_it_has_its_id() {
+    let (mut cluster, second) = found_a_second_cluster();
+    let get = |cluster: &TestCluster| {
+        let client = redis::Client::open(format!("redis://{}", cluster.address()))?;
+        client.get_connection()?.get::<_, Option<String>>("k")
+    };
+    let is_refused =
+        |it: &TestCluster| get(it).is_err_and(|it| it.to_string().contains("two clusters"));
+    cluster.restart(GATEWAY).unwrap();
+    wait_until("it serves the second", || get(&cluster).is_ok());
+    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    wait_until("it stops", || is_refused(&cluster));
+
+    (3..6).for_each(|id| cluster.kill(Process::Server(id)));
+    wait_until("it goes on", || get(&cluster).is_ok());
+
+    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    wait_until("it stops again", || is_refused(&cluster));
+    cluster.manifest.gateways[0].command.push(format!("--cluster-id={second}"));
+    cluster.restart(GATEWAY).unwrap();
+    wait_until("it serves the one that it was given", || get(&cluster).is_ok());
 }
 
 #[test]

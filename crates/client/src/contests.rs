@@ -1,0 +1,80 @@
+//! Stops a client that was given no cluster id, while two clusters claim the coordinator's hosts.
+//!
+//! It may have found the wrong one, such as a second that `huddle init` founded on emptied machines.
+//! The hosts learn of that only when the first cluster's servers return. So the client keeps an idle
+//! connection to each, which names no id. A host that is contested hangs up, and refuses the next call.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use huddle_router::Common;
+use huddle_wire::control::Notice;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::Error;
+use crate::dialer::Dialer;
+
+/// How long it waits after a call that failed. Guessed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long it waits after a connection has ended. Guessed: just so that it never spins.
+const RECALL_DELAY: Duration = Duration::from_millis(10);
+/// How often it calls anew even so: the seat may have moved, or the machine have gone without a
+/// word. Guessed.
+const CONNECTION_SPAN: Duration = Duration::from_secs(30);
+
+/// The watch ends when this is dropped.
+#[derive(Default)]
+pub(crate) struct Contests {
+    /// What the holder of each of the coordinator's seats said last.
+    is_contested: Arc<[AtomicBool; 3]>,
+    watches: JoinSet<()>,
+}
+
+impl Contests {
+    pub fn watch(&mut self, dialer: &Dialer, common: &Arc<Common>) {
+        for seat in 0..3 {
+            self.watches.spawn(watch(
+                seat,
+                dialer.clone(),
+                common.clone(),
+                self.is_contested.clone(),
+            ));
+        }
+    }
+
+    pub fn check(&self) -> Result<(), Error> {
+        if self.is_contested.iter().any(|it| it.load(Ordering::Relaxed)) {
+            let reason = "two clusters claim these servers, and no cluster id was given";
+            return Err(Error::Unavailable(reason.into()));
+        }
+        Ok(())
+    }
+}
+
+async fn watch(seat: usize, dialer: Dialer, common: Arc<Common>, all: Arc<[AtomicBool; 3]>) {
+    let refusal = huddle_net::contested_in(dialer.cluster_id);
+    loop {
+        let map = common.map();
+        let Some(host) = map.server(map.coordinator.servers[seat]) else {
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        };
+        match dialer.dial_without_id(host).await {
+            Ok(mut connection) => {
+                all[seat].store(false, Ordering::Relaxed);
+                _ = timeout(CONNECTION_SPAN, connection.reader.receive::<Notice>()).await;
+                sleep(RECALL_DELAY).await;
+            }
+            Err(error) => {
+                // A server of another cluster may be contested too, and by this very one.
+                if error.to_string().contains(&refusal) && !all[seat].swap(true, Ordering::Relaxed)
+                {
+                    tracing::warn!(address = host.peer_address, %error, "serving nothing");
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
