@@ -31,12 +31,17 @@ fn one_pair_of_backups_can_be_restored_with_the_override_again_and_again() {
         matches!(it, crate::harness::Packet::Peer { from: ServerId(3), message: Heartbeat(_), .. })
     });
     let backups = [(); 3].map(|()| [0, 1].map(|server| back_up(&shop, server)));
-    for backups in backups {
+    for (round, backups) in backups.into_iter().enumerate() {
         (0..2).for_each(|server| shop.kill(server));
         for (server, backup) in (0..).zip(backups) {
             shop.servers[server as usize].folder.replace(backup);
             shop.servers[server as usize].trusts_own_disk = server == 0;
             shop.start(server);
+        }
+        // The spare knows of the earlier starts with the option, so it must be given anew.
+        if round > 0 {
+            shop.run(seconds(2));
+            restart(&mut shop, [0, 1]);
         }
         shop.servers[0].trusts_own_disk = false;
         assert_both_groups_lead(&mut shop);
