@@ -127,4 +127,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [119](119-dropped-sibling-leaves-doubts.md) | A sibling that is dropped after an unknown write blocks its keys for good | fixed |
 | [120](120-large-results-cut-off-a-gateway.md) | Many writes that yield a large item end as `UNKNOWN`, with no fault | fixed |
 | [121](121-former-holder-taken-for-a-spare.md) | A former holder is given a seat in another cell, and answers as if it had no disk | fixed |
+| [122](122-kept-disk-is-not-trusted.md) | The override doesn't use a kept disk once a second seat of its cell has moved | fixed |
 | [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |
