@@ -46,7 +46,7 @@ A checkpoint of 50,000 small values takes a second, most of it in its sync, sinc
 Both scenarios have since passed on a disk and in memory, also at a load average of 290 on 32 cores. `huge_writes` failed twice on the disk, when every server's syncs took up to 15 and 27 s.
 Those elections are why a leader now stays while both followers' checkpoints stall too.
 
-**What is left.** `huge_writes_and_faults` failed in two of five runs on one disk, which its six servers shared with other work. The flood alone writes 600 MB/s there.
+**What is left.** `huge_writes_and_faults` failed in two of six runs on one disk, which its six servers shared with other work. The flood alone writes 600 MB/s there.
 In both, every server's syncs rose to between 3 and 13 s, and the server that was copying the table was ready after 67 s, where 60 s are allowed. With syncs of under a second it takes 5 to 20 s.
 The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. Charging a write for its keys might. We haven't tried that.
 
