@@ -62,6 +62,19 @@ fn the_servers_of_a_drained_cell_can_be_switched_off_though_they_hosted_the_coor
     shop.order(Order::SetMoveBudget(70_000)).unwrap();
 }
 
+// Expected to fail: bug 124.
+#[test]
+#[should_panic(expected = "one cell has two of the coordinator's hosts")]
+fn a_drain_moves_the_coordinators_seats_to_different_cells() {
+    let mut shop = Shop::open(12, 12);
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(0)));
+
+    let map = shop.map();
+    let [a, b, c] = map.coordinator.servers.map(|host| map.cell_of(host));
+    assert!(a != b && b != c && a != c, "one cell has two of the coordinator's hosts");
+}
+
 #[test]
 fn a_drain_fills_cells_by_their_room() {
     let capacity_bytes = 1 << 20;
