@@ -1,14 +1,14 @@
 # 124. A drain puts two of the coordinator's hosts into one cell
 
-**Open.**
+**Fixed.**
 
 **How it showed.** In the audit's `lost_while_draining`, the hosts were in three cells. A drain moved one seat into a cell that had one already. When that cell was lost,
 so was the coordinator, and the write-off needed a rebuild first. No answer was wrong. 0.4 chooses in the same way.
 
 **Cause.** Among servers of equally good domains, the one with the lowest id took the seat.
 
-**Fix.** Not in yet. Among those, one whose cell has no other host should come first (`coordinator/src/seat_assignment.rs`).
+**Fix.** Among those, one whose cell has no other host comes first (`coordinator/src/seat_assignment.rs`).
 
-**Test.** `a_drain_moves_the_coordinators_seats_to_different_cells`, in `crates/node/tests/cluster/drains.rs`, is expected to fail.
+**Test.** `a_drain_moves_the_coordinators_seats_to_different_cells`, in `crates/node/tests/cluster/drains.rs`.
 
 **Cost.** None.

@@ -129,5 +129,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [121](121-former-holder-taken-for-a-spare.md) | A former holder is given a seat in another cell, and answers as if it had no disk | fixed |
 | [122](122-kept-disk-is-not-trusted.md) | The override doesn't use a kept disk once a second seat of its cell has moved | fixed |
 | [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |
-| [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | **open** |
+| [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | fixed |
 | [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **open** |

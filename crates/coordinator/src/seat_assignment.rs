@@ -190,11 +190,18 @@ impl<'a> SeatAssigner<'a> {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
         };
+        // Or the loss of one cell would take the coordinator with it.
+        let cell_conflicts = |candidate: &&ServerEntry| {
+            let cell = self.map.cell_of(candidate.id);
+            others().filter(|&other| cell.is_some() && self.map.cell_of(other) == cell).count()
+        };
         // A cell's seat goes to a spare, which at worst was once replaced. The coordinator's may go
         // to a server that is being drained, and so is about to be switched off.
         let best = candidates.iter().min_by_key(|it| match group {
-            Group::Cell(_) => (domain_conflicts(it), self.shutdown_risk(it.id).into()),
-            Group::Coordinator => (self.shutdown_risk(it.id).into(), domain_conflicts(it)),
+            Group::Cell(_) => (domain_conflicts(it), self.shutdown_risk(it.id).into(), 0),
+            Group::Coordinator => {
+                (self.shutdown_risk(it.id).into(), domain_conflicts(it), cell_conflicts(it))
+            }
         });
         let shortage = || self.explain("there is no spare server".to_owned(), Some(group));
         best.map(|server| server.id).ok_or_else(shortage)

@@ -62,9 +62,7 @@ fn the_servers_of_a_drained_cell_can_be_switched_off_though_they_hosted_the_coor
     shop.order(Order::SetMoveBudget(70_000)).unwrap();
 }
 
-// Expected to fail: bug 124.
 #[test]
-#[should_panic(expected = "one cell has two of the coordinator's hosts")]
 fn a_drain_moves_the_coordinators_seats_to_different_cells() {
     let mut shop = Shop::open(12, 12);
     shop.order(Order::DrainCell(CellId(0))).unwrap();
