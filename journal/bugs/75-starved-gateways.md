@@ -1,6 +1,6 @@
 # 75. 240 gateways that once ran short of CPU never answer again
 
-**Fixed.**
+**Fixed in part.**
 
 **How it showed.** With 300 servers on eight cores, cut to three for 25 s before the sets had gathered, no query was answered for a minute afterwards.
 
@@ -22,9 +22,12 @@ With no load at all, the roll call made 300 servers use 3.4 cores, where 0.4 use
 - From nine cells on, a leader asks few more cells than it needs for a pass, then those that haven't answered, ever more seldom (`crates/node/src/wide_calls.rs`). Followers ask their peers first.
   Without a pass, a server asks widely only once some cell serves. The calls that a leader gets share a check. What counts as a pass is unchanged.
 
-The case now answers 460 to 500 queries a second from about 25 s after the cores are back. Idle, the servers use 2.0 cores.
+With that the case passed, and answered 460 to 500 queries a second from about 25 s after the cores were back. Idle, the servers used 2.0 cores.
 
-**Test.** `crates/router/tests/scenarios/crowds.rs`, and `a_server_of_a_large_cluster_makes_few_calls_however_few_are_answered`. The case is `starved_gateways_never_recover`.
+**What is left.** Together with the later fixes of bugs 29 and 98, the case failed again, with 36 queries a second. That isn't traced. Up to three cells now countersign each read, which adds to every visit.
+The audit's `thousand` wasn't ready after 100 s on eight cores, which it filled: most cells had leaders, and almost no server a pass.
+
+**Test.** `crates/router/tests/scenarios/crowds.rs`, and `a_server_of_a_large_cluster_makes_few_calls_however_few_are_answered`. The case, `starved_gateways_never_recover`, is still expected to fail, at least now and then.
 
 **Cost.** No format changes. In a crowd, an operation that meets an election may wait 0.3 s longer, and quiet routers keep no copies. A router that starts with its cluster needs about 15 s more to find all leaders.
 A cluster counts as starved for 10 to 26 s after the last sign of it, and so does one with most of its cells down or over 250 ms away. Meanwhile queries may be refused, and a leader that only routers can't reach stays.

@@ -10,7 +10,7 @@ Their servers were a few per cent busy, and a fixed read limit makes nothing lou
 **Fix.** The noise now reads both sets together in 75% of its queries, and readers without copies keep the servers busy. That is loud from 7%.
 The demand for copies, the writers and the faults are unchanged. The program is too.
 
-Both passed, with 40 and 19 copies. But that machine was full of other work, and the cells were only just 7% busy. They haven't run on an idle one.
+Both passed, with 40 and 19 copies. But that machine was full of other work, and the cells were only just 7% busy. Both passed once more on four reserved cores, with 42 and 46 copies, and cells 8% and 10% busy. That is still close to the 7%.
 
 **Test.** The two scenarios. They stay expected to fail now and then, in [the list of cases](../../checks/faults/bugs.txt): a machine that gives their servers less than one core in all can still fail them. They then say how busy the cells were.
 

@@ -12,6 +12,7 @@ One that waits little, and gets three times its share of a core, offers to lead,
 Where all are short of CPU, nobody offers. A server that has handed over makes no offer for 30 s, which doubles while that keeps happening.
 
 With those eight loops, and followers on cores of their own, another server led after about 2 s. With the whole scenario on eight cores, all three waited alike, and the leader stayed.
+The scenario itself then passed once on eight cores, though its longest write took 2.0 s.
 
 **Test.** `a_starved_leader_hands_over_within_two_seconds`, and two tests against needless changes beside it, in `crates/node/tests/cluster/starving.rs`.
 

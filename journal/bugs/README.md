@@ -80,7 +80,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [72](72-a-cell-that-no-gateway-can-reach.md) | `add-cell` gives keys to servers that no gateway can reach | fixed |
 | [73](73-pipelined-commands-fail-together.md) | Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal | fixed |
 | [74](74-leader-loses-packets.md) | A leader that loses large packets stops writes for up to 3.5 s | **fixed in part** |
-| [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | fixed |
+| [75](75-starved-gateways.md) | 240 gateways that once ran short of CPU never answer again | **fixed in part** |
 | [76](76-a-returned-spare-is-passed-over.md) | Two replicas share a rack beside a spare in the right one | fixed |
 | [77](77-surge-share.md) | A simulated surge is answered at 62 to 80% of capacity | fixed |
 | [78](78-loud-set-uncopied.md) | Two audit scenarios find a loud set uncopied | **fixed in part** |
