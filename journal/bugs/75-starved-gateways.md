@@ -24,7 +24,7 @@ With no load at all, the roll call made 300 servers use 3.4 cores, where 0.4 use
 
 With that the case passed, and answered 460 to 500 queries a second from about 25 s after the cores were back. Idle, the servers used 2.0 cores.
 
-**What is left.** Together with the later fixes of bugs 29 and 98, the case failed again, with 36 queries a second. That isn't traced. Up to three cells now countersign each read, which adds to every visit.
+**What is left.** Together with the later fixes of bugs 29 and 98, the case failed once, with 36 queries a second, and passed once, with 6 to 7 cores in use and a median of 0.4 s in its last second. The failure isn't traced. Up to three cells now countersign each read, which adds to every visit.
 The audit's `thousand` wasn't ready after 100 s on eight cores, which it filled: most cells had leaders, and almost no server a pass.
 
 **Test.** `crates/router/tests/scenarios/crowds.rs`, and `a_server_of_a_large_cluster_makes_few_calls_however_few_are_answered`. The case, `starved_gateways_never_recover`, is still expected to fail, at least now and then.
