@@ -248,31 +248,58 @@ impl Map {
     }
 
     /// Whether this map was rebuilt without a write-off or an override that every cell of `earlier`
-    /// had taken up, and still has one of those cells. It was then rebuilt by servers that the others
-    /// had given up, and can have done nothing that needs every cell.
+    /// had taken up, or without a cell that was added after one, and still has one of those cells. It
+    /// was then rebuilt by servers that the others had given up, and can have done nothing that needs
+    /// every cell.
     pub fn has_strayed_from(&self, earlier: &Self) -> bool {
-        let (own, known) = (&self.losses, &earlier.losses);
         if !self.is_rebuilt()
             || self.version <= earlier.version
             || !self.format_version.max(earlier.format_version).is_at_least_0_5()
-            || own.cells.starts_with(&known.cells)
         {
             return false;
         }
+        let is_shared =
+            |(cell, entry): (CellId, &CellEntry)| !entry.is_being_added() && self.has(cell, entry);
+        (self.lacks_a_loss(earlier) || self.lacks_a_later_cell(earlier))
+            && earlier.live_cells().any(is_shared)
+    }
+
+    fn lacks_a_loss(&self, earlier: &Self) -> bool {
+        let (own, known) = (&self.losses, &earlier.losses);
         // At the first step, the lost cell may have come back and served ever since.
         let was_taken_up =
             known.step != Some(RecoveryStep::Stop) || known.handover_count > own.handover_count;
-        let lacks_one = known.written_off().any(|cell| self.seats(Group::Cell(cell)).is_some())
-            || self
-                .live_cells()
-                .any(|(cell, _)| known.override_count(cell) > own.override_count(cell));
-        let is_shared = |(cell, entry): (CellId, &CellEntry)| {
-            let seats = self.seats(Group::Cell(cell));
-            !entry.is_being_added()
-                && seats
-                    .is_some_and(|it| it.servers.iter().any(|id| entry.seats.servers.contains(id)))
+        let lacks_one = || {
+            known.written_off().any(|cell| self.seats(Group::Cell(cell)).is_some())
+                || self
+                    .live_cells()
+                    .any(|(cell, _)| known.override_count(cell) > own.override_count(cell))
         };
-        was_taken_up && lacks_one && earlier.live_cells().any(is_shared)
+        !own.cells.starts_with(&known.cells) && was_taken_up && lacks_one()
+    }
+
+    /// A stray rebuild may have begun again from one server's map, while the others went on.
+    fn lacks_a_later_cell(&self, earlier: &Self) -> bool {
+        let (own, known) = (&self.losses, &earlier.losses);
+        let is_missing = |(cell, entry): (CellId, &CellEntry)| {
+            !entry.is_being_added()
+                && self.cell(cell).is_none_or(CellEntry::is_being_added)
+                && !self.has(cell, entry)
+        };
+        // Otherwise a cell can be active before every rebuild would know it.
+        let is_sure =
+            earlier.format_version.is_at_least_0_5() && known.step != Some(RecoveryStep::Stop);
+        is_sure
+            && !own.cells.is_empty()
+            && known.cells.starts_with(&own.cells)
+            && (earlier.live_cells().any(is_missing)
+                || known.written_off().any(|cell| self.cell(cell).is_none()))
+    }
+
+    /// Whether it has `cell`, on one of the servers that `entry` gives it.
+    fn has(&self, cell: CellId, entry: &CellEntry) -> bool {
+        let seats = self.seats(Group::Cell(cell));
+        seats.is_some_and(|it| it.servers.iter().any(|id| entry.seats.servers.contains(id)))
     }
 
     /// How many other cells must countersign a cell's answers. So this many can be frozen and

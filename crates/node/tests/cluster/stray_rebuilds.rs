@@ -122,3 +122,25 @@ fn a_stray_rebuild_brings_back_no_history_that_an_override_has_left_behind() {
     let map = shop.node(0).map().unwrap();
     assert!(map.is_rebuilt() && map.losses.override_count(CellId(1)) > 0);
 }
+
+#[test]
+fn nor_does_one_that_has_heard_of_the_write_off_forget_a_cell_that_was_added_later() {
+    let mut shop = Shop::open(12, 9);
+    rebuild_astray(&mut shop, 6);
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    wait_for_recovery(&mut shop);
+    shop.run(seconds(1));
+    // The cut shifts, so the rebuild begins again from the map of server 5.
+    cut_off(&mut shop, 5..9);
+    shop.wait_until("it has begun again", |it| it.node(6).map().unwrap().losses.serial() > 0);
+    shop.run(seconds(2));
+    tell_first_hosts(&mut shop, Order::AddCell);
+    shop.wait_until("it has slots", |it| {
+        it.node(0).map().is_some_and(|map| map.homes.runs().any(|(_, home)| home == CellId(3)))
+    });
+    end_the_cut(&mut shop);
+    assert!(shop.nodes().all(|(_, it)| it.map().unwrap().cells.len() == 4), "a cell is forgotten");
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
