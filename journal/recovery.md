@@ -56,6 +56,7 @@ minute, and no drain that was under way can be cancelled.
 A rebuild on servers that the others had given up has *strayed*: its map has the higher version, and lacks that write-off or override. The others refuse it, and send their own. The rebuild
 then begins again from that, and keeps only its hosts and its own write-offs. It can have done nothing else that matters, since that needs every cell.
 The map that it began from may be stale by the time that the cut ends. So the others also refuse one that lacks a cell which they have added since a loss.
+And if a cell has got further in a recovery than any rebuilt map says, the coordinator begins a new one, since no cell takes a step twice.
 
 Any one cell may be all that is left, so whatever must not be forgotten is first *spread*: two servers of every cell sync the map that has it.
 An added cell holds nothing until then, and a capacity or budget is answered with `PENDING`. A rebuild needs a cell with a leader, whose servers have

@@ -17,3 +17,7 @@ If the rebuilt side has written off *all* the other's cells, its map stands, as 
 
 **Cost.** The coordinator stays on the servers of the stray rebuild, and moves pause for a minute. Gateways that took the stray map fail on some keys until it has begun again, or, if its hosts have stopped, until they are restarted.
 No new message. While the format is below 7 on both sides, a write-off must still be given again.
+
+**Review.** A review found two holes, both mended. One server showed the stray rebuild its map, and the cut went on. A cell that was added afterwards was forgotten when the cut ended, with its items (`nor_does_one_that_has_heard_…`).
+And if that map was from the middle of the recovery, which the cells then finished, the coordinator waited for their steps for ever (`a_recovery_ends_though_…`). It now begins a new recovery, which pauses moves for 10 s more.
+By reading, a limit that is changed after the rebuild has begun again, and before the cut ends, goes back to its earlier value. Give that order again.

@@ -11,8 +11,9 @@
 
 use std::collections::BTreeMap;
 
+use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{Losses, Override, PASS_WAIT, Reconciliation, RecoveryStep};
-use huddle_wire::{CellId, Time, stretched};
+use huddle_wire::{CellId, Map, Time, stretched};
 
 use crate::bids::Bids;
 use crate::homes;
@@ -96,14 +97,16 @@ impl Overrides {
             && (self.are_homes_settled || reported() == Some(homes::SLOT_COUNT));
     }
 
-    /// Begins a recovery if a mark has none, or if a cell has begun one that a rebuild forgot.
-    /// Call it first in a cycle.
+    /// Begins a recovery if a mark has none, or if a cell has begun one that a rebuild forgot, or
+    /// got further in one than it knows. Call it first in a cycle.
     pub fn begin_recovery(&mut self, draft: &mut Draft<'_>, bids: &Bids) {
         let serial = draft.map.losses.serial();
         let is_unserved = |mark: &Mark| mark.serial.is_none_or(|it| it > serial);
         let reported = bids.reports().filter_map(|report| Some(report.recovery?.serial)).max();
         let latest = reported.filter(|_| draft.map.is_rebuilt()).unwrap_or(0).max(serial);
-        let is_needed = latest > serial || self.marks.values().any(is_unserved);
+        let is_needed = latest > serial
+            || self.marks.values().any(is_unserved)
+            || bids.reports().any(|report| is_ahead_of_rebuild(&draft.map, report));
         if !is_needed || !draft.map.format_version.is_at_least_0_5() {
             return;
         }
@@ -118,5 +121,16 @@ impl Overrides {
             mark.serial = Some(losses.serial());
         }
         draft.to_mut().map_mut().losses = losses;
+    }
+}
+
+/// Whether a cell has taken steps of the recovery that a rebuilt map has yet to ask for, or has ended
+/// it. It would take none of them again.
+fn is_ahead_of_rebuild(map: &Map, report: &Report) -> bool {
+    let Some(step) = map.losses.step.filter(|_| map.is_rebuilt()) else { return false };
+    let has_started = map.live_cells().any(|(id, it)| id == report.cell && !it.is_being_added());
+    match report.recovery {
+        Some(progress) => progress.serial == map.losses.serial() && progress.finished > step,
+        None => has_started && step > RecoveryStep::Stop,
     }
 }

@@ -6,6 +6,7 @@ use huddle_router::Options;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
+use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::harness::Packet;
@@ -143,4 +144,24 @@ fn nor_does_one_that_has_heard_of_the_write_off_forget_a_cell_that_was_added_lat
     shop.restart_router(Options::default());
     shop.write(ITEMS);
     shop.read(ITEMS);
+}
+
+#[test]
+fn a_recovery_ends_though_the_rebuild_began_again_from_a_map_of_its_middle() {
+    for step in [RecoveryStep::Settle, RecoveryStep::Rebuild] {
+        let mut shop = Shop::open(9, 9);
+        rebuild_astray(&mut shop, 6);
+        tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+        shop.wait_until("it is at that step", |it| {
+            it.node(5).map().unwrap().losses.step >= Some(step)
+        });
+        cut_off(&mut shop, 5..9);
+        wait_for_recovery(&mut shop);
+        shop.run(seconds(20));
+        end_the_cut(&mut shop);
+        shop.wait_until("it is over again", |it| it.map().losses.step.is_none());
+        shop.restart_router(Options::default());
+        shop.write(ITEMS);
+        shop.read(ITEMS);
+    }
 }
