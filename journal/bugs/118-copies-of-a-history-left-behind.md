@@ -13,3 +13,5 @@ Nor does a mirror, which such a leader may reach a second before it gets the map
 **Test.** `copies::a_leader_that_an_override_has_left_behind_confirms_no_copy`, in `crates/router/tests/scenarios`, and `a_mirror_keeps_no_copies_from_a_history_that_its_map_has_given_up` in `node`.
 
 **Cost.** None.
+
+**Review.** A review read the fix, and had a gateway beside the old pair read during overrides on real processes. It found nothing.

@@ -15,3 +15,5 @@ While its log has a recovery that its map lacks, it drops all frames from such c
 **Test.** `crates/node/tests/cluster/left_behind_moves.rs`.
 
 **Cost.** Format 7 adds `MoveMessage::History`, two bytes in each frame of such a cell.
+
+**Review.** A review read the fix, and moved items throughout overrides on real processes, also while the old pair returned. No key was lost.

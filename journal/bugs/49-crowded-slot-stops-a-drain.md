@@ -25,3 +25,4 @@ If more keys came during the offer than the reserve has room for, and the target
 One run with 250,000 keys had a gap of 2.1 s, which wasn't traced. Deletes, copies of tables and the loss of either cell between parts lost no key in either design.
 A second review forced every handover into parts of one key, and ran 7,100 seeds of the fault simulation: ordinary ones, `--wide --repairs` and `--wide --write-offs`. In 3,800 of them each part waited for a repeated request.
 None broke a promise. With the borders taken out of `keeps_directory`, 3 of 300 did.
+A third review read the sweeps and the rebuild in parts, and reran both first cases. It found nothing.

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::recovery::PASS_SPAN;
 use huddle_wire::{CellId, ConnectionId, Group, ServerId, Time};
 
 use super::Node;
@@ -46,6 +47,8 @@ pub(super) struct Countersigning {
     timed: Option<(u64, Time)>,
     /// How long the one before took.
     last_wait: Duration,
+    /// When it last had no pass, and so asked nobody.
+    lacked_pass_at: Time,
     signers: Signers,
     /// Whether a peer was quicker than other cells.
     needs_peers: bool,
@@ -110,7 +113,19 @@ impl Node {
         }
     }
 
+    /// Whether it has long been unable to answer, though it has a pass. A peer that runs 0.4 renews
+    /// that for ever.
+    pub(super) fn lacks_countersigns(&self, now: Time) -> bool {
+        let state = &self.countersigning;
+        let is_wanted = self.cell().is_some_and(|it| it.countersigns().is_wanted());
+        is_wanted
+            && state.timed.is_some_and(|(_, at)| now - at.max(state.lacked_pass_at) > PASS_SPAN)
+    }
+
     pub(super) fn advance_countersigning(&mut self, now: Time) {
+        if !self.roll_call.has_pass(now) {
+            self.countersigning.lacked_pass_at = now;
+        }
         self.ask_for_countersign(now);
         self.release_outcomes();
         let Some(seat) = &self.replicas.seat else { return };

@@ -80,7 +80,12 @@ impl Node {
                  and write it off again"
             )
         });
+        let unsigned = self.lacks_countersigns(now).then_some(
+            "too few other cells confirm that its cell wasn't written off, so its answers wait: \
+             bring them back, or write them off",
+        );
         waits
+            .chain(unsigned.map(str::to_owned))
             .chain(uninvited)
             .chain(overridden.map(str::to_owned))
             .chain(kept)
