@@ -171,10 +171,12 @@ impl Client {
 
     /// Asks the coordinator's hosts, and the servers that aren't ready.
     async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
+        if !map.format_version.is_at_least_0_5() {
+            return waits_in_upgrade(map, answers);
+        }
         let may_wait = |status: &&ServerStatus| {
-            map.format_version.is_at_least_0_5()
-                && (map.coordinator.servers.contains(&status.id)
-                    || status.cell.as_ref().is_some_and(|cell| !cell.ready))
+            map.coordinator.servers.contains(&status.id)
+                || status.cell.as_ref().is_some_and(|cell| !cell.ready)
         };
         let mut asking = JoinSet::new();
         for server in answers.values().flatten().filter(may_wait).filter_map(|it| map.server(it.id))
@@ -345,4 +347,16 @@ fn unanswered(whom: &str, result: Result<Notice, Unanswered>) -> Error {
 /// Once items have moved, no error may say that nothing was changed.
 fn after_moving(moved: u64, error: Error) -> Error {
     if moved == 0 { error } else { Error::Unknown(format!("at least {moved} moved, but {error}")) }
+}
+
+/// An earlier release can't be asked what it waits for, but the map shows this much.
+fn waits_in_upgrade(map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
+    let wait = |host: ServerId| {
+        let cell = map.cell_of(host).filter(|_| matches!(answers.get(&host), Some(Some(_))))?;
+        let wait = format!(
+            "it hosts the coordinator, so the drain of cell {cell} waits for the upgrade's end"
+        );
+        (map.cell(cell)?.stage == CellStage::Draining).then(|| (host, vec![wait]))
+    };
+    map.coordinator.servers.into_iter().filter_map(wait).collect()
 }

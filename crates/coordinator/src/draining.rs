@@ -76,18 +76,25 @@ impl Observations<'_> {
     }
 
     /// Moves one of the coordinator's seats out of a draining cell, if that is safe now.
-    pub fn move_leaving_host(self, draft: &mut Draft<'_>) {
-        let assigner = self.assigner(draft);
-        let change = leaving_hosts(&draft.map).into_iter().find_map(|host| {
-            let successor = assigner.successor(Group::Coordinator, host).ok()?;
-            // A spare might be switched off together with the drained cell's servers.
-            let will_stay = stage_of_server(&draft.map, successor) == Some(CellStage::Active);
-            will_stay.then_some((host, successor))
-        });
-        if let Some((host, successor)) = change {
-            probe::hit("coordinator: moved a seat out of a draining cell");
-            draft.to_mut().reseat(Group::Coordinator, host, successor);
+    /// Otherwise says why the first of them stays.
+    pub fn move_leaving_host(self, draft: &mut Draft<'_>) -> Option<String> {
+        let mut first_wait = None;
+        for host in leaving_hosts(&draft.map) {
+            let reason = match self.assigner(draft).successor(Group::Coordinator, host) {
+                Ok(it) if stage_of_server(&draft.map, it) == Some(CellStage::Active) => {
+                    probe::hit("coordinator: moved a seat out of a draining cell");
+                    draft.to_mut().reseat(Group::Coordinator, host, it);
+                    return None;
+                }
+                // A spare might be switched off together with the drained cell's servers.
+                Ok(_) => "no server of an active cell can take it".to_owned(),
+                Err(reason) => reason,
+            };
+            first_wait.get_or_insert(format!(
+                "a drain waits for server {host} to give up its seat of the coordinator: {reason}"
+            ));
         }
+        first_wait
     }
 }
 

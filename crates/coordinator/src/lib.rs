@@ -255,6 +255,11 @@ impl Coordinator {
         (!leader.is_outdated(now, &self.state)).then(|| leader.overview(now, &self.state))
     }
 
+    /// If it leads: why a host of the coordinator has been unable to leave a draining cell.
+    pub fn drain_wait(&self, now: Time) -> Option<&str> {
+        self.leader.as_ref()?.drain_wait(now)
+    }
+
     /// Whether this replica leads.
     pub fn leads(&self) -> bool {
         self.leader.is_some()

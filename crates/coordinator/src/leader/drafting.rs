@@ -109,9 +109,10 @@ impl Leader {
         }
         // Only for a drain that is committed, so that a caught-up host has answered since its
         // order.
-        if !draining::leaving_hosts(&committed.map).is_empty() {
-            observations.move_leaving_host(&mut draft);
-        }
+        let is_due = !draining::leaving_hosts(&committed.map).is_empty();
+        let wait = is_due.then(|| observations.move_leaving_host(&mut draft)).flatten();
+        let since = self.drain_wait.take().map_or(now, |(since, _)| since);
+        self.drain_wait = wait.map(|it| (since, it));
         upgrading::raise_version(&mut draft, now, &self.liveness);
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();

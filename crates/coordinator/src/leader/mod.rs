@@ -39,6 +39,8 @@ const CYCLE_GAP_PER_CELL: Duration = Duration::from_micros(750);
 /// While permits cool, the clock is logged this often, so that a new leader loses little of it.
 /// Guessed.
 const CLOCK_LOG_INTERVAL: Duration = Duration::from_secs(2);
+/// A drain that waits for less says nothing. Guessed: longer than a new host takes to catch up.
+const DRAIN_WAIT_UNTOLD: Duration = Duration::from_secs(5);
 
 /// What the leader borrows for one call.
 pub(crate) struct Context<'a> {
@@ -74,6 +76,8 @@ pub(crate) struct Leader {
     upgrade_fence: UpgradeFence,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
+    /// Since when a host has been unable to leave a draining cell, and why it is now.
+    drain_wait: Option<(Time, String)>,
     /// The index of the cycle in flight.
     in_flight: Option<u64>,
     last_cycle: Time,
@@ -111,6 +115,7 @@ impl Leader {
             overrides: Overrides::default(),
             upgrade_fence: UpgradeFence::default(),
             earlier_map: None,
+            drain_wait: None,
             in_flight: None,
             last_cycle: now,
             next_cycle: now + HEARTBEAT_INTERVAL,
@@ -150,6 +155,11 @@ impl Leader {
                 .map()
                 .map_or(Vec::new(), |map| upgrading::awaited(map, now, &self.liveness)),
         }
+    }
+
+    pub fn drain_wait(&self, now: Time) -> Option<&str> {
+        let (since, reason) = self.drain_wait.as_ref()?;
+        (now - *since >= DRAIN_WAIT_UNTOLD).then_some(reason)
     }
 
     pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, heartbeat: Heartbeat) {

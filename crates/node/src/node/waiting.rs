@@ -90,6 +90,7 @@ impl Node {
             .chain(overridden.map(str::to_owned))
             .chain(kept)
             .chain(revived)
+            .chain(self.coordinator().and_then(|it| it.drain_wait(now)).map(str::to_owned))
             .collect()
     }
 

@@ -32,6 +32,23 @@ fn open(format: u16, servers: u32, upgraded: Range<u32>) -> Shop {
 }
 
 #[test]
+fn a_drain_that_waits_for_the_upgrade_says_so() {
+    let mut shop = open(6, 6, 0..5);
+    let says_so = |shop: &Shop| {
+        let mut waits = shop.nodes().flat_map(|(_, node)| node.waits(shop.now));
+        waits.any(|it| it.starts_with("a drain waits") && it.contains("the upgrade's end"))
+    };
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    shop.run(seconds(10));
+    assert!(says_so(&shop));
+
+    shop.kill(5);
+    shop.start(5);
+    shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(0)));
+    assert!(!says_so(&shop));
+}
+
+#[test]
 fn an_upgraded_cell_that_is_only_cut_off_stops_in_either_earlier_format() {
     for format in [5, 6] {
         let mut shop = open(format, 9, 6..9);
