@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellStage, RequestId, Time, probe};
+use huddle_wire::{CellStage, RequestId, ServerId, Time, probe};
 
 use super::Router;
 use crate::in_flight::{Purpose, SentRequest};
@@ -27,11 +27,13 @@ pub(crate) struct Fencing {
     began_at: Time,
     next_at: Time,
     sent: Option<RequestId>,
+    /// Who was known to lead at the last try.
+    leader: Option<ServerId>,
 }
 
 impl Fencing {
     pub fn new(now: Time) -> Self {
-        Self { began_at: now, next_at: now, sent: None }
+        Self { began_at: now, next_at: now, sent: None, leader: None }
     }
 }
 
@@ -42,9 +44,12 @@ impl Router {
             let leader = cluster.leader(cell);
             let awaited = fencing.sent.and_then(|id| in_flight.get(id));
             let is_awaited = awaited.is_some_and(|it| leader.is_none_or(|id| id == it.server));
-            if is_awaited || now < fencing.next_at {
+            // A crowd's pauses are long, and the keys in doubt wait all that time.
+            let is_news = cluster.is_in_crowd() && leader.is_some() && leader != fencing.leader;
+            if is_awaited || (now < fencing.next_at && !is_news) {
                 return true;
             }
+            fencing.leader = leader;
             let Some(through) = common.doubts.write().begin_fence(writer, cell) else {
                 return false;
             };
@@ -60,7 +65,11 @@ impl Router {
             if !planted::is_on(Bug::RepeatFenceAtOnce) {
                 fencing.next_at = now + pause.max(PAUSE_MIN);
             }
-            let Some(server) = cluster.pick(now, cell, Need::Leader, None) else { return true };
+            let Some(server) = cluster.pick(now, cell, Need::Leader, None) else {
+                // Its connection is still to be opened.
+                fencing.leader = None;
+                return true;
+            };
             // No operation has this ticket.
             let (ticket, positions, purpose) = (Ticket(0), Vec::new(), Purpose::Fence);
             let sent =

@@ -106,6 +106,32 @@ fn it_asks_ever_more_seldom_for_a_fence() {
 }
 
 #[test]
+fn but_at_once_when_it_learns_of_a_new_leader() {
+    for outage in (1000..12_000).step_by(1100).map(millis) {
+        let mut cluster = crowd();
+        let key = keys("key", 1).remove(0);
+        let (cell, set) = (cluster.home(&key), vec![Change::set(key, "")]);
+        cluster.write(set.clone());
+        let (leader, ticket) = (cluster.leader(cell), cluster.begin_write(set));
+        cluster.kill(leader);
+        cluster.elect(cell, None);
+        cluster.end_write(ticket);
+        cluster.wait(outage);
+        cluster.elect(cell, seats(cell).into_iter().find(|&it| it != leader));
+        cluster.controls.clear();
+        cluster.requests.clear();
+        while !cluster.controls.iter().any(|it| matches!(it.1, Control::Subscribe { .. })) {
+            cluster.wait(millis(10));
+        }
+        cluster.wait(millis(100));
+        let is_fenced = cluster.requests.iter().any(|(server, request)| {
+            *server == cluster.leader(cell) && matches!(request.body, RequestBody::Fence(..))
+        });
+        assert!(is_fenced, "no fence after an outage of {outage:?}");
+    }
+}
+
+#[test]
 fn it_refuses_nothing_for_a_few_dead_cells() {
     for keys_each in [100, 5, 1] {
         let mut cluster = crowd();
