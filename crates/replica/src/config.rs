@@ -114,7 +114,7 @@ impl Config {
     }
 
     /// How much is kept for a follower that answers, but lags: as much as a copy of the table would
-    /// take, for which a disk keeps room.
+    /// take, while the disk has space to spare.
     pub(crate) fn lagging_log_bytes_max(&self, table_bytes: u64) -> usize {
         let table_bytes = usize::try_from(table_bytes).unwrap_or(usize::MAX);
         table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max())

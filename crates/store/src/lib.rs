@@ -248,6 +248,10 @@ pub trait Table: Lookup {
     fn is_short_of_space(&self) -> bool {
         false
     }
+    /// Whether the disk is so far from that, that the log may be kept longer than usual.
+    fn has_space_to_spare(&self) -> bool {
+        !self.is_short_of_space()
+    }
 
     /// Where the table's file has the value of `key`, as of its last commit. It is for tests of packing.
     fn file_offset(&self, _key: &[u8]) -> Option<u64> {

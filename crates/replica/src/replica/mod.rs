@@ -451,6 +451,11 @@ impl Replica {
         log.trim(limit.min(held_by_all), 0);
         log.trim(limit.min(held_by_heard), absent_bytes_max);
         log.trim(limit, self.config.lagging_log_bytes_max(self.table_bytes));
+        // Or one follower's fault would make this disk short of space, and the cell refuse to grow.
+        let is_long = log.trimmed().index < limit && log.bytes_after(0) > absent_bytes_max;
+        if is_long && !self.table.has_space_to_spare() {
+            log.trim(limit, absent_bytes_max);
+        }
     }
 
     fn state_to_save(&self) -> SavedState {

@@ -94,6 +94,17 @@ fn the_log_is_kept_for_a_follower_that_answers_and_is_a_moment_behind() {
 }
 
 #[test]
+fn but_not_on_a_disk_that_needs_the_room() {
+    let mut group = group();
+    group.servers[0].disk.set_short_of_space(true);
+    group.servers[2].applies_max = 0;
+    flood(&mut group, 1500, [5; 3]);
+    group.servers[2].applies_max = usize::MAX;
+    group.settle();
+    assert!(has_pulled_a_table());
+}
+
+#[test]
 fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
     let mut group = Group::started();
     for _ in 0..2000 {

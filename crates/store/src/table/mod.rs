@@ -116,6 +116,10 @@ enum Repacking {
 }
 
 impl FileTable {
+    fn space(&self) -> Option<Space> {
+        Space::measure(&self.shared.context.lock, &self.view.pages.meta, self.unsynced_bytes())
+    }
+
     pub fn create(context: Arc<Context>, manifest: Manifest) -> Result<Self, DiskError> {
         let file = TableFile::create(&context, manifest)?;
         Self::start(context, file)
@@ -319,8 +323,11 @@ impl Table for FileTable {
     }
 
     fn is_short_of_space(&self) -> bool {
-        Space::measure(&self.shared.context.lock, &self.view.pages.meta, self.unsynced_bytes())
-            .is_some_and(Space::is_short)
+        self.space().is_some_and(Space::is_short)
+    }
+
+    fn has_space_to_spare(&self) -> bool {
+        self.space().is_none_or(Space::has_spare)
     }
 
     fn file_offset(&self, key: &[u8]) -> Option<u64> {

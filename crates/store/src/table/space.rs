@@ -22,6 +22,8 @@ const LOG_BYTES: u64 = 64 << 20;
 const LOG_SHARE_MAX: u64 = 8;
 /// A change in memory takes up to this many times its size in the file. Guessed.
 const STORED_PER_CHANGED_BYTE: u64 = 2;
+/// Derived: 32 MiB of changes raise what is needed by 128 MiB, and a log takes a moment to shrink.
+const SPARE_BYTES_MIN: u64 = 256 << 20;
 
 /// A table and its disk, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,12 +58,21 @@ impl Space {
     /// Whether growth must end. A disk that has no room at all isn't short but failed: something
     /// else has filled it, its server is about to stop, and the cell must go on without it.
     pub fn is_short(self) -> bool {
+        (FULL_BELOW_BYTES..self.needed()).contains(&self.free)
+    }
+
+    /// Whether a longer log would leave that room alone.
+    pub fn has_spare(self) -> bool {
+        self.free >= self.needed() + SPARE_BYTES_MIN
+    }
+
+    fn needed(self) -> u64 {
         let table = self.tree + self.packs + STORED_PER_CHANGED_BYTE * self.changes;
         let old_pages =
             OLD_TREES * self.tree.min(CHANGED_TREE_BYTES_MAX) + self.packs.min(OLD_PACK_BYTES_MAX);
         let file_growth = (table + old_pages).saturating_sub(self.file);
         let log = LOG_BYTES.min(self.disk / LOG_SHARE_MAX);
-        (FULL_BELOW_BYTES..file_growth + table + log).contains(&self.free)
+        file_growth + table + log
     }
 }
 
@@ -84,6 +95,16 @@ mod tests {
         assert!(Space { changes: 16 * MIB, ..space(384, 60, 60, 0) }.is_short());
         assert!(!space(70_000, 30_000, 1_000, 27_000).is_short());
         assert!(space(70_000, 35_000, 1_000, 34_000).is_short());
+    }
+
+    #[test]
+    fn a_long_log_must_go_well_before_the_disk_is_short() {
+        let with_log = |log: u64| {
+            let space = space(1500, 250, 0, 250);
+            Space { free: space.free - log * MIB, ..space }
+        };
+        assert!(with_log(500).has_spare() && !with_log(600).has_spare());
+        assert!(!Space { changes: 32 * MIB, ..with_log(600) }.is_short());
     }
 
     #[test]
