@@ -126,6 +126,6 @@ impl Leaseless {
     }
 }
 
-fn patience(timing: Timing) -> Duration {
+pub(crate) fn patience(timing: Timing) -> Duration {
     timing.disk_stall * STALLS_WITHOUT_PROGRESS_MAX
 }

@@ -8,7 +8,7 @@ use huddle_wire::replica::{Body, Position};
 use huddle_wire::{Time, probe};
 
 use super::{Replica, SLOW_DISK_PINGS};
-use crate::catch_up::lag::Laggard;
+use crate::catch_up::lag::{Laggard, patience};
 use crate::catch_up::throttle::is_large;
 use crate::{ProposeError, Seat};
 
@@ -72,8 +72,11 @@ impl Replica {
     pub(super) fn report_lag(&mut self, leader: Seat, leaders_index: u64) {
         let report =
             self.own_lag.report(self.now, self.config.timing, leaders_index, self.applied.index);
+        // A new leader sends one whose log hangs only a page a ping, which must not set the pace.
+        let log_hangs = self.writer.delay(self.now) >= patience(self.config.timing);
         // A transfer has its own throttle.
         if let Some(applied_index) = report
+            && !log_hangs
             && self.receiver.is_idle()
             && self.format_version.is_at_least_0_5()
         {

@@ -84,6 +84,21 @@ fn a_follower_whose_table_hangs_slows_only_large_writes_and_not_for_long() {
 }
 
 #[test]
+fn nor_does_a_former_leader_whose_disk_hangs() {
+    let (mut group, command) = (group(), Bytes::from(vec![7; 100_000]));
+    let offer_for_a_second = |group: &mut Group| {
+        let passes = |_: &u32| {
+            group.run(5);
+            group.leader().is_some_and(|it| group.replica_mut(it).propose(command.clone()).is_ok())
+        };
+        (0..200).filter(passes).count()
+    };
+    group.servers[0].sync_millis = u64::MAX;
+    let passed = [(); 12].map(|()| offer_for_a_second(&mut group));
+    assert!(passed.iter().filter(|&&it| it < 150).count() <= 3, "{passed:?}");
+}
+
+#[test]
 fn the_log_is_kept_for_a_follower_that_answers_and_is_a_moment_behind() {
     let mut group = group();
     group.servers[2].applies_max = 0;
