@@ -38,7 +38,7 @@ A checkpoint of 50,000 small values takes a second, most of it in its sync, sinc
 | cause | fix | test |
 |---|---|---|
 | A leader can't tell such a sync from a hung disk, and handed over once its table was full. | Large writes are throttled while a table is *crowded*, with 16 MiB unsynced, so it doesn't fill. Followers report their slow checkpoints. A leader hands over for a crowded table only if neither has one, and for a full one unless both have stalled (`replica/src/catch_up/slow_tables.rs`). | `slow_tables.rs` in `replica` |
-| A follower whose table was full for half a second fell behind the 16 MiB of log. It then needed the whole table, with no fault, or just after it had copied it. | A follower's crowded table throttles too. For a follower that answers, the leader keeps as much log as the table is large, up to 512 MiB. | the same |
+| A follower whose table was full for half a second fell behind the 16 MiB of log. It then needed the whole table, with no fault, or just after it had copied it. | A follower's crowded table throttles too. For a follower that answers, the leader keeps as much log as the table is large, up to 256 MiB. | the same |
 | A table travelled at 256 KiB for each round trip. | Pages grow to 2 MiB while none is asked for twice. A copy of about 2,000 pages now has about 450. | the same |
 | A router couldn't tell a write that waits from a leader that it can't hear. So a flooded leader waited for 4 s of silence. | After 1 s the router asks for a sign of life, which is answered at once (`router/src/router/sweep.rs`). Only a long turn now excuses a silence of 2 s. | `stalls::…writes_wait_for_room` and `heavy_writes.rs` in `node` |
 | A gateway that was paused for 2 s reported that as a silence, and deposed every leader that it was writing to. | A silence that a router notices late begins then. | `writing.rs` in `router` |
@@ -55,7 +55,7 @@ always slower than the load sets its cell's pace. One that stops applying slows 
 One gateway sends a cell at most 8 MiB for each round trip and sync.
 A write of many keys takes more entries. A leader that has just had a turn of over 0.2 s waits for 4 s of one router's silence, not 2. One whose checkpoint is slow but moving may keep a full table for 1.25 s, not 1.
 A flood that outruns the disks has 16 MiB of each table in memory, not 32. A follower whose table hangs slows large writes for 1 s. A leader whose table hangs beside slow ones
-hands over up to a second after their checkpoints end, plus the usual time; large writes are throttled meanwhile, and small ones pass. A follower that lags or hangs costs its leader up to 512 MiB of memory and disk.
+hands over up to a second after their checkpoints end, plus the usual time; large writes are throttled meanwhile, and small ones pass. A follower that lags or hangs costs its leader up to 256 MiB of log, and over twice that of memory.
 
 **What failed.** A window for each of a gateway's threads. The clients of the more crowded thread waited longer than the others, and 16 of 328 writes failed.
 Logging heavy writes one at a time while pings are slow prevented none of those elections.

@@ -114,10 +114,10 @@ impl Config {
     }
 
     /// How much is kept for a follower that answers, but lags: as much as a copy of the table would
-    /// take, while the disk has space to spare.
+    /// take, while the disk has space to spare. Measured: a server's 256 MiB take over twice that of memory.
     pub(crate) fn lagging_log_bytes_max(&self, table_bytes: u64) -> usize {
         let table_bytes = usize::try_from(table_bytes).unwrap_or(usize::MAX);
-        table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max())
+        table_bytes.clamp(self.log_bytes_max, self.pinned_log_bytes_max() / 2)
     }
 
     /// How far the log may grow for a peer that is taking in a copy of the table.

@@ -120,6 +120,17 @@ fn but_not_on_a_disk_that_needs_the_room() {
 }
 
 #[test]
+fn nor_beyond_the_memory_that_a_server_is_given() {
+    let mut group = group();
+    group.servers[2].applies_max = 0;
+    let passed = flood(&mut group, 4000, [5; 3]);
+    assert!((600..1000).contains(&passed), "{passed} writes aren't 300 to 500 MB");
+    group.servers[2].applies_max = usize::MAX;
+    group.settle();
+    assert!(has_pulled_a_table());
+}
+
+#[test]
 fn a_table_takes_fewer_round_trips_than_it_has_pages_of_the_usual_size() {
     let mut group = Group::started();
     for _ in 0..2000 {
