@@ -74,6 +74,14 @@ fn a_follower_with_a_slow_table_sets_the_pace() {
 }
 
 #[test]
+fn and_is_level_after_many_such_checkpoints() {
+    let mut group = group();
+    assert!(flood(&mut group, 6000, [5, 5, 750]) > 60);
+    group.run(100);
+    assert_eq!(group.replica(2).applied(), group.replica(0).applied());
+}
+
+#[test]
 fn a_follower_whose_table_hangs_slows_only_large_writes_and_not_for_long() {
     let (mut group, periods) = (group(), [5, 5, u64::MAX]);
     for _ in 0..4 {
