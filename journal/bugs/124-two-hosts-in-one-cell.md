@@ -11,4 +11,7 @@ so was the coordinator, and the write-off needed a rebuild first. No answer was 
 
 **Test.** `a_drain_moves_the_coordinators_seats_to_different_cells`, in `crates/node/tests/cluster/drains.rs`.
 
+**Review.** A review found no drain that this keeps from ending. Hosts still share a cell if `--coordinators` names them so, if domains leave no choice, or if a host that is a spare is given a cell's seat.
+It also made a drain say why it waits for a host (`a_drain_that_waits_for_the_upgrade_says_so`).
+
 **Cost.** None.

@@ -46,6 +46,16 @@ A checkpoint of 50,000 small values takes a second, most of it in its sync, sinc
 Both scenarios have since passed on a disk and in memory, also at a load average of 290 on 32 cores. `huge_writes` failed twice on the disk, when every server's syncs took up to 15 and 27 s.
 Those elections are why a leader now stays while both followers' checkpoints stall too.
 
+**Review.** A third review hung one disk beside 40 MB/s of writes, on real processes. The longer log had caused three faults. Each has a test in `slow_tables.rs` in `replica`.
+
+| fault | fix |
+|---|---|
+| After a leader's disk hung, large writes got 1 MiB a second for as long as we watched. The new leader sent it a page a ping, and took that for its pace. | A follower whose log has hung for 3 s doesn't ask to be waited for. |
+| The log took the room that the leader's disk keeps for a copy, and new keys got `FULL` for 3.2 s. | The log is long only while the disk has 256 MiB more than it needs (`store/src/table/space.rs`). |
+| With 512 MiB of log, the leader took 1.5 GiB of memory, where the guide allows 1 GB. | It keeps half as much, and took 0.9 GiB. |
+
+The audit's two floods weren't run again after these. Tables were copied rightly to and from real programs of 0.3 and 0.4, under writes.
+
 **What is left.** `huge_writes_and_faults` failed in two of six runs on one disk, which its six servers shared with other work. The flood alone writes 600 MB/s there.
 In both, every server's syncs rose to between 3 and 13 s, and the server that was copying the table was ready after 67 s, where 60 s are allowed. With syncs of under a second it takes 5 to 20 s.
 The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. Charging a write for its keys might. We haven't tried that.

@@ -29,6 +29,9 @@ The audit's `thousand` wasn't ready after 100 s on eight cores, which it filled:
 
 **Test.** `crates/router/tests/scenarios/crowds.rs`, and `a_server_of_a_large_cluster_makes_few_calls_however_few_are_answered`. The case, `starved_gateways_never_recover`, is still expected to fail, at least now and then.
 
+**Review.** A review found that a fence waited out its pause of up to 5 s although the router knew a new leader, and its keys waited with it. It is now sent at once (`crowds.rs`).
+It read the roll call's shared checks, and found no call that is answered from a check older than itself. It ran no large cluster.
+
 **Cost.** No format changes. In a crowd, an operation that meets an election may wait 0.3 s longer, and quiet routers keep no copies. A router that starts with its cluster needs about 15 s more to find all leaders.
 A cluster counts as starved for 10 to 26 s after the last sign of it, and so does one with most of its cells down or over 250 ms away. Meanwhile queries may be refused, and a leader that only routers can't reach stays.
 After a long cut, a pass may take 1 s longer to return, or 4 s with 100 cells.

@@ -16,5 +16,7 @@ The scenario itself then passed once on eight cores, though its longest write to
 
 **Test.** `a_starved_leader_hands_over_within_two_seconds`, and two tests against needless changes beside it, in `crates/node/tests/cluster/starving.rs`.
 
+**Review.** A review stopped a real leader, and then a follower, for nine tenths of the time, in spells of 0.2 to 0.9 s. The leader handed over once each time, the follower caused no election, and no write failed or waited over 0.7 s.
+
 **Cost.** Two messages in version 7, and one read of `/proc` every 100 ms. A leader that waits for only a little over three quarters of the time takes longer to notice, and one that waits less stays.
 If the lead itself starves whoever has it, it changes hands 11 times in the first five minutes, and then ever more seldom.
