@@ -5,7 +5,7 @@
 
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::data::{Edit, Write};
-use huddle_wire::item::Operation;
+use huddle_wire::item::{Operation, Projection};
 use huddle_wire::limits::{
     REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
 };
@@ -63,8 +63,9 @@ impl Work {
             if reads {
                 let stored = if is_known { stored_bytes(table, write, item) } else { 0 };
                 let size = stored + earlier.0.get(&item).unwrap_or(&0) + added;
-                let passes = write.edit.operations().len().clamp(1, PASSES_MAX);
-                bytes = size.min(VALUE_BYTES_MAX) * passes;
+                let operations = write.edit.operations();
+                let passes = operations.len().clamp(1, PASSES_MAX).max(copies_yielded(operations));
+                bytes = size.min(VALUE_BYTES_MAX).saturating_mul(passes).min(RESULTS_BYTES_MAX);
             }
             if added > if reads { 0 } else { TRIVIAL_VALUE_BYTES } {
                 growth.push((item, added));
@@ -95,6 +96,27 @@ fn stored_bytes(table: &dyn Table, write: &Write, hash: KeyHash) -> usize {
         None if write.proof.is_some() => UNKNOWN_ITEMS_BYTES,
         None => 0,
     }
+}
+
+/// How many times over their results may hold the item. So the replies that the log still owes are bounded too.
+fn copies_yielded(operations: &[Operation]) -> usize {
+    use Projection::*;
+    let (mut whole, mut by_field) = (0, SeededMap::<&[u8], usize>::default());
+    for operation in operations {
+        match operation {
+            Operation::Read(Fields(names)) => {
+                names.iter().for_each(|name| *by_field.entry(name).or_default() += 1);
+            }
+            Operation::Read(Kind | KindBefore0_4 | TimeToLive | ExpiryTime | Length) => {}
+            Operation::Read(FieldLength(_) | FieldCount | MemberCount | AreMembers(_)) => {}
+            Operation::Read(_) | Operation::GetExpire(_) | Operation::Set { get: true, .. } => {
+                whole += 1;
+            }
+            // Any other yields little, or what it has removed.
+            _ => {}
+        }
+    }
+    whole + by_field.into_values().max().unwrap_or(0)
 }
 
 fn added_bytes(edit: &Edit) -> usize {

@@ -6,7 +6,7 @@ use huddle_router::{Change, Port, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{Read, ReplyBody, Request, RequestBody, Write};
-use huddle_wire::item::{Expiry, Operation};
+use huddle_wire::item::{Expiry, Operation, Projection};
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
 use crate::harness::Packet;
@@ -271,10 +271,25 @@ fn a_leader_stays_when_the_reads_of_all_three_disks_are_slow() {
 
 #[test]
 fn writes_that_yield_a_large_item_are_refused_once_their_routers_replies_are_backed_up() {
+    let item = Operation::set(vec![0; 1_000_000], Expiry::Never);
+    assert_few_are_applied(item, vec![Operation::GetExpire(Expiry::Keep)]);
+}
+
+#[test]
+fn and_so_are_those_that_yield_a_small_item_many_times() {
+    let read = |count| Operation::Read(Projection::Fields(vec!["f".into(); count]));
+    for reads in [vec![read(100)], vec![read(1); 100]] {
+        let item = Operation::SetFields(vec![("f".into(), vec![0; 10_000].into())]);
+        assert_few_are_applied(item, [reads, vec![Operation::Persist]].concat());
+    }
+}
+
+/// Seventy runs that each yield 1 MB of `item` come at once, and then their router is backed up.
+fn assert_few_are_applied(item: Operation, run: Vec<Operation>) {
     let mut shop = Shop::open(3, 3);
-    shop.try_change(vec![Change::set("large", vec![0; 1_000_000])]);
+    shop.try_change(vec![Change::run("large", vec![item])]);
     let (began, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
-    let Change { key, edit } = Change::run("large", vec![Operation::GetExpire(Expiry::Keep)]);
+    let Change { key, edit } = Change::run("large", run);
     let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
     for id in (1..=70).map(RequestId) {
         let request = Request { id, cell: CellId(0), body: body.clone() };
