@@ -16,3 +16,6 @@ That `PING` then waited 0.11 s. Beside hundreds of clients that pipelined `COMMA
 
 **Cost.** Beside wide commands, long pipelines and large values wait in the same line, and get less of a busy thread than short commands.
 `COMMAND`, `INFO`, `SLOWLOG`, `CONFIG GET`, `CLIENT LIST`, `CLIENT KILL` and the status wait behind a flood of their kind, and each begins a new chunk of its pipeline.
+
+**Review.** A review tried nine kinds of command from 200 clients. `SRANDMEMBER` and `HRANDFIELD` with a count of -60,000 still kept a `PING` waiting for up to 7 s. A chunk that repeats 16 members or more now
+passes the turnstile once its items have come, and waits there behind any flood. The `PING` then waited 0.12 s. The test is `a_reply_that_repeats_members_waits_for_a_turn_once_its_read_has_ended`.

@@ -116,6 +116,15 @@ impl Step {
         }
     }
 
+    /// How many fields or members its reply may repeat.
+    pub fn repeats(&self) -> u64 {
+        match self {
+            Self::Access(_, access) => access.repeats(),
+            Self::Transaction(_, all) => all.repeats(),
+            _ => 0,
+        }
+    }
+
     /// Whether it is a read that forms one query with the reads sent along with it.
     pub fn is_pipelined_read(&self) -> bool {
         matches!(self, Self::Access(_, Access::Read { format, .. }) if !format.is_own_query())
@@ -156,6 +165,13 @@ impl Access {
         match self {
             Self::Read { keys, .. } => keys.len(),
             Self::Write { operations, .. } => operations.len(),
+        }
+    }
+
+    fn repeats(&self) -> u64 {
+        match *self.format() {
+            ReplyFormat::RandomFields { count: Some(count @ ..0), .. } => count.unsigned_abs(),
+            _ => 0,
         }
     }
 
@@ -213,6 +229,11 @@ impl Transaction {
             Member::Access(access) => Some(access),
             Member::Reply(_) => None,
         })
+    }
+
+    /// As [`Step::repeats`].
+    pub fn repeats(&self) -> u64 {
+        self.accesses().map(Access::repeats).fold(0, u64::saturating_add)
     }
 
     /// Writes `EXEC`'s list of replies, from one value for each key of each access.

@@ -91,7 +91,10 @@ impl Watch {
             Ok(Written::ConditionFailed) => return outbox.null_array(),
             Ok(Written::Ran(values)) if values.len() == count => {
                 match ItemError::undoing(&values).filter(|_| writes) {
-                    None => return transaction.reply(values.into_iter(), outbox),
+                    None => {
+                        chunk.await_turn(transaction.repeats()).await;
+                        return transaction.reply(values.into_iter(), outbox);
+                    }
                     Some(limit) => Trouble(Failure::Full, Some(limit.to_string())),
                 }
             }

@@ -48,6 +48,8 @@ const VALUE_BYTES_USUAL: usize = 8 << 20;
 const VALUE_BYTES_WHEN_SHORT: usize = 256 << 10;
 /// This many keys fit in a chunk whatever they hold. Derived: a value is at most 1 MiB.
 const SAFE_READ_KEYS: usize = VALUE_BYTES_USUAL >> 20;
+/// Replies that repeat this many fields or members wait for a turn. Guessed: fewer cost about as much as their read.
+const MANY_REPEATS: u64 = 16;
 
 /// What a connection's chunks pass on to each other.
 #[derive(Debug, Default)]
@@ -158,7 +160,7 @@ impl Chunk<'_> {
                 self.size_next_chunk(history, plan.read_keys, value_bytes.load(Relaxed));
                 // Values that were dropped were not counted, so what was learned is wrong.
                 history.read_keys_max.take_if(|_| results.overflow().is_some());
-                return self.reply(queue, &plan, results, history, outbox);
+                return self.reply(queue, &plan, results, history, outbox).await;
             };
             history.note_dropped(&plan, &results);
             if plan.can_be_cut() {
@@ -170,7 +172,7 @@ impl Chunk<'_> {
             } else if std::mem::replace(&mut has_waited, true)
                 || !self.wait_for_room(overflow, began).await
             {
-                return self.reply(queue, &plan, results, history, outbox);
+                return self.reply(queue, &plan, results, history, outbox).await;
             }
         }
     }
@@ -243,7 +245,16 @@ impl Chunk<'_> {
         }
     }
 
-    fn reply(
+    /// Waits at the turnstile, if replies with this many `repeats` would take long to make. It does so only
+    /// once their items have come, since those of many connections come together.
+    pub async fn await_turn(&self, repeats: u64) {
+        // Results that don't fit may not wait.
+        if repeats >= MANY_REPEATS && !self.reservation.take_overdrawn() {
+            Box::pin(self.worker.turnstile().pass()).await;
+        }
+    }
+
+    async fn reply(
         &self,
         queue: &Queue,
         plan: &Plan,
@@ -251,8 +262,9 @@ impl Chunk<'_> {
         history: &mut ChunkHistory,
         outbox: &mut Outbox,
     ) -> usize {
-        let steps = queue.iter().take(plan.step_count);
-        results.reply(steps, &plan.sources, history, outbox, self.worker.counters());
+        let steps = || queue.iter().take(plan.step_count);
+        self.await_turn(steps().map(Step::repeats).fold(0, u64::saturating_add)).await;
+        results.reply(steps(), &plan.sources, history, outbox, self.worker.counters());
         history.note_replied(plan);
         plan.step_count
     }

@@ -47,10 +47,12 @@ impl Turnstile {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
     use std::sync::Arc;
     use std::sync::atomic::Ordering::Relaxed;
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+    use tokio::time::timeout;
 
     use crate::connection::{Login, serve};
     use crate::gateway::{Gateway, Worker};
@@ -86,6 +88,30 @@ mod tests {
     async fn nor_does_one_whose_short_commands_have_long_replies() {
         assert_ping_waits_for_few("CLIENT LIST\r\n").await;
         assert_ping_waits_for_few(&"COMMAND\r\n".repeat(5)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_that_repeats_members_waits_for_a_turn_once_its_read_has_ended() {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let deadline = worker.gateway.deadline();
+        for (request, waits) in [
+            ("SRANDMEMBER k -60000\r\n".to_owned(), true),
+            ("HRANDFIELD k -10 WITHVALUES\r\n".repeat(9), true),
+            ("MULTI\r\nHRANDFIELD k -60000\r\nEXEC\r\n".to_owned(), true),
+            ("SRANDMEMBER k 60000\r\n".to_owned(), false),
+        ] {
+            let mut client = connect(&worker);
+            client.write_all(request.as_bytes()).await.unwrap();
+            tokio::time::sleep(deadline / 2).await;
+            let turn = worker.turnstile().line.lock().await;
+            // Without a cluster, the read ends with an error.
+            let mut error = pin!(async { while client.read_u8().await.unwrap() != b'-' {} });
+            assert_eq!(timeout(2 * deadline, &mut error).await.is_err(), waits, "{request}");
+            drop(turn);
+            if waits {
+                error.await;
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]
