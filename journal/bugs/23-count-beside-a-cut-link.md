@@ -24,3 +24,5 @@ An observer of the socket's writes then counts that server, and a capture doesn'
 
 **Review.** A review loaded a gateway's link of 1, 8 and 40 Mbit/s with writes, and slowed and cut the link to a leader. No request starved, and counters matched the confirmed
 increments. At 1 Mbit/s the slowest write took 1.4 s, and 0.7 s in 0.4. Only requests of which no byte has been written are taken back.
+A second review found that a held question for a sign of life was dropped, so that a healthy leader could seem silent. It is now sent (`a_question_for_a_sign_of_life_is_still_wanted_after_it_has_waited_for_its_connection`).
+Long pipelines over TLS, on links of 3 to 30 Mbit/s and with 2% of packets lost, had nothing reordered or stuck.

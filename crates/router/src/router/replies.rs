@@ -7,6 +7,7 @@ use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::{RequestId, ServerId, Time, probe};
 
 use super::Router;
+use super::sweep::SIGN_OF_LIFE;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::{Failure, Operation};
 use crate::shared::Shared;
@@ -55,7 +56,7 @@ impl Router {
 
     /// Says whether a held request is still wanted. If so, write it now, or else report it as unsent.
     pub fn release(&mut self, now: Time, id: RequestId) -> bool {
-        let Some(sent) = self.shared.in_flight.get(id) else { return false };
+        let Some(sent) = self.shared.in_flight.get(id) else { return id == SIGN_OF_LIFE };
         match self.operations.get_mut(&sent.ticket) {
             Some(operation) => operation.set_counted(sent.server, true),
             // Its query has reported its fan-out.

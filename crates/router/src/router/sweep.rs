@@ -24,6 +24,8 @@ const CROWDED_HEDGE_PRICE: usize = 8;
 /// Starved servers may be silent for this many deadlines, since new connections would only add to
 /// their work. Guessed.
 const STARVED_PATIENCE: u32 = 4;
+/// The id with which a leader is asked for a sign of life. No request in flight has it.
+pub(super) const SIGN_OF_LIFE: RequestId = RequestId(0);
 
 impl Router {
     pub(super) fn hedge_late_requests(&mut self, now: Time) {
@@ -83,8 +85,8 @@ impl Router {
                 let is_in_doubt = !sent.is_read() && now - silent_since >= ASK_AFTER;
                 if is_in_doubt && cluster.server(server).begin_asking() {
                     // A write may wait long at a leader that is well. This is answered at once, so the
-                    // silence goes on only if the leader can't be heard. No request in flight has its id.
-                    let (id, body) = (RequestId(0), RequestBody::Read(Read::witness(*router)));
+                    // silence goes on only if the leader can't be heard.
+                    let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::witness(*router)));
                     cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
                 }
             } else if leader.is_some_and(|leader| leader != server)

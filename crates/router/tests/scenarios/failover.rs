@@ -1,7 +1,8 @@
 //! Choosing a replica, and getting round one that is dead or paused.
 
 use bytes::Bytes;
-use huddle_router::{Found, Reads, Want};
+use huddle_router::{Change, Found, Options, Reads, Want};
+use huddle_wire::data::{ReadMode, RequestBody};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, ServerId};
 
@@ -186,4 +187,17 @@ fn a_request_that_waits_for_its_connection_counts_only_if_it_leaves_before_its_q
         assert_eq!(cluster.end_read(ticket).servers.contains(&server), leaves);
         assert!(leaves || !cluster.router.release(cluster.now, id), "it left uncounted");
     }
+}
+
+#[test]
+fn a_question_for_a_sign_of_life_is_still_wanted_after_it_has_waited_for_its_connection() {
+    let mut cluster = FakeCluster::warm(1, Options::default());
+    cluster.write(vec![Change::set("a", "0")]);
+    cluster.delays.extend(seats(CELL).map(|server| (server, millis(1500))));
+    cluster.write(vec![Change::set("a", "1")]);
+    let is_question =
+        |it: &RequestBody| matches!(it, RequestBody::Read(it) if it.mode == ReadMode::Witness);
+    let id = cluster.requests.iter().find(|it| is_question(&it.1.body)).expect("it asks").1.id;
+    cluster.router.handle_held(id);
+    assert!(cluster.router.release(cluster.now, id), "it is asked only once");
 }
