@@ -12,3 +12,5 @@ if it has that key, and so does every such scan. A gateway drops no sibling.
 **Test.** `siblings::the_unknown_write_of_a_sibling_that_has_gone_is_fenced_all_the_same`, in `crates/router/tests/scenarios`.
 
 **Cost.** None.
+
+**Review.** A review read the fix for lost wake-ups, a fence that was under way, and a first router that goes first. It found nothing.

@@ -23,7 +23,7 @@ can't tell a history in which the other is slow from one in which the other has 
 for one fault. Nor may it apply the entry in another way than the leader, whose answer the client gets.
 
 **Test.** `during_an_upgrade_a_transaction_that_could_be_applied_in_part_is_not_sent`, in `crates/gateway/src/chunk/tests.rs`, and
-the audit's `upgrade_with_faults`. For old gateways, `crates/node/tests/cluster/old_routers.rs`. What is left needs the old program, so no test here shows it.
+the audit's `upgrade_with_faults`. For old gateways, `crates/node/tests/cluster/old_routers.rs`. What is left needs the old program: `leader_of_0_3_cuts_a_transaction`, in `checks/faults/0.4/restoring.py`, is expected to fail.
 Real gateways of 0.3 and 0.4 were tried with a leader of 0.5 and a follower of 0.3. The hash was kept, and of 600 racing transactions that filled one string, each was applied whole or got `FULL`.
 
 **Cost.** While servers are upgraded from 0.3, a new gateway refuses common transactions, such as `HSET` with `EXPIRE`: it can't
@@ -33,3 +33,4 @@ During an upgrade from 0.3, their runs on an item near its limit wait until no o
 
 **Review.** A review read which operations can pass a limit, and reran the case. It found nothing.
 A second review built the rule for gateways of 0.3, and tried it on that program. At first servers gave the limit's error for each command, and that gateway said 0 to a `DEL` that hadn't run.
+A third read the leader's bounds against moves, expiry, a change of leader and the end of the upgrade, and reran the case. It found nothing, and added the case for what is left.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Cases that were added in 0.5: what is left of bug 4, and the guide's way back to a kept disk.
+"""Cases that were added in 0.5: what is left of bugs 4 and 17, and the guide's way back to a kept disk.
 
     restoring.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
 """
@@ -8,6 +8,7 @@ import os, shutil, sys, time
 
 sys.dont_write_bytecode = True
 from known import PREVIOUS, passes, read, require, require_latest, saves, within
+from replicas import roles
 
 
 def paused_server_of_0_3_returns_beside_its_successor(cluster):
@@ -26,6 +27,18 @@ def paused_server_of_0_3_returns_beside_its_successor(cluster):
     assert saves(client, "k", "new")
     time.sleep(5)
     require_latest(cluster.gateway([1, 2]), "k", b"new", "both sides of the partition serve")
+
+
+def leader_of_0_3_cuts_a_transaction(cluster):
+    """As `transaction_is_cut_during_an_upgrade`, but only a follower has been upgraded."""
+    cluster.programs = dict.fromkeys([0, 1, 2, 51], PREVIOUS)
+    client = cluster.found(3)
+    follower = roles(client, 0)[1]
+    cluster.stop(follower), cluster.programs.pop(follower), cluster.start(follower), client.wait_for_cells(1)
+    assert roles(client, 0)[0] != follower and client("HSET", "h", "a", "saved") == 1
+    client("MULTI"), client("DEL", "h"), client("HSET", "h", "a", b"x" * 700_000, "b", b"x" * 700_000)
+    reply = client("EXEC")
+    require(client("HGET", "h", "a") is not None, f"the hash is gone, and EXEC said {reply}")
 
 
 def kept_disk_is_put_back(cluster):
@@ -53,7 +66,7 @@ def kept_disk_is_put_back(cluster):
     require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
 
 
-CASES = [paused_server_of_0_3_returns_beside_its_successor, kept_disk_is_put_back]
+CASES = [paused_server_of_0_3_returns_beside_its_successor, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}
