@@ -29,3 +29,5 @@ A complaint doesn't name its connection, so another gateway's loss may count for
 
 **Review.** A review read the fix, and reran the case. A report needs two timeouts of TCP and a silence of 0.8 s, so a full window or a slow entry makes none. One gateway on a lossy or
 overfilled link can change a healthy cell's leader, as it could before: each server hands over once in 30 s, or once in 3 s if no other router reaches it.
+A second review ran the case 20 times, and four took over 2 s. If the former leader got a read lease before the next large write came, that write waited 0.6 s more for the lease to end.
+So a leader that hands over for lost packets asks for no read lease for 1.8 s, and isn't ready meanwhile (`the_next_leaders_first_writes_do_not_wait_for_it_again`).

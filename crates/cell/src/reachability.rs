@@ -39,6 +39,9 @@ const HELD_UP_AFTER: Duration = Duration::from_millis(200);
 const LOSSY_SILENCE: Duration = Duration::from_millis(800);
 /// It asks at most this often. Derived: as often as one router complains.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A leader that hands over for lost packets takes no read lease for this long. It may miss the next leader's
+/// entries too, and the writes that have waited for it once would wait again. Derived: the handover, and two leases.
+const LOSSY_LEASELESS: Duration = Duration::from_millis(1800);
 
 /// What a router says of a leader.
 #[derive(Clone, Copy, PartialEq)]
@@ -136,6 +139,9 @@ impl Reachability {
             probe::hit("cell: a leader that a router can't reach hands over");
             self.handed_over_at = Some(now);
             context.replica.transfer_leadership(now, recipient);
+            if complaint == Complaint::LosesPackets {
+                context.replica.decline_read_leases(now + LOSSY_LEASELESS);
+            }
         } else if matches!(complaint, Complaint::SilentFor(it) if it >= LOSSY_SILENCE) {
             self.unexplained = Some(recipient);
         }

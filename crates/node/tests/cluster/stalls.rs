@@ -66,6 +66,22 @@ fn and_so_does_one_whose_replies_are_lost() {
 }
 
 #[test]
+fn the_next_leaders_first_writes_do_not_wait_for_it_again() {
+    let mut shop = Shop::open(6, 6);
+    let leader = shop.leader_of(CELL).unwrap();
+    shop.tell(leader, Control::LeaderLosesPackets { leader: ServerId(leader) });
+    while shop.leader_of(CELL).is_none_or(|it| it == leader) {
+        shop.step();
+    }
+    // Small packets still reach it, and then the first large one doesn't.
+    shop.run(Duration::from_millis(300));
+    stall(&mut shop);
+    shop.kill(leader);
+    let stall = stall(&mut shop);
+    assert!(stall < Duration::from_millis(200), "a write waited {stall:?} for its lease");
+}
+
+#[test]
 fn a_leader_that_one_router_cannot_hear_hands_over_in_about_three_seconds() {
     lose_one_routers_replies(0);
 }

@@ -17,6 +17,8 @@ pub(crate) struct FollowerLeases {
     read_lease: Option<ReadLease>,
     /// When it made the first request after the last grant.
     ungranted_since: Option<Time>,
+    /// Until then it asks for no read lease.
+    declines_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -29,7 +31,14 @@ struct ReadLease {
 impl FollowerLeases {
     pub fn new(incarnation: Incarnation) -> Self {
         let offset_micros = incarnation.0 / 2;
-        Self { offset_micros, promised_until: Time::ZERO, read_lease: None, ungranted_since: None }
+        let (promised_until, declines_until) = (Time::ZERO, Time::ZERO);
+        Self {
+            offset_micros,
+            promised_until,
+            read_lease: None,
+            ungranted_since: None,
+            declines_until,
+        }
     }
 
     pub fn promise_not_to_vote(&mut self, until: Time) {
@@ -40,8 +49,13 @@ impl FollowerLeases {
         now >= self.promised_until
     }
 
+    pub fn decline_until(&mut self, until: Time) {
+        self.declines_until = until;
+    }
+
     /// What to put in a pong, for the leader to echo in its grant.
     pub fn request(&mut self, now: Time, wants_lease: bool) -> Option<Time> {
+        let wants_lease = wants_lease && now >= self.declines_until;
         self.ungranted_since = wants_lease.then(|| self.ungranted_since.unwrap_or(now));
         wants_lease.then(|| now + Duration::from_micros(self.offset_micros))
     }

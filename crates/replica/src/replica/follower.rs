@@ -54,6 +54,11 @@ impl Replica {
         };
     }
 
+    /// Until then it asks for no read lease as a follower, so no write waits for it.
+    pub fn decline_read_leases(&mut self, until: Time) {
+        self.follower_leases.decline_until(until);
+    }
+
     /// Takes back [`Replica::resign`]. A leader's handover that has begun still runs to its end.
     pub fn withdraw_resignation(&mut self) {
         self.resignation = Resignation::default();
