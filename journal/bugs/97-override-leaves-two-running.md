@@ -24,4 +24,5 @@ show as a lost cell. Cells' numbers end at 16,382. An override that got the numb
 **Review.** On real processes, gateways that knew of the override still took old values from a pair that went on. A router now checks each reply's term against its map (`a_router_that_knows_…`).
 A second override that had never heard of the first got its number, and both histories could serve. A cell now reports an override only once it has the latest map, and not if that has the number already (`a_second_override_…`).
 A second review gave the override on real processes under load, with the other two dead, paused, frozen and cut off, and then let them return with their folders, against the guide. No answer was wrong.
-One that has later entries of the old history stays unready until its folder is moved aside, and may wrongly say that it waits for a recovery. In one run of 11, the machine that had been given an id went unready when the first with that id woke, and the status counted one item too few, though every key could be read. That wasn't traced.
+One that has later entries of the old history stays unready until its folder is moved aside, and may wrongly say that it waits for a recovery. In one run of 19, the machine that had been given an id went unready when the first with that id woke. The status then counted one item too few, though every key could be read.
+In virtual time, 5 of 80 such returns stopped the cell: the new machine waited for the other old server, which hears the first one under that id. Stopping that one, as its log asks, ended each. The message that starts this wasn't traced.
