@@ -292,7 +292,8 @@ impl Replicas {
     }
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
-        let trust_own_disk = self.overridden.remove(&group);
+        let is_gained = self.had_map && self.is_successor(group, seats);
+        let trust_own_disk = self.overridden.remove(&group) && !is_gained;
         let is_new = self.had_map || self.new_seats.get(&group) == Some(&seats.generation);
         let config = huddle_replica::Config {
             trust_own_disk,

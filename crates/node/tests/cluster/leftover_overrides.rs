@@ -1,5 +1,9 @@
 //! `--trust-own-disk` stays in a command, and the folder is restored from before it was given.
 
+use huddle_wire::ServerId;
+use huddle_wire::coordination::Order;
+
+use crate::harness::Packet;
 use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -87,4 +91,39 @@ fn a_server_that_was_emptied_since_it_last_had_it_can_use_it_at_once() {
     (4..6).for_each(|server| shop.start(server));
     shop.wait_until_ready();
     shop.read(ITEMS);
+}
+
+#[test]
+fn nor_on_a_former_holders_disk_whose_server_gains_a_seat_after_its_start() {
+    let mut shop = Shop::open(8, 6);
+    shop.kill(5);
+    shop.wait_until("a spare has the seat", |it| it.map().cell_of(ServerId(5)).is_none());
+    shop.wait_until_ready();
+    shop.order(Order::Replace(ServerId(4))).unwrap();
+    shop.wait_until_ready();
+    shop.write(ITEMS);
+
+    // It returns once it has the map, with the option, as the only spare for a dead holder.
+    [3, 4].into_iter().for_each(|server| shop.kill(server));
+    shop.run(seconds(4));
+    restart(&mut shop, 5, false);
+    shop.wait_until("it has the map", |it| {
+        let version = it.map().version;
+        it.node(5).map().is_some_and(|map| map.version == version)
+    });
+    restart(&mut shop, 5, true);
+    shop.loses = Box::new(|it| {
+        use huddle_wire::peer::PeerMessage::Cell;
+        matches!(it, Packet::Peer { to: ServerId(5), message: Cell { .. }, .. })
+    });
+    shop.wait_until("it has a seat", |it| it.node(5).cell().is_some());
+
+    // One holder loses its disk, and the other, which has all writes, is merely down.
+    shop.wipe(6);
+    shop.kill(7);
+    shop.loses = Box::new(|_| false);
+    shop.start(6);
+    shop.run(seconds(40));
+    let has_acted = |it| shop.node(it).cell().is_some_and(|it| it.replica().joined());
+    assert!(![5, 6].into_iter().any(has_acted), "the override acted on a seat gained later");
 }

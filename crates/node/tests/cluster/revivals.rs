@@ -324,25 +324,33 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_gave_its_seat_away() {
     assert_eq!(shop.leader_of(CellId(1)), None);
 }
 
+/// Server 5 is down, with the last sound disk of cell 1. Servers 3, 6 and 7 have the seats.
+fn with_two_seats_moved() -> Shop {
+    let mut shop = Shop::open(8, 6);
+    shop.loses = Box::new(is_milestone);
+    with_two_old_folders(&mut shop);
+    (3..5).for_each(|server| shop.start(server));
+    shop.wait_until("a spare has the seat", |it| it.map().cell_of(ServerId(5)).is_none());
+    shop.wait_until_ready();
+    let (leader, order) = (shop.coordinator_leader().unwrap(), Order::Replace(ServerId(4)));
+    shop.tell(
+        leader,
+        huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
+    );
+    shop.run(seconds(10));
+    assert_eq!(shop.map().cells[1].seats.generation, 2);
+    shop
+}
+
 /// As the guide says, under "A disk that is kept".
 #[test]
 fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
-    for chosen in [3, 6, 7] {
-        let mut shop = Shop::open(8, 6);
-        shop.loses = Box::new(is_milestone);
-        with_two_old_folders(&mut shop);
-        (3..5).for_each(|server| shop.start(server));
-        shop.wait_until("a spare has the seat", |it| it.map().cell_of(ServerId(5)).is_none());
-        shop.wait_until_ready();
-        let (leader, order) = (shop.coordinator_leader().unwrap(), Order::Replace(ServerId(4)));
-        shop.tell(
-            leader,
-            huddle_wire::control::Control::Order { id: huddle_wire::RequestId(1), order },
-        );
-        shop.run(seconds(10));
-        assert_eq!(shop.map().cells[1].seats.generation, 2);
-        shop.start(5);
-        shop.run(seconds(20));
+    for (chosen, has_run) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut shop = with_two_seats_moved();
+        if has_run {
+            shop.start(5);
+            shop.run(seconds(20));
+        }
 
         let mut take_disk = |server: u32| {
             shop.kill(server);
@@ -353,7 +361,7 @@ fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
         shop.servers[chosen].trusts_own_disk = true;
         [3, 5, 6, 7].into_iter().for_each(|server| shop.start(server));
         shop.run(seconds(40));
-        assert!(shop.leader_of(CellId(1)).is_some(), "the kept disk isn't used");
+        assert!(shop.leader_of(CellId(1)).is_some(), "the kept disk isn't used on {chosen}");
         shop.restart_router(Options::default());
         shop.read(ITEMS);
     }

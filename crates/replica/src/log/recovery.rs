@@ -167,7 +167,8 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     }
     state.is_forked &= !config.trust_own_disk;
     // The operator may have moved a former holder's disk here, however long ago it lost its seat.
-    state.trusted |= config.trust_own_disk && state.standing.is_some();
+    let was_sound = state.standing.is_some() || saved_state.is_some_and(|it| it.hard.trusted);
+    state.trusted |= config.trust_own_disk && was_sound && state.seats.seat_of(config.me).is_some();
     if contents.entries.first().is_some_and(|first| first.index > applied.index + 1) {
         probe::hit("replica: the table is older than the log");
         state.trusted = false;
