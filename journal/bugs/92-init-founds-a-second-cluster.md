@@ -27,3 +27,4 @@ Only an input that differs can help, and that is the id. Requiring it would stop
 wrong cluster. It now gives up at such a refusal, and a gateway begins again with its first seed (`new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few`).
 So a seed of the right cluster no longer helps if a contested one answers first. A seed of the wrong one that answers first is still believed.
 A second review agrees with the proof, which reaches up to the first call. It found that a gateway which had already joined went on after that, which led to the idle connections.
+A third review found that a host which died while contested kept the gateway stopped for good. The other hosts' word now ends that (`it_goes_on_also_if_a_host_has_died_meanwhile`).

@@ -4,8 +4,8 @@
 //! The hosts learn of that only when the first cluster's servers return. So the client keeps an idle
 //! connection to each, which names no id. A host that is contested hangs up, and refuses the next call.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use huddle_router::Common;
@@ -13,8 +13,8 @@ use huddle_wire::control::Notice;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
 use crate::dialer::Dialer;
+use crate::{Error, lock};
 
 /// How long it waits after a call that failed. Guessed.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,28 +24,50 @@ const RECALL_DELAY: Duration = Duration::from_millis(10);
 /// word. Guessed.
 const CONNECTION_SPAN: Duration = Duration::from_secs(30);
 
+/// What the last call to the holder of one of the coordinator's seats came to.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Call {
+    #[default]
+    Failed,
+    Accepted,
+    Contested,
+}
+
+#[derive(Default)]
+struct Verdict {
+    last_calls: Mutex<[Call; 3]>,
+    is_contested: AtomicBool,
+}
+
+impl Verdict {
+    /// Returns whether that seat's call before ended otherwise.
+    fn note(&self, seat: usize, call: Call) -> bool {
+        let mut calls = lock(&self.last_calls);
+        let is_news = std::mem::replace(&mut calls[seat], call) != call;
+        // A host that has died can't take its word back, so the others' counts. Silence changes nothing.
+        if *calls != [Call::Failed; 3] {
+            self.is_contested.store(calls.contains(&Call::Contested), Ordering::Relaxed);
+        }
+        is_news
+    }
+}
+
 /// The watch ends when this is dropped.
 #[derive(Default)]
 pub(crate) struct Contests {
-    /// What the holder of each of the coordinator's seats said last.
-    is_contested: Arc<[AtomicBool; 3]>,
+    verdict: Arc<Verdict>,
     watches: JoinSet<()>,
 }
 
 impl Contests {
     pub fn watch(&mut self, dialer: &Dialer, common: &Arc<Common>) {
         for seat in 0..3 {
-            self.watches.spawn(watch(
-                seat,
-                dialer.clone(),
-                common.clone(),
-                self.is_contested.clone(),
-            ));
+            self.watches.spawn(watch(seat, dialer.clone(), common.clone(), self.verdict.clone()));
         }
     }
 
     pub fn check(&self) -> Result<(), Error> {
-        if self.is_contested.iter().any(|it| it.load(Ordering::Relaxed)) {
+        if self.verdict.is_contested.load(Ordering::Relaxed) {
             let reason = "two clusters claim these servers, and no cluster id was given";
             return Err(Error::Unavailable(reason.into()));
         }
@@ -53,7 +75,7 @@ impl Contests {
     }
 }
 
-async fn watch(seat: usize, dialer: Dialer, common: Arc<Common>, all: Arc<[AtomicBool; 3]>) {
+async fn watch(seat: usize, dialer: Dialer, common: Arc<Common>, verdict: Arc<Verdict>) {
     let refusal = huddle_net::contested_in(dialer.cluster_id);
     loop {
         let map = common.map();
@@ -63,14 +85,15 @@ async fn watch(seat: usize, dialer: Dialer, common: Arc<Common>, all: Arc<[Atomi
         };
         match dialer.dial_without_id(host).await {
             Ok(mut connection) => {
-                all[seat].store(false, Ordering::Relaxed);
+                verdict.note(seat, Call::Accepted);
                 _ = timeout(CONNECTION_SPAN, connection.reader.receive::<Notice>()).await;
                 sleep(RECALL_DELAY).await;
             }
             Err(error) => {
                 // A server of another cluster may be contested too, and by this very one.
-                if error.to_string().contains(&refusal) && !all[seat].swap(true, Ordering::Relaxed)
-                {
+                if !error.to_string().contains(&refusal) {
+                    verdict.note(seat, Call::Failed);
+                } else if verdict.note(seat, Call::Contested) {
                     tracing::warn!(address = host.peer_address, %error, "serving nothing");
                 }
                 sleep(RETRY_INTERVAL).await;

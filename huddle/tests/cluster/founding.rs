@@ -168,6 +168,25 @@ fn a_gateway_that_had_joined_the_second_stops_while_the_first_calls_unless_it_ha
 }
 
 #[test]
+fn it_goes_on_also_if_a_host_has_died_meanwhile() {
+    let (mut cluster, _) = found_a_second_cluster();
+    let get = |cluster: &TestCluster| {
+        let client = redis::Client::open(format!("redis://{}", cluster.address()))?;
+        client.get_connection()?.get::<_, Option<String>>("k")
+    };
+    cluster.restart(GATEWAY).unwrap();
+    wait_until("it serves the second", || get(&cluster).is_ok());
+    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+    let log = cluster.log_path(GATEWAY);
+    wait_until("every host has refused it", || {
+        fs::read_to_string(&log).unwrap().matches("serving nothing").count() >= 3
+    });
+
+    (2..6).for_each(|id| cluster.kill(Process::Server(id)));
+    wait_until("it goes on", || get(&cluster).is_ok());
+}
+
+#[test]
 fn new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few() {
     let (cluster, runtime) = (TestCluster::start(5), tokio::runtime::Runtime::new().unwrap());
     let (host, router) =
