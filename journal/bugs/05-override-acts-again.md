@@ -33,3 +33,4 @@ The override still worked in eleven recoveries of the guide, on real processes: 
 A second review found that a folder of 0.4 with a damaged identity still let a leftover option act: setting its disks aside gave their `lock` files a length.
 Now only the check itself does that (`nor_if_the_folder_has_lost_its_identity_since`).
 A third review found the claim too wide that nobody could know better, since the map counts a cell's overrides. That led to the fifth rule.
+A fourth review found no honest override that the witnesses refuse for good, and no way past one that answers. The fix of [bug 122](122-kept-disk-is-not-trusted.md) had let the option act on a seat gained later.

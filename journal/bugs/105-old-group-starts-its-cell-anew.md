@@ -24,3 +24,5 @@ An era at *every* start below format 7, the coordinator's too, stopped sound bac
 
 **Review.** In the review's scenario the cells stay down afterwards. Two of the coordinator's three present hosts have the old group's disks, and an emptied server of a cell needs the coordinator's word.
 That is a promised wait. The test now ends it as an operator would, by emptying those two and using the override on the third, and reads every key.
+A second review founded clusters and added cells beside real programs of 0.3 and 0.4, in five mixes each, and then upgraded and restarted them. Nothing hung or stopped.
+It also tried both ways out beside a dead founder. A dead spare, or a founder that was replaced, holds the raise back until it has been silent for 60 s.

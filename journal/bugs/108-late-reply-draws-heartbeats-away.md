@@ -16,3 +16,4 @@ And the leader announces itself to each server that it hasn't heard for 1.5 s, w
 **Cost.** A few more heartbeats, after such a reply. One or two more small messages to a server that has fallen silent.
 
 **Review.** A review found that the first rule misses a server that knows no leader, if the real one's reply is lost and a former one's comes late. The second test showed that, and led to the second rule.
+A second review, by reading, found no way past that rule.

@@ -17,3 +17,4 @@ Below format 7 there are no names, so an overridden cluster's earlier file is al
 One file more is kept when an overridden cell has been drained. It needs a gateway of 0.5.
 
 **Review.** A review showed two overrides with one number on real processes. It also saw one order raise the count by two, before the cell served. So the count tells histories apart, but isn't the number of orders.
+A second review, by reading, looked for two histories with one name, and for a name that never comes. It found neither.
