@@ -164,8 +164,8 @@ fn an_overridden_source_cancels_so_that_parts_of_two_histories_are_never_joined(
     target.apply(Command::Round(vec![Step::KeepPart { number, part: 0, pointers }]));
     let mark = ReconcileCommand::Mark { override_count: 1, mark: 1 };
     source.apply(Command::Recover(RecoveryCommand::Reconcile(mark)));
-    source.sweep();
     let decision = source.state.decision(ID).unwrap();
+    source.sweep();
     assert_eq!((&decision, source.state.totals.homing), (&Decision::CANCELLED, KEYS as u64));
     target.apply(Command::Round(vec![Step::Settle { number, decision }]));
     assert_eq!(target.state.totals.bytes, 0);
