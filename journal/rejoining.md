@@ -115,6 +115,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
 - A start without a leader begins an era, even a cell's very first. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
   A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
 - That era ends when a successor is heard. A disk that took entries in it, and finds that it has missed two changes of seats, has forked.
+  Changes of one seat that it hears of in turn count as one, since a successor may die unheard.
 - A replica that joins on its partner's word saves that, until the exclusion ends, unless the partner's token shows that its own disk can't be old. It has forked if the exclusion turns out to have ended before.
   In format 7 it is a mere backup if its peers know its era.
 - A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation, and only beside both peers.

@@ -24,3 +24,4 @@ That stopped sound disks and single backups too ([bug 117](117-waits-beside-form
 What is left of that cost: a backup from the upgrade that is restored before its end, after two changes of seats, waits to be emptied. So does a disk whose era only old programs shared, if a seat moves before it has told a peer.
 The review also made two sound disks stop as forks, by an era that nobody had used. That is mended (`forks::sound_disks_do_not_fork_on_an_era_in_which_nobody_joined`).
 A second review read the numbered questions and the rule of two missed changes, and found no way round them but those above.
+A third found that this rule stopped two sound disks ([bug 126](126-one-seat-moves-twice.md)).

@@ -131,3 +131,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [123](123-moves-with-a-history-left-behind.md) | An item that is moved to two servers that an override left behind is lost | fixed |
 | [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | fixed |
 | [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **open** |
+| [126](126-one-seat-moves-twice.md) | During an upgrade, two sound disks stop when one seat moves twice | fixed |

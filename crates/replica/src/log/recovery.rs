@@ -15,6 +15,7 @@ use crate::Config;
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::consensus::Vote;
 use crate::exclusion::Records;
+use crate::lineage::{self, NO_NAME};
 
 /// The table's key for the last entry applied to it.
 pub(crate) const APPLIED_KEY: &[u8] = &[0];
@@ -61,6 +62,9 @@ pub(crate) struct HardState {
     /// From when it lost its seat until it has caught up in another: see `replica::farewells`.
     #[serde(skip)]
     pub standing: Option<Standing>,
+    /// The seats that it last saw change hands. A coordinator of 0.3 doesn't name them.
+    #[serde(skip)]
+    pub moved: [bool; 3],
 }
 
 impl HardState {
@@ -78,6 +82,7 @@ impl HardState {
             floor: None,
             is_new_holder: false,
             standing: None,
+            moved: [false; 3],
         }
     }
 
@@ -101,7 +106,30 @@ impl HardState {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
             self.contested_by[seat].or(former).filter(|_| keeps_seat)
         });
+        let moved = [0, 1, 2].map(|seat| self.seats.servers[seat] != seats.servers[seat]);
+        let moves_again = std::mem::replace(&mut self.moved, moved) == moved;
+        if keeps_seat
+            && !is_successor
+            && moves_again
+            && seats.generation == self.seats.generation + 1
+        {
+            self.carry_untold_era();
+        }
         (self.seats, self.floor, self.is_new_holder) = (seats, None, false);
+    }
+
+    /// A successor may die unheard, so two changes of one seat count as one: see `replica::untold_eras`.
+    fn carry_untold_era(&mut self) {
+        let (latest, generation) = (self.lineage.eras[0], self.seats.generation);
+        if self.lineage.lives != [0; 3] || latest.name == NO_NAME {
+            return;
+        }
+        if latest.generation < generation {
+            lineage::begin_era(&mut self.lineage, generation, latest.name);
+        }
+        if self.written_era.name != NO_NAME && self.written_era.generation < generation {
+            self.written_era = self.lineage.eras[0];
+        }
     }
 }
 
@@ -110,7 +138,7 @@ impl SavedState {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
         let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
-        postcard::to_stdvec(&all).expect("numbers always encode").into()
+        postcard::to_stdvec(&(all, hard.moved)).expect("numbers always encode").into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -121,8 +149,9 @@ impl SavedState {
         }
         if !rest.is_empty() {
             let past;
-            (past, hard.floor, hard.is_new_holder, hard.standing) =
-                postcard::from_bytes(rest).ok()?;
+            ((past, hard.floor, hard.is_new_holder, hard.standing), rest) =
+                postcard::take_from_bytes(rest).ok()?;
+            hard.moved = postcard::from_bytes(rest).unwrap_or_default();
             (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)

@@ -3,7 +3,8 @@
 //! - A start without a leader still begins an era, which nobody can be told yet. It is named after
 //!   the incarnations that take part, so each of them comes to the same name.
 //! - That era ends when a successor is heard. A disk that took entries in it, and then misses two
-//!   changes of seats, has forked: a seat moves only while the other two holders are ready.
+//!   changes of seats, has forked: a seat moves only while the other two holders are ready. Changes of
+//!   one seat that it hears of in turn count as one.
 //! - A replica that joins on the word of a partner that may be old too is *unchecked*, until that
 //!   exclusion ends. If it turns out to have ended before, both disks were old.
 //!

@@ -1,6 +1,7 @@
 //! Eras that begin while the cluster's format can't carry them.
 
 use huddle_replica::{Position, Wait};
+use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
 
@@ -109,4 +110,45 @@ fn one_backup_from_beside_a_dead_server_catches_up() {
         group.start(0);
         group.settle();
     }
+}
+
+#[test]
+fn sound_disks_go_on_when_successors_die_unheard_and_their_seat_moves_again() {
+    // A coordinator of 0.3 names no successor.
+    for (is_named, restarts) in [(true, false), (true, true), (false, false)] {
+        let mut group = Group::started_in(FormatVersion(6));
+        (0..3).for_each(|server| group.start(server));
+        group.write(5);
+        for _ in 0..3 {
+            group.crash(group.seated()[2]);
+            group.run(10_000);
+            group.write(1);
+            match is_named {
+                true => group.hand_over_by(2, Position::default()),
+                false => group.replace(2),
+            };
+            let seats = group.seats;
+            (0..2).for_each(|server| group.replica_mut(server).set_seats(seats));
+            if restarts {
+                group.servers[0].config.seats = seats;
+                group.start(0);
+            }
+        }
+        group.settle();
+    }
+}
+
+#[test]
+fn changes_of_two_seats_count_as_two_though_a_coordinator_of_0_3_names_neither() {
+    let mut group = after_a_power_cut();
+    let mut seats = group.seats;
+    group.cuts.extend((1..5).map(|server| (0, server)));
+    (1..3).for_each(|server| group.crash(server));
+    for seat in [1, 2] {
+        (seats.servers[seat], seats.generation) = (ServerId(seat as u32 + 2), seat as u64);
+        group.servers[0].config.seats = seats;
+        group.start(0);
+        group.run(100);
+    }
+    assert_eq!(group.replica(0).wait(), Some(Wait::Forked));
 }
