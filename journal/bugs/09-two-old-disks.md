@@ -29,3 +29,4 @@ During an upgrade each milestone takes a greeting and its answer first.
 A second review found two faults in the cure, which are mended (`witnesses::`, in `crates/node/tests/cluster`). After a second override on the same backups, witnesses of the first held a sound pair up at each restart.
 And a disk that awaited its release when its cell was drained was kept until its server restarted. A rebuilt coordinator, and a drain after readmissions, held nothing up.
 The simulation now excuses a revival only if no witness could be heard. The guide's way back to a kept disk is the case `kept_disk_is_put_back`.
+A third restarted both survivors of a death on real processes, going from 0.4 and from 0.3 to 0.5, back, and forth again. The milestones held no sound pair up.

@@ -17,3 +17,5 @@ The leader is then cut off, the seat goes to a successor, and the first machine 
 
 **Cost.** A replica syncs its claim before it sends it, so a start takes one more sync. At an upgrade's end, each replica greets its peers once more.
 A successor whose former holder left before that waits for both peers. Only a coordinator of an earlier release moves a running server's seat then.
+
+**Review.** A review found no way round it with one bad disk. The successor's *floor* may still come from a superseded machine. That loses a write only if a peer is restored from a backup too, which makes two old disks.

@@ -13,3 +13,6 @@ A server that refuses an outdated caller calls it back, so that it sees this.
 **Test.** `upgrading::two_backups_that_run_a_release_which_the_cluster_has_left_stop`, in `crates/node/tests/cluster`.
 
 **Cost.** A server on an outdated release exits, where it used to keep calling. Programs of 0.4 and 0.3 don't do this, which is a part of [bug 9](09-two-old-disks.md).
+
+**Review.** On real processes under TLS, neither a stranger, a router, an empty server nor another cluster's server can stop a server this way (`security::only_a_server_of_its_own_cluster…`, in `huddle/tests/cluster`).
+Without TLS, whoever reaches the peer port can, as they can send any other message.

@@ -12,3 +12,5 @@ It is given a seat in another cell, and a disk of the first cell is emptied. Tha
 **Test.** `successors::a_former_holder_is_no_spare…` and `…that_has_a_seat_in_another_cell…`, in `crates/node/tests/cluster`.
 
 **Cost.** Such a spare may be chosen a heartbeat later.
+
+**Review.** A review read both rules, and found no way round them.

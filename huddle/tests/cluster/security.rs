@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use huddle_launch::{Process, http_get};
-use huddle_net::{Hello, Port, Security};
+use huddle_net::{Caller, Hello, Port, Security};
+use huddle_wire::ServerId;
+use huddle_wire::founding::ClusterId;
+use huddle_wire::version::{FormatVersion, Supported, Versions};
 use redis::Commands;
 
 use crate::support::*;
@@ -119,4 +122,43 @@ fn a_data_folder_and_all_in_it_are_private_even_if_they_were_not() {
         }
         cluster.restart(Process::Server(0)).unwrap();
     }
+}
+
+#[test]
+fn only_a_server_of_its_own_cluster_can_show_a_server_that_its_release_is_outdated() {
+    let mut cluster = TestCluster::start_with(3, |options, scratch| {
+        options.certs = Some(make_certificates(scratch.join("ours")));
+    });
+    let ours = cluster.scratch.path().join("ours");
+    let theirs = make_certificates(cluster.scratch.path().join("theirs"));
+    fs::copy(ours.join("ca.pem"), theirs.join("ca.pem")).unwrap();
+    let address = cluster.manifest.servers[0].peer_address.clone();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let call = |certificates: Option<&Path>, hello: &Hello| {
+        let security = Security::load(certificates).unwrap();
+        runtime.block_on(huddle_net::connect(&address, &security, hello)).map(|it| it.1)
+    };
+    let router = Hello::from_router(Port::Peer);
+    let me = call(Some(&ours), &router).unwrap();
+    let newest = FormatVersion(me.versions.supported.newest.0 + 10);
+    let supported = Supported { newest, ..me.versions.supported };
+    let upgraded = Hello {
+        cluster: Some(me.cluster),
+        cluster_id: me.cluster_id,
+        caller: Caller::Server(ServerId(1)),
+        versions: Versions { supported, active: Some(newest) },
+        ..router.clone()
+    };
+
+    for stranger in [None, Some(&*theirs)] {
+        assert!(call(stranger, &upgraded).is_err());
+    }
+    for cluster_id in [None, me.cluster_id.map(|it| ClusterId(!it.0))] {
+        assert!(call(Some(&ours), &Hello { cluster_id, ..upgraded.clone() }).is_err());
+    }
+    _ = call(Some(&ours), &Hello { caller: Caller::Router, ..upgraded.clone() });
+    assert!(call(Some(&ours), &router).is_ok(), "the server has stopped");
+
+    assert!(call(Some(&ours), &upgraded).is_err());
+    wait_until("it stops", || !cluster.is_running(Process::Server(0)));
 }

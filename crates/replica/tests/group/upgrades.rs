@@ -228,6 +228,23 @@ fn a_sound_disk_that_was_paused_from_the_upgrades_end_until_a_seat_moved_goes_on
     group.settle();
 }
 
+/// The former holder has no life yet, so its successor waits for both peers.
+#[test]
+fn so_it_does_if_the_seat_moved_at_the_instant_of_the_upgrades_end() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.write(5);
+    group.wipe(2);
+    (0..3).for_each(|server| group.start(server));
+    group.write(5);
+    group.settle();
+    group.servers[0].paused = true;
+    group.end_upgrade();
+    group.hand_over(2);
+    group.run(5000);
+    group.servers[0].paused = false;
+    group.settle();
+}
+
 #[test]
 fn one_backup_from_a_restart_beside_a_dead_server_during_the_upgrade_catches_up() {
     let mut group = Group::started_in(FormatVersion(6));
