@@ -23,6 +23,7 @@ A and C stay, and B's seat goes to N. A disk is *empty* until it has first caugh
 Once its answers suffice, a replica claims a number above all that its seat has had, and asks again. Only answers that show its own number count.
 So both peers, or the one partner beside an exclusion, have saved the claim before it joins, and no earlier process can save anything that those answers lack.
 It saves its claim first. Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
+A rebuilt coordinator's lives begin at its seats' generation, far above those on the old one's disks.
 
 That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. Now votes, entries and pings are sent and taken only over a token that came in a welcome.
 

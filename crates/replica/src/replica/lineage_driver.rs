@@ -26,7 +26,10 @@ impl Replica {
     pub(super) fn claim_life(&mut self, answers: Answers) {
         let own = self.status();
         let known = &mut self.state.lineage;
-        let life = lineage::next_life(known.lives[self.seat], &mut self.random);
+        // A group that starts anew has a far higher generation. Its lives must be above those on its
+        // former disks, or one of those would pass for a stand-in's.
+        let latest = known.lives[self.seat].max(self.state.seats.generation);
+        let life = lineage::next_life(latest, &mut self.random);
         (known.lives[self.seat], self.life) = (life, Some(life));
         if answers.could_be_from_an_old_group(own) {
             lineage::begin_era(known, self.state.seats.generation, self.random.random());
