@@ -28,7 +28,8 @@ TOOLS = ["cc", "ip", "mkfs.ext4", "nft", "nsenter", "redis-server", "tc", "tcpdu
 CORES_MIN = 8  # with fewer, the cases take hours
 SECONDS_MAX = 700
 STATES = ("open", "rare", "fixed", "timed")
-ALONE = {"starved_gateways_never_recover"}  # it starts 540 processes
+# The first starts 540 processes, and the others saturate six cores.
+ALONE = {"starved_gateways_never_recover", "overload: gateway_surge", "overload: server_surge"}
 AS_EXPECTED, BACK, UNCLEAR = "as expected", "THE BUG IS BACK", "UNCLEAR"
 
 
@@ -53,6 +54,8 @@ def command(test, folder):
     if kind == "audit:":
         audit = ROOT / "checks/independent-audit/run.py"
         return [sys.executable, "-B", audit, os.environ["HUDDLE"], "--dir", folder, "--only", *words]
+    if kind == "overload:":
+        return [sys.executable, "-B", HERE / "overload.py", os.environ["HUDDLE"], *words]
     if kind == "simulation:":
         return [ROOT / "target/debug/huddle-fault-sim", "--seeds", "1", *words]
     return [sys.executable, "-B", HERE / "0.4/run.py", kind]

@@ -7,4 +7,4 @@
 
 **Cause.** Not traced. Repeat both on an idle machine first.
 
-**Test.** Those two cases. CI doesn't run them.
+**Test.** Those two cases, which [are expected to fail](../../checks/faults/bugs.txt) now and then. On a busy machine they may be void instead, which is accepted too.
