@@ -13,8 +13,9 @@ Two overrides that know nothing of each other can have one number. So the map al
 
 **Still open.** Two servers that keep running, and hear from nobody who has the map, go on in a cluster of one or two cells, or beside half of the cells, for routers that lack the map ([one that has it](118-copies-of-a-history-left-behind.md) uses none of their copies). [No rule can stop them](../recovery.md#what-no-rule-can-do).
 So do two that [still run an earlier program](../recovery.md#during-an-upgrade).
+And if both wake beside a new machine that has one of their ids, the overridden cell can stop, until the first machine with that id is stopped. See the review.
 
-**Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` is expected to fail.
+**Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` and `an_overridden_cell_goes_on_when_…` are expected to fail.
 
 **Cost.** An overridden cell serves 10 s later, unless it is the only one. From then on every recovery takes at least that long. In format 7 the map's losses have an entry for each history that was given up, and three for its successor's name, which earlier gateways
 show as a lost cell. Cells' numbers end at 16,382. An override that got the number of an earlier one must be given again.
@@ -24,5 +25,5 @@ show as a lost cell. Cells' numbers end at 16,382. An override that got the numb
 **Review.** On real processes, gateways that knew of the override still took old values from a pair that went on. A router now checks each reply's term against its map (`a_router_that_knows_…`).
 A second override that had never heard of the first got its number, and both histories could serve. A cell now reports an override only once it has the latest map, and not if that has the number already (`a_second_override_…`).
 A second review gave the override on real processes under load, with the other two dead, paused, frozen and cut off, and then let them return with their folders, against the guide. No answer was wrong.
-One that has later entries of the old history stays unready until its folder is moved aside, and may wrongly say that it waits for a recovery. In one run of 19, the machine that had been given an id went unready when the first with that id woke. The status then counted one item too few, though every key could be read.
+One that has later entries of the old history stays unready until its folder is moved aside, and wrongly said that it waited for a recovery. It now says what to do (`a_server_that_was_left_behind_with_…`). In one run of 19, the machine that had been given an id went unready when the first with that id woke. The status then counted one item too few, though every key could be read.
 In virtual time, 5 of 80 such returns stopped the cell: the new machine waited for the other old server, which hears the first one under that id. Stopping that one, as its log asks, ended each. The message that starts this wasn't traced.

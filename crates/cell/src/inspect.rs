@@ -77,6 +77,13 @@ impl Cell {
         self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
     }
 
+    /// Whether its cell has reported an override whose mark this replica has yet to apply.
+    pub fn is_behind_override(&self) -> bool {
+        let count = self.context.replica.override_count();
+        self.context.state.reconciling.override_count < count
+            && count <= self.context.map.losses.override_count(self.id())
+    }
+
     /// The name of the history that its last override began, once it has applied that.
     pub fn history_name(&self) -> Option<u64> {
         let (count, name) = self.context.state.reconciling.history;

@@ -57,6 +57,11 @@ impl Node {
             )
         } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
             Some("the override waits for the upgrade to end: upgrade and start every server")
+        } else if self.awaits_reconciling() && self.cell().is_some_and(Cell::is_behind_override) {
+            Some(
+                "it has yet to catch up with its cell's override. If that lasts, its disk has \
+                 writes that the override gave up: stop it, and move its folder aside",
+            )
         } else {
             self.awaits_reconciling().then_some(
                 "its cell was overridden, and may hold keys that it gave away: it waits for a \

@@ -1,5 +1,7 @@
 //! Two servers that were only out of reach during an override serve nothing of their old history.
 
+use std::time::Duration;
+
 use huddle_router::{Change, Found, Options, Want, Written};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
@@ -258,4 +260,55 @@ fn of_two_overrides_that_reach_the_coordinator_at_once_only_one_ever_serves() {
     assert!(ready[0] != ready[1], "which of the two serve: {ready:?}");
     let loser = if ready[0] { 5 } else { 3 };
     assert!(shop.node(loser).waits(now).iter().any(|it| it.contains("same number")));
+}
+
+// Expected to fail: bug 97.
+#[test]
+#[should_panic(expected = "the overridden cell has stopped")]
+fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_one_of_its_ids() {
+    let mut shop = Shop::open(10, 9);
+    shop.wipe(9);
+    shop.run(seconds(2));
+    let paused = [4, 5].map(|it| shop.servers[it].node.take());
+    shop.run(seconds(5));
+    shop.kill(3);
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[9].borrowed_id = Some(ServerId(4));
+    [3, 9].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(25));
+    let serves = |shop: &Shop| shop.nodes().any(|(id, it)| id == 3 && it.is_ready(shop.now));
+    assert!(serves(&shop), "set-up");
+
+    [shop.servers[4].node, shop.servers[5].node] = paused;
+    cut_off(&mut shop, 4..6);
+    shop.run(Duration::from_millis(1500));
+    // Server 5 first reaches a server of another cell.
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => {
+            (4..6).contains(&from.0) != (4..6).contains(&to.0)
+                && !matches!((from.0, to.0), (5, 8) | (8, 5))
+        }
+        _ => false,
+    });
+    shop.run(Duration::from_millis(326));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(15));
+    assert!(serves(&shop), "the overridden cell has stopped");
+}
+
+#[test]
+fn a_server_that_was_left_behind_with_later_entries_says_so() {
+    let mut shop = override_beside_two_that_run();
+    shop.kill(4);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(20));
+    let now = shop.now;
+    let waits = shop.node(5).waits(now).concat();
+    assert!(waits.contains("move its folder aside") && !waits.contains("recovery"), "{waits}");
+
+    shop.wipe(5);
+    shop.start(5);
+    shop.wait_until("it has caught up", |it| {
+        it.nodes().any(|(id, node)| id == 5 && node.is_ready(it.now))
+    });
 }

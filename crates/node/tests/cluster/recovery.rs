@@ -28,7 +28,7 @@ pub fn order(shop: &mut Shop, order: Order) -> Result<Effect, String> {
     ask(shop, shop.coordinator_leader().unwrap(), Control::Order { id: ID, order })
 }
 
-fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, String> {
+pub fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, String> {
     let is_answer = |notice: &Notice| matches!(notice, Notice::Ordered { .. });
     shop.notices.clear();
     shop.tell(server, control);

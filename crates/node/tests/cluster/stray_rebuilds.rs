@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use huddle_router::Options;
 use huddle_wire::control::Control;
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::overrides::kill_one_of_cell_1;
-use crate::recovery::rebuild_coordinator;
+use crate::recovery::{ask, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
@@ -124,17 +124,22 @@ fn a_stray_rebuild_brings_back_no_history_that_an_override_has_left_behind() {
     assert!(map.is_rebuilt() && map.losses.override_count(CellId(1)) > 0);
 }
 
-#[test]
-fn nor_does_one_that_has_heard_of_the_write_off_forget_a_cell_that_was_added_later() {
+/// The cut shifts after a write-off, so the rebuild begins again from the map of server 5.
+fn rebuild_astray_and_begin_again() -> Shop {
     let mut shop = Shop::open(12, 9);
     rebuild_astray(&mut shop, 6);
     tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
     wait_for_recovery(&mut shop);
     shop.run(seconds(1));
-    // The cut shifts, so the rebuild begins again from the map of server 5.
     cut_off(&mut shop, 5..9);
     shop.wait_until("it has begun again", |it| it.node(6).map().unwrap().losses.serial() > 0);
     shop.run(seconds(2));
+    shop
+}
+
+#[test]
+fn nor_does_one_that_has_heard_of_the_write_off_forget_a_cell_that_was_added_later() {
+    let mut shop = rebuild_astray_and_begin_again();
     tell_first_hosts(&mut shop, Order::AddCell);
     shop.wait_until("it has slots", |it| {
         it.node(0).map().is_some_and(|map| map.homes.runs().any(|(_, home)| home == CellId(3)))
@@ -164,4 +169,17 @@ fn a_recovery_ends_though_the_rebuild_began_again_from_a_map_of_its_middle() {
         shop.write(ITEMS);
         shop.read(ITEMS);
     }
+}
+
+// Expected to fail: bug 109. Nothing in the two maps says whose limit is the later.
+#[test]
+#[should_panic(expected = "a confirmed limit is forgotten")]
+fn one_that_has_heard_of_the_write_off_forgets_no_limit_that_was_confirmed_later() {
+    const BUDGET: u64 = 7_000_000;
+    let mut shop = rebuild_astray_and_begin_again();
+    let leader = (0..3).find(|&it| shop.node(it).coordinator().unwrap().leads()).unwrap();
+    let order = Control::Order { id: RequestId(2), order: Order::SetMoveBudget(BUDGET) };
+    assert_eq!(ask(&mut shop, leader, order), Ok(Effect::Done));
+    end_the_cut(&mut shop);
+    assert_eq!(shop.map().promised.move_budget, BUDGET, "a confirmed limit is forgotten");
 }
