@@ -26,4 +26,6 @@ show as a lost cell. Cells' numbers end at 16,382. An override that got the numb
 A second override that had never heard of the first got its number, and both histories could serve. A cell now reports an override only once it has the latest map, and not if that has the number already (`a_second_override_…`).
 A second review gave the override on real processes under load, with the other two dead, paused, frozen and cut off, and then let them return with their folders, against the guide. No answer was wrong.
 One that has later entries of the old history stays unready until its folder is moved aside, and wrongly said that it waited for a recovery. It now says what to do (`a_server_that_was_left_behind_with_…`). In one run of 19, the machine that had been given an id went unready when the first with that id woke. The status then counted one item too few, though every key could be read.
-In virtual time, 5 of 80 such returns stopped the cell: the new machine waited for the other old server, which hears the first one under that id. Stopping that one, as its log asks, ended each. The message that starts this wasn't traced.
+In virtual time, 5 of 80 such returns stopped the cell: the new machine waited for the other old server, which hears the first one under that id. Stopping that one, as its log asks, ended each.
+The first machine hears of the new one's [life](../rejoining.md#lives) from its old partner, and rejoins. The two had excluded the third, so that partner's answer is enough for it to claim a later life.
+The partner passes that on in its exclusion records, and the new machine drops out as superseded. Keeping a left-behind disk from claiming would change the rules for rejoining, and hasn't been tried.

@@ -262,7 +262,7 @@ fn of_two_overrides_that_reach_the_coordinator_at_once_only_one_ever_serves() {
     assert!(shop.node(loser).waits(now).iter().any(|it| it.contains("same number")));
 }
 
-// Expected to fail: bug 97.
+// Expected to fail: bug 97. The old machine claims a later life, which supersedes the new one.
 #[test]
 #[should_panic(expected = "the overridden cell has stopped")]
 fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_one_of_its_ids() {
