@@ -23,3 +23,5 @@ No new message. While the format is below 7 on both sides, a write-off must stil
 
 **Review.** A review found two holes, both mended. One server showed the stray rebuild its map, and the cut went on. A cell that was added afterwards was forgotten when the cut ended, with its items (`nor_does_one_that_has_heard_…`).
 And if that map was from the middle of the recovery, which the cells then finished, the coordinator waited for their steps for ever (`a_recovery_ends_though_…`). It now begins a new recovery, which pauses moves for 10 s more.
+A second review found the same endless wait if that map was from the *first* step of a later recovery: a cell that had ended it reported what one does that hasn't begun.
+It now reports the last step (`so_does_a_second_one_of_which_…`).

@@ -131,6 +131,12 @@ impl Leader {
         let serial = totals.recovery.serial;
         let is_forgotten = context.map.is_rebuilt() && serial > context.map.losses.serial();
         let forgotten = is_forgotten.then_some(Progress { serial, finished: RecoveryStep::Stop });
+        // Nor wait for the first step of one that has ended. No progress would mean "not begun yet".
+        let map = &context.map;
+        let is_asked_again = map.is_rebuilt()
+            && map.format_version.is_at_least_0_5()
+            && (map.losses.serial(), map.losses.step) == (serial, Some(RecoveryStep::Stop));
+        let ended = is_asked_again.then_some(Progress { serial, finished: RecoveryStep::Rebuild });
         Report {
             cell: context.state.id,
             applied: context.replica.applied(),
@@ -145,7 +151,7 @@ impl Leader {
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,
             slots: context.state.slots.held().collect(),
-            recovery: totals.recovery.progress.or(forgotten),
+            recovery: totals.recovery.progress.or(forgotten).or(ended),
         }
     }
 }

@@ -171,6 +171,27 @@ fn a_recovery_ends_though_the_rebuild_began_again_from_a_map_of_its_middle() {
     }
 }
 
+#[test]
+fn so_does_a_second_one_of_which_that_map_has_only_the_first_step() {
+    let mut shop = Shop::open(12, 12);
+    rebuild_astray(&mut shop, 6);
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    wait_for_recovery(&mut shop);
+    (9..12).for_each(|server| shop.kill(server));
+    shop.run(seconds(11));
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(3)));
+    shop.wait_until("it has begun", |it| it.node(5).map().unwrap().losses.serial() == 2);
+    assert_eq!(shop.node(5).map().unwrap().losses.step, Some(RecoveryStep::Stop), "set-up");
+    cut_off(&mut shop, 5..9);
+    wait_for_recovery(&mut shop);
+    shop.run(seconds(20));
+    end_the_cut(&mut shop);
+    shop.wait_until("it is over again", |it| it.map().losses.step.is_none());
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
 // Expected to fail: bug 109. Nothing in the two maps says whose limit is the later.
 #[test]
 #[should_panic(expected = "a confirmed limit is forgotten")]
