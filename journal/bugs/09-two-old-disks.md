@@ -16,6 +16,8 @@ Still open:
 - Programs of 0.4 and 0.3 neither wait nor stop, and are no witnesses.
 
 **Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
+The case `two_old_disks_split_a_cell_for_good` gives the third server 10 s to start, so it is listed as `timed`. It failed once beside a thousand servers that were restarting. A start makes over 30 syncs
+([bug 102](102-copied-folder-is-not-synced.md)): with each delayed by 0.3 s it fails in the same way, also at `c2a76fd`, and the pair stops as soon as the third is up. With the usual disk it passed 60 runs of 60.
 
 **Cost.** If both survivors of a death restart together, their cell is down for 6 s more. During an upgrade so it is if one restarts beside an old program.
 After a fork, or two disks that a witness shows to be old, the cell waits for the operator.
