@@ -228,16 +228,19 @@ impl World {
         {
             rest = self.await_quiescence();
         }
-        match rest {
+        match &rest {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
                 return self.check_answers_so_far();
             }
-            Err(it) if it.promise == Promise::Rest && self.empty_backup_that_may_have_forked() => {
-                self.await_quiescence()?;
-            }
-            result => result?,
+            _ => {}
         }
+        while rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
+            && self.empty_backup_that_may_have_forked()
+        {
+            rest = self.await_quiescence();
+        }
+        rest?;
         self.await_drains()?;
         self.await_quiescence()?;
         if self.commands.is_some() {
