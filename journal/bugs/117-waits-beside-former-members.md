@@ -18,4 +18,4 @@
 **Cost.** None.
 
 **Review.** A review ran 7,200 seeded upgrades without an old disk: restarts, power cuts, emptied disks, changes of seats, and the loss of what 0.5 had saved, as after going back. No disk was stopped, and five runs ended in the promised wait for a former holder.
-A directed test found [bug 126](126-one-seat-moves-twice.md). And a server that was replaced during an upgrade may still stop if it gets a seat back with its disk, as [the promises](../../docs/promises.md#one-server-is-dead-and-another-restarts) now say.
+A directed test found [bug 126](126-one-seat-moves-twice.md). And a server that was replaced during an upgrade may still stop if it gets a seat back with its disk: [bug 127](127-disk-that-is-behind-stops.md).

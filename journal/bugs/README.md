@@ -132,4 +132,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | fixed |
 | [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **open** |
 | [126](126-one-seat-moves-twice.md) | During an upgrade, two sound disks stop when one seat moves twice | fixed |
+| [127](127-disk-that-is-behind-stops.md) | During an upgrade, a disk that is only behind stops as a fork | **open** |
 | [128](128-old-host-passes-for-a-stand-in.md) | A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied | fixed |

@@ -171,9 +171,7 @@ impl Client {
 
     /// Asks the coordinator's hosts, and the servers that aren't ready.
     async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
-        if !map.format_version.is_at_least_0_5() {
-            return waits_in_upgrade(map, answers);
-        }
+        let is_upgrading = !map.format_version.is_at_least_0_5();
         let may_wait = |status: &&ServerStatus| {
             map.coordinator.servers.contains(&status.id)
                 || status.cell.as_ref().is_some_and(|cell| !cell.ready)
@@ -183,6 +181,9 @@ impl Client {
         {
             let (client, server) = (self.clone(), server.clone());
             asking.spawn(async move {
+                if is_upgrading && !client.inner.admin.dialer.runs_0_5(&server).await {
+                    return (server.id, Vec::new());
+                }
                 let question = Control::GetWaits { id: REQUEST_ID };
                 match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Waits { waits, .. }) => (server.id, waits),
@@ -190,7 +191,11 @@ impl Client {
                 }
             });
         }
-        asking.join_all().await.into_iter().collect()
+        let mut all = if is_upgrading { waits_in_upgrade(map, answers) } else { BTreeMap::new() };
+        for (server, waits) in asking.join_all().await {
+            all.entry(server).or_default().extend(waits);
+        }
+        all
     }
 
     /// Asks the servers whose terms show an override.

@@ -3,13 +3,14 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use huddle_net::{CONTESTED, Connection, Hello, Port, Security};
+use huddle_net::{CONTESTED, Connection, Hello, Port, Security, Welcome};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::ClusterId;
 use huddle_wire::{Map, ServerEntry};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::admin_connections::ANSWER_TIMEOUT;
 use crate::{Error, Options, lock};
 
 /// Seeds are tried this far apart, without waiting for the last one to fail. Guessed.
@@ -76,6 +77,20 @@ impl Dialer {
         server: ServerEntry,
         port: Port,
     ) -> Result<Connection, huddle_net::Error> {
+        Ok(self.greet(&server, port).await?.0)
+    }
+
+    /// Whether the server answers a call as 0.5 or later, whatever the cluster's format.
+    pub async fn runs_0_5(&self, server: &ServerEntry) -> bool {
+        let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;
+        matches!(greeted, Ok(Ok((_, it))) if it.versions.supported.newest.is_at_least_0_5())
+    }
+
+    async fn greet(
+        &self,
+        server: &ServerEntry,
+        port: Port,
+    ) -> Result<(Connection, Welcome), huddle_net::Error> {
         let address = if port == Port::Data { &server.address } else { &server.peer_address };
         let cluster = Some(self.cluster.to_string());
         let (cluster_id, server) = (Some(self.cluster_id), Some(server.id));
@@ -88,7 +103,7 @@ impl Dialer {
                 tracing::warn!(address, %error, "can't use a server");
             }
         }
-        Ok(connected?.0)
+        connected
     }
 
     /// Calls a peer port as a new router would. Whoever answers may be of another cluster.

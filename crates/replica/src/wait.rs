@@ -19,7 +19,7 @@ pub enum Wait {
     FormerHolder(ServerId),
     /// Its disk is empty, and nobody has confirmed that it still has its seat.
     Confirmation,
-    /// It went on in a group of old disks, and has met the proof. It never joins again.
+    /// It went on in a group of old disks, and has met the proof, or can't show otherwise. It never joins again.
     Forked,
 }
 
@@ -51,8 +51,9 @@ impl fmt::Display for Wait {
                  confirmed that it wasn't replaced",
             ),
             Self::Forked => formatter.write_str(
-                "its disk went on from an old state, and another server has saved writes that it \
-                 lacks: move this server's folder aside, and start it on an empty one",
+                "its disk went on from an old state, or was in an upgrade and can't show that it \
+                 didn't, and another server has saved writes that it lacks: move this server's \
+                 folder aside, and start it on an empty one",
             ),
         }
     }

@@ -153,6 +153,15 @@ fn the_folders_of_every_earlier_release_are_opened() {
 }
 
 #[test]
+fn the_status_says_why_a_server_waits_during_an_upgrade() {
+    let cluster = in_an_upgrade();
+    wait_until("the status names the wait", || {
+        let shown = cluster.command("status").stdout;
+        String::from_utf8_lossy(&shown).contains("until server 5 answers")
+    });
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn the_next_release_opens_the_folders_of_this_build() {
     use crate::upgrading::{Build, install};

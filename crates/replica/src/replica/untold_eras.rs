@@ -8,7 +8,7 @@
 //! - A replica that joins on the word of a partner that may be old too is *unchecked*, until that
 //!   exclusion ends. If it turns out to have ended before, both disks were old.
 //!
-//! It can't tell a backup of such a disk from a fork, until the upgrade has ended.
+//! It can't tell a backup of such a disk from a fork, until the upgrade has ended (bug 127).
 
 use huddle_wire::probe;
 use huddle_wire::replica::{Era, Lineage, Pull, ReplicaStatus};

@@ -1,0 +1,34 @@
+# 127. During an upgrade, a disk that is only behind stops as a fork
+
+**Open.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built.
+
+**How it showed.** In a review, and in the wide simulation. Nothing is lost, and the other two go on. But the group has no server to spare until this one is emptied.
+
+- *A seat comes back.* A cell restarts during an upgrade. C dies and is replaced. Its successor dies too, and C gets the seat again, with its disk.
+- *A backup.* C is excluded, A and B restart, and A is backed up. C is readmitted, and A is restored before the upgrade ends.
+
+**Cause.** The fixes of bugs [3](03-backup-and-two-former-members.md) and [9](09-two-old-disks.md). Each disk took entries in an [untold era](../rejoining.md#during-an-upgrade), and has then missed two changes of seats, or a readmission.
+Only a peer that took part in that era could say that it was no fork.
+
+**Why it waits.** Each case has a twin, in which the stopped disk has the only copy of a confirmed write, `w`.
+
+| | only behind | forked |
+|---|---|---|
+| a seat comes back | A, B and C restart, and save `w`. C dies and is replaced. | C dies and is replaced. A and B start on backups, and save `w` with C. They then get their own folders back. |
+| a backup | A and B restart, and save `w`. A is backed up, C is readmitted, and A is restored. | C is readmitted. A and B start on backups from before that, and save `w`. B then gets its own folder back. |
+
+The disk in question is the same in both columns. Let its peers have run 0.4 or 0.3 at that restart, so that they saved no era. Let `w`'s key have been written again on the left, and their logs trimmed.
+Then their disks can be the same in both columns too. To catch up is to erase `w`, which on the right is the key's latest value. So the server waits.
+
+It says so in its log and in `huddle status`, with the way out: move the folder aside, and start it empty. [The guide](../../docs/operating.md#when-things-break) says how an operator tells the two apart.
+The status used to name no such wait during an upgrade. It now asks each server whose greeting shows that it runs 0.5.
+
+**What is left.** A peer that ran 0.5 at that restart has saved the era's name, but no message below format 7 carries it. The stopped disk could ask, or compare again once the upgrade has ended.
+Either needs a stop that can be taken back, and a mistake there erases the only copy of a write.
+
+**Test.** `doubted_disks`, in `crates/replica/tests/group`. Two tests are expected to fail. Two play the twins, and one the way out.
+`fixtures::the_status_says_why_a_server_waits_during_an_upgrade`, in `huddle/tests/cluster`.
+
+**Cost.** The wait. During an upgrade, a status makes one more connection to each host of the coordinator, and to each server that isn't ready.
+
+**What failed.** Forgetting the era of a disk that gets a seat back, and not stopping for an unchecked join below format 7. Each ends one stop, and lets its twin go on too.
