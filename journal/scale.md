@@ -22,7 +22,7 @@ A server checks its whole table when it starts: 22 s for 5 million items, so abo
 Its peers kept 32 MiB of log for it, which is 27 s of Tallow's writes and moves. So every restart would
 have ended in a snapshot, with seven more minutes away and twice the disk.
 
-Peers now keep a sixty-fourth of the table's size, up to 512 MiB, and only while somebody lacks it. The
+Peers now keep a sixty-fourth of the table's size, up to 512 MiB (256 since [bug 62](bugs/62-refused-writes-go-to-followers.md)), and only while somebody lacks it. The
 check and the allowance then grow together. We found this by arithmetic. The largest cell that we
 could run restarts just inside the old bound, so only a scenario test shows the fix.
 

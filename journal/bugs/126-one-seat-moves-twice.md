@@ -13,3 +13,6 @@ But a seat moves again without its successor having been ready.
 **Test.** `untold_eras::sound_disks_go_on_when_successors_die_unheard_and_their_seat_moves_again`, in `crates/replica/tests/group`.
 
 **Cost.** A replica saves which seat moved last, in three bytes where earlier releases don't look.
+
+**Review.** A review read the rule against restarts between the changes, changes of two seats, and a holder that misses a map, and found no hole.
+Each holder hears of each change, since a seat moves only once both others are ready in the present generation.
