@@ -13,3 +13,5 @@ The successor passed the old disk's lives on to its peers, who showed them back.
 **Test.** `crates/node/tests/cluster/old_hosts.rs`. Seed 59 passes at `ad92828` with this change alone.
 
 **Cost.** None.
+
+**Review.** A review read it against a second rebuild, a rebuild during an upgrade, and a cell's own generations, and found no hole.

@@ -78,6 +78,9 @@ fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log()
         }
         group.heal();
         group.start(2);
+        // Until then they serve old values.
+        group.run(1000);
+        assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
         for _ in 0..2 {
             group.run(20_000);
             assert!((0..2).all(|server| group.replica(server).wait() == Some(Wait::Forked)));
