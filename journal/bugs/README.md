@@ -134,3 +134,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [126](126-one-seat-moves-twice.md) | During an upgrade, two sound disks stop when one seat moves twice | fixed |
 | [127](127-disk-that-is-behind-stops.md) | During an upgrade, a disk that is only behind stops as a fork | **open** |
 | [128](128-old-host-passes-for-a-stand-in.md) | A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied | fixed |
+| [129](129-seat-moves-while-two-old-disks-start.md) | Two old disks release the last sound one, if its seat moves while they start | fixed |
+| [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |

@@ -83,10 +83,13 @@ impl Replica {
     /// Call it on a successor's first disk, before the seat can be readmitted.
     pub(super) fn note_departure(&mut self, answers: &Answers) {
         let Some(change) = self.state.seats.change else { return };
+        let is_starting =
+            self.peers().into_iter().all(|it| answers.has_answered(it)) && !answers.is_any_joined();
         let (record, known) = (self.exclusions.records()[self.seat], &mut self.state.lineage);
         let readmissions = record.readmissions;
-        // During an upgrade no peer can tell it of a pair's start.
+        // During an upgrade no peer can tell it of a pair's start, nor can a pair that is still starting.
         let may_be_old = !self.format_version.is_at_least_0_5()
+            || is_starting
             || known.pair_starts[self.seat].is_some_and(|it| it.readmissions == readmissions);
         if record.stage == Stage::Excluded && may_be_old && answers.include_a_sound_disk() {
             let (generation, seat) = (self.state.seats.generation, self.seat as u8);

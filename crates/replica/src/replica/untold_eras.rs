@@ -111,7 +111,12 @@ impl Replica {
     /// The era stays known, since a former holder or a backup may be of it.
     fn end_untold_era(&mut self) {
         let (latest, generation) = (self.state.lineage.eras[0], self.state.seats.generation);
-        if self.has_told_no_era() && latest.name != NO_NAME && latest.generation < generation {
+        // The upgrade may end just before the successor's first message, which then knows no era.
+        let is_just_late = self.joined()
+            && self.state.lineage.lives == [0; 3]
+            && self.state.written_era.generation + 1 == generation;
+        let is_untold = self.has_told_no_era() || is_just_late;
+        if is_untold && latest.name != NO_NAME && latest.generation < generation {
             lineage::begin_era(&mut self.state.lineage, generation, NO_NAME);
             self.state.written_era = Era::default();
         }

@@ -279,3 +279,19 @@ fn two_sound_disks_that_restarted_and_gave_the_thirds_seat_away_release_it() {
     group.wait_until("it is released", |group| group.replica(2).is_released());
     group.settle();
 }
+
+#[test]
+fn two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined() {
+    for millis in [0, 10, 150, 700] {
+        let mut group = with_two_old_disks(WIRE_VERSION);
+        group.crash(2);
+        group.heal();
+        group.run(millis);
+        let successor = group.hand_over_by(2, Position::default());
+        go_on_apart(&mut group, &[0, 1, successor]);
+        group.start(2);
+        group.run(5000);
+        assert!(!group.replica(2).is_released(), "the last sound disk is released");
+        assert_eq!(group.seated().map(|it| group.replica(it).wait()), [Some(Wait::Forked); 3]);
+    }
+}

@@ -152,3 +152,23 @@ fn changes_of_two_seats_count_as_two_though_a_coordinator_of_0_3_names_neither()
     }
     assert_eq!(group.replica(0).wait(), Some(Wait::Forked));
 }
+
+#[test]
+fn sound_disks_go_on_when_the_upgrade_ends_just_as_a_successor_arrives() {
+    let mut stopped = Vec::new();
+    for (delay, millis) in [1, 5, 20].into_iter().flat_map(|it| (0..240).map(move |at| (it, at))) {
+        let mut group = Group::started_in(FormatVersion(6));
+        (0..3).for_each(|server| group.start(server));
+        group.write(5);
+        group.crash(2);
+        group.run(100);
+        group.delay_millis = 1..=delay;
+        group.hand_over_by(2, Position::default());
+        group.run(millis);
+        group.end_upgrade();
+        group.run(500);
+        let has_stopped = (0..2).any(|it| group.replica(it).wait() == Some(Wait::Forked));
+        stopped.extend(has_stopped.then_some((delay, millis)));
+    }
+    assert_eq!(stopped, [], "a sound disk has stopped");
+}
