@@ -29,3 +29,5 @@ One that has later entries of the old history stays unready until its folder is 
 In virtual time, 5 of 80 such returns stopped the cell: the new machine waited for the other old server, which hears the first one under that id. Stopping that one, as its log asks, ended each.
 The first machine hears of the new one's [life](../rejoining.md#lives) from its old partner, and rejoins. The two had excluded the third, so that partner's answer is enough for it to claim a later life.
 The partner passes that on in its exclusion records, and the new machine drops out as superseded. Keeping a left-behind disk from claiming would change the rules for rejoining, and hasn't been tried.
+A later review found that the trusted disk itself was told to move its folder aside, if it restarted alone just after the override. Only a server that has a leader now says so
+(`left_behind::the_trusted_disk_is_not_told_so_…`).

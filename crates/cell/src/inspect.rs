@@ -77,10 +77,12 @@ impl Cell {
         self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
     }
 
-    /// Whether its cell has reported an override whose mark this replica has yet to apply.
+    /// Whether its cell has reported an override whose mark this replica has yet to apply, though it
+    /// has a leader. Without one, the trusted disk itself may be so after a restart.
     pub fn is_behind_override(&self) -> bool {
         let count = self.context.replica.override_count();
-        self.context.state.reconciling.override_count < count
+        self.context.replica.leader().is_some()
+            && self.context.state.reconciling.override_count < count
             && count <= self.context.map.losses.override_count(self.id())
     }
 

@@ -312,3 +312,24 @@ fn a_server_that_was_left_behind_with_later_entries_says_so() {
         it.nodes().any(|(id, node)| id == 5 && node.is_ready(it.now))
     });
 }
+
+#[test]
+fn the_trusted_disk_is_not_told_so_if_it_restarts_alone() {
+    let mut shop = Shop::open(10, 9);
+    shop.wipe(9);
+    kill_one_of_cell_1(&mut shop);
+    (3..6).for_each(|server| shop.kill(server));
+    shop.servers[3].trusts_own_disk = true;
+    shop.servers[9].borrowed_id = Some(ServerId(4));
+    [3, 9].into_iter().for_each(|server| shop.start(server));
+    shop.wait_until("the map has the override", |it| {
+        it.node(3).map().is_some_and(|map| map.losses.override_count(CellId(1)) > 0)
+    });
+    [3, 9].into_iter().for_each(|server| shop.kill(server));
+    shop.servers[3].trusts_own_disk = false;
+    shop.start(3);
+    shop.run(seconds(20));
+    let now = shop.now;
+    let waits = shop.node(3).waits(now).concat();
+    assert!(!waits.contains("move its folder aside"), "{waits}");
+}
