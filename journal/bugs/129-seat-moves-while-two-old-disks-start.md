@@ -12,3 +12,5 @@ The three go on, and when the third returns they release it. So it deletes the o
 **Test.** `forks::two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined`, in `crates/replica/tests/group`.
 
 **Cost.** None.
+
+**Review.** A review moved the seat at over 200 moments of the pair's first 8 s, with two network delays. The sound disk was always kept, and the three stopped.
