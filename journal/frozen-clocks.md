@@ -75,13 +75,15 @@ So it was undone: a large cluster must work when it is short of CPU. It wasn't m
 
 ## What it costs
 
-These are medians of three short runs of release builds, with 18 servers and one gateway on a quiet machine. They are of `cdafb98`, so they include what the other fixes of 0.5 cost.
+These are medians of three short runs of release builds, with 18 servers and one gateway on a quiet machine. The first three rows are of `cdafb98`, so they include what the other fixes of 0.5 cost.
 
 | `tallow` | fan-out at 2,000 a second | p50 and p99 then (ms) | rate of 32 clients that wait | its range |
 |---|---|---|---|---|
 | 0.4 | 1.69 | 0.8, 1.7 | 20,400 | 18,200 to 23,400 |
 | 0.5 | 1.78 | 1.7, 4.8 | 3,600 | 3,400 to 4,000 |
 | 0.5 with `--trust-clocks` | 1.77 | 0.9, 2.0 | 18,200 | 17,400 to 20,000 |
+| 0.4, measured again | 1.65 | 0.9, 1.9 | 16,200 | 13,300 to 20,100 |
+| 0.5 at `118b5c0`, where two cells countersign | 1.63 | 2.8, 9.9 | 3,300 | 3,100 to 3,300 |
 
     huddle up --servers 18 --dir shop --port 6400 [--gateway-arg=--trust-clocks]
     huddle bench builtin:tallow,scale=0.03 --gateway 127.0.0.1:6400 --rate 2000 --warmup 15 --seconds 5
