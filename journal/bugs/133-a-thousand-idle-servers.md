@@ -9,6 +9,6 @@ On a quiet machine, 10 to 15 s after `huddle up --servers 1000 --threads 1`, `11
 
 **Fix.** None yet. [Bug 75](75-starved-gateways.md)'s cut the cost for 300 servers from 3.4 cores to 2.0.
 
-**Test.** The audit's `thousand`, which CI doesn't run.
+**Test.** `an_idle_cell_sends_hardly_more_…`, in `crates/node/tests/cluster/idling.rs`, is expected to fail. It counts messages in virtual time. CI doesn't run the audit's `thousand`.
 
 **Cost.** None so far.
