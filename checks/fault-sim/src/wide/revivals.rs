@@ -44,8 +44,8 @@ struct Revival {
     map: Arc<Map>,
     /// The disks that had their group's last applied command, with that command.
     sound_copies: Vec<(usize, Group, LogEntry)>,
-    /// The replicas that have taken an entry from a leader of an older group.
-    forked: BTreeSet<(usize, Group)>,
+    /// The replicas that have taken an entry from a leader of an older group, and its term.
+    forked: BTreeMap<(usize, Group), u64>,
     /// The groups whose older self lacked an applied command. Another has lost nothing.
     lacking: BTreeSet<Group>,
 }
@@ -60,7 +60,20 @@ impl World {
             wide.revivals.started_at.insert(machine, self.now);
             wide.revivals.answered.retain(|&(asker, ..)| asker != machine);
         }
+        self.forget_unsaved_forks(machine);
         self.note_start_for_witnesses(machine);
+    }
+
+    /// A crash has taken all that the machine had from an older group, so its disk is merely old.
+    fn forget_unsaved_forks(&mut self, machine: usize) {
+        let Some(revival) = self.wide.as_mut().and_then(|it| it.revivals.happened.as_mut()) else {
+            return;
+        };
+        let folder = self.servers[machine].folder.borrow();
+        let last_term = |group| Some(folder.disks.get(&group)?.image().log().entries.last()?.term);
+        revival.forked.retain(|&(server, group), &mut term| {
+            server != machine || last_term(group).is_none_or(|it| it >= term)
+        });
     }
 
     /// Notes a message that is about to reach a machine.
@@ -98,13 +111,15 @@ impl World {
             let lacks_command = (self.wide().entries.last(group))
                 .is_some_and(|it| replica.last_index() < it.index || replica.last().term < it.term);
             lacking.extend((is_older && lacks_command).then_some(group));
-            led.extend((is_older && took_entry).then_some((machine, group)));
+            led.extend((is_older && took_entry).then_some(((machine, group), replica.term())));
         }
         if is_revived && !self.has_revival() {
             self.begin_revival();
         }
         if let Some(revival) = &mut self.wide_mut().revivals.happened {
-            revival.forked.extend(led);
+            for (replica, term) in led {
+                revival.forked.entry(replica).or_insert(term);
+            }
             revival.lacking.extend(lacking);
         }
     }
@@ -160,7 +175,7 @@ impl World {
         let revival = Revival {
             sound_copies: sound_copies.collect(),
             map,
-            forked: BTreeSet::new(),
+            forked: BTreeMap::new(),
             lacking: BTreeSet::new(),
         };
         self.wide_mut().revivals.happened = Some(revival);
@@ -183,7 +198,7 @@ impl World {
                 format!("server {server} gave up its sound copy of {group:?} beside an older group")
             })?;
         }
-        let mut forked = revival.forked.iter().filter(|(_, group)| revival.lacking.contains(group));
+        let mut forked = revival.forked.keys().filter(|(_, group)| revival.lacking.contains(group));
         forked.try_for_each(|&(server, group)| {
             ensure(self.replica(server, group).is_none_or(|it| !it.joined()), Promise::ComingBack, || {
                 format!("server {server} still takes part in {group:?}, after it followed an older group")
@@ -195,7 +210,7 @@ impl World {
     fn has_left_for_a_sound_reason(&self, server: usize, group: Group, before: &Map) -> bool {
         let revival = self.wide().revivals.happened.as_ref().expect("there was one");
         let hosts =
-            self.nodes().filter(|(it, _)| !revival.forked.contains(&(*it, Group::Coordinator)));
+            self.nodes().filter(|(it, _)| !revival.forked.contains_key(&(*it, Group::Coordinator)));
         let maps = hosts.filter_map(|(_, node)| node.coordinator()?.map());
         let latest = maps.filter(|it| it.version > before.version).max_by_key(|it| it.version);
         latest.is_some_and(|map| map.seats(group).is_none_or(|it| !holders(it).contains(&server)))
