@@ -86,6 +86,7 @@ impl World {
 
     /// Replaces a server's folder, if no other disk of its groups is bad.
     pub fn spoil(&mut self, server: usize, backup: Backup, down_for: Micros) -> Option<Folder> {
+        let was_bad = self.wide().bad_disks.spoilt.iter().any(|it| it.0 == server);
         if server >= self.scenario.servers()
             || self.shares_id(server)
             || !self.claim_bad_disk(server, &backup)
@@ -114,7 +115,9 @@ impl World {
             backup.map.as_ref().map(|it| it.version)
         ));
         let restored_early = &mut self.wide_mut().bad_disks.restored_early;
-        match backup.format_version.is_some_and(|it| !it.is_at_least_0_5()) {
+        // A later backup of a folder that has never caught up has the same disks.
+        let is_copy = was_bad && !is_empty && restored_early.contains(&server);
+        match is_copy || backup.format_version.is_some_and(|it| !it.is_at_least_0_5()) {
             true => restored_early.insert(server),
             false => restored_early.remove(&server),
         };
