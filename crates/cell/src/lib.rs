@@ -222,6 +222,7 @@ impl Cell {
         self.context.map = map;
         let floor = overrides + u64::from(self.context.is_override_number_taken());
         self.context.replica.set_override_floor(floor);
+        self.context.replica.set_history(overrides);
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);
         }

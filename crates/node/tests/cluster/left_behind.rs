@@ -262,10 +262,12 @@ fn of_two_overrides_that_reach_the_coordinator_at_once_only_one_ever_serves() {
     assert!(shop.node(loser).waits(now).iter().any(|it| it.contains("same number")));
 }
 
-// Expected to fail: bug 97. The old machine claims a later life, which supersedes the new one.
-#[test]
-#[should_panic(expected = "the overridden cell has stopped")]
-fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_one_of_its_ids() {
+fn serves(shop: &Shop) -> bool {
+    shop.nodes().any(|(id, it)| id == 3 && it.is_ready(shop.now))
+}
+
+/// Servers 4 and 5 wake after an override, and lose what `is_lost` picks. A new machine has id 4.
+fn wake_the_old_pair(is_lost: fn(&Packet) -> bool) -> Shop {
     let mut shop = Shop::open(10, 9);
     shop.wipe(9);
     shop.run(seconds(2));
@@ -276,14 +278,14 @@ fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_
     shop.servers[9].borrowed_id = Some(ServerId(4));
     [3, 9].into_iter().for_each(|server| shop.start(server));
     shop.run(seconds(25));
-    let serves = |shop: &Shop| shop.nodes().any(|(id, it)| id == 3 && it.is_ready(shop.now));
     assert!(serves(&shop), "set-up");
 
     [shop.servers[4].node, shop.servers[5].node] = paused;
     cut_off(&mut shop, 4..6);
     shop.run(Duration::from_millis(1500));
     // Server 5 first reaches a server of another cell.
-    shop.loses = Box::new(|packet| match packet {
+    shop.loses = Box::new(move |packet| match packet {
+        _ if is_lost(packet) => true,
         Packet::Peer { from, to, .. } => {
             (4..6).contains(&from.0) != (4..6).contains(&to.0)
                 && !matches!((from.0, to.0), (5, 8) | (8, 5))
@@ -291,8 +293,34 @@ fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_
         _ => false,
     });
     shop.run(Duration::from_millis(326));
-    shop.loses = Box::new(|_| false);
+    shop.loses = Box::new(is_lost);
     shop.run(seconds(15));
+    shop
+}
+
+#[test]
+fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_one_of_its_ids() {
+    assert!(serves(&wake_the_old_pair(|_| false)), "the overridden cell has stopped");
+}
+
+// Expected to fail: bug 97. The old machine claims a later life, which supersedes the new one.
+#[test]
+#[should_panic(expected = "the overridden cell has stopped")]
+fn so_it_does_if_no_map_reaches_the_old_machine_with_that_id() {
+    let shop = wake_the_old_pair(|it| {
+        matches!(it, Packet::Peer { to: ServerId(4), message: PeerMessage::Map(_), .. })
+    });
+    assert!(serves(&shop), "the overridden cell has stopped");
+}
+
+// Expected to fail: bug 97. It needs an answer from server 5, which hears the old machine.
+#[test]
+#[should_panic(expected = "the overridden cell has stopped")]
+fn so_it_does_if_the_new_machine_then_restarts() {
+    let mut shop = wake_the_old_pair(|_| false);
+    shop.kill(9);
+    shop.start(9);
+    shop.run(seconds(30));
     assert!(serves(&shop), "the overridden cell has stopped");
 }
 

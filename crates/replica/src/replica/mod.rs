@@ -71,6 +71,8 @@ pub struct Replica {
     config: Config,
     /// How many overrides the group is known to have had.
     override_floor: u64,
+    /// How many overrides the history has had that the cluster goes by.
+    history: u64,
     is_override_held: bool,
     is_override_withdrawn: bool,
     /// The incarnation in each seat that may use this replica's override.
@@ -191,6 +193,7 @@ impl Replica {
             random,
             config,
             override_floor: 0,
+            history: 0,
             is_override_held: false,
             is_override_withdrawn: false,
             override_offers: [None; 3],

@@ -140,6 +140,11 @@ impl Replica {
         self.override_floor = count;
     }
 
+    /// Says that the cluster has given up each history with fewer overrides than `count`.
+    pub fn set_history(&mut self, count: u64) {
+        self.history = count;
+    }
+
     /// Keeps the operator's override from acting, or lets it act.
     pub fn hold_override(&mut self, is_held: bool) {
         self.is_override_held = is_held;
@@ -173,9 +178,11 @@ impl Replica {
             return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         }
         let floor = self.overrides_known().saturating_mul(OVERRIDE_TERM_GAP);
-        // On a history that an earlier override left behind, this one must begin a new one.
+        // On a history that an earlier override left behind, this one must begin a new one. Without
+        // one it waits, since its claim would supersede a machine that has its id in the new history.
         let judge = |replica: &Self, answers: Answers| {
             let plan = (replica.safe_plan(answers, own))
+                .filter(|plan| plan.term / OVERRIDE_TERM_GAP >= replica.history)
                 .filter(|plan| plan.term >= floor || !replica.config.trust_own_disk);
             let is_overridden = answers.are_overridden(replica.now, own, replica.config.timing);
             (plan.is_some() || is_overridden).then_some(plan)
