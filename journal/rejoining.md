@@ -24,6 +24,7 @@ Once its answers suffice, a replica claims a number above all that its seat has 
 So both peers, or the one partner beside an exclusion, have saved the claim before it joins, and no earlier process can save anything that those answers lack.
 It saves its claim first. Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
 A rebuilt coordinator's lives begin at its seats' generation, far above those on the old one's disks.
+No life is claimed in a history that, by the map, an override has left behind.
 
 That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. Now votes, entries and pings are sent and taken only over a token that came in a welcome.
 
@@ -38,7 +39,7 @@ That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. No
 N's answer stands for its seat, so it must cover what B helped to save. N gives none until it knows such a position, saves it, and names it in its answers.
 Any of these gives one, and it takes the lowest:
 
-- B's log, which is final once B has left. B opens its replica again after a restart. If B has no disk, that is the group's one bad disk, and the floor is zero.
+- B's log, which is final once B has left. B opens its replica again after a restart. If B has no disk, that is the group's one bad disk, and the floor is zero. N greets B, so that an emptied B is invited and can say so.
 - The log of a leader that holds its lease, or the longer log of two peers that have both joined. Neither can be old.
 - Zero, if both peers have answered and B was excluded. That is the usual case of a dead server, so a power cut during its successor's copy needs nothing from it.
 
@@ -71,7 +72,7 @@ Old disks can only go on by a start without a leader, so each such start draws a
 with a *pair's start*: two restarted replicas went on without the excluded third. The latest of those is remembered for each seat, however old. A disk has *forked* if it took
 entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
 
-A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A sound replica takes nothing from
+A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead. A sound replica takes nothing from
 a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
 
 Two survivors that have *both* restarted first wait 6 s for the excluded third. Their disks may both be old, and it may only be cut off.
@@ -117,6 +118,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
   A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
 - That era ends when a successor is heard. A disk that took entries in it, and finds that it has missed two changes of seats, has forked.
   Changes of one seat that it hears of in turn count as one, since a successor may die unheard.
+  A successor that is still asking when the upgrade ends asks again, or its claim would lack that era.
 - A replica that joins on its partner's word saves that, until the exclusion ends, unless the partner's token shows that its own disk can't be old. It has forked if the exclusion turns out to have ended before.
   In format 7 it is a mere backup if its peers know its era.
 - A successor knows that it is new because it saw the map change, also under a coordinator of 0.3. It saves that before the map. B's disk stands in only for its first incarnation, and only beside both peers.

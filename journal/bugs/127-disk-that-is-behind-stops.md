@@ -3,6 +3,7 @@
 **Open.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built.
 
 **How it showed.** In a review, and in the wide simulation. Nothing is lost, and the other two go on. But the group has no server to spare until this one is emptied.
+If one of the other two is excluded, the group waits too, since a stopped disk consents to no readmission (seed 4073218 with `--wide`).
 
 - *A seat comes back.* A cell restarts during an upgrade. C dies and is replaced. Its successor dies too, and C gets the seat again, with its disk.
 - *A backup.* C is excluded, A and B restart, and A is backed up. C is readmitted, and A is restored before the upgrade ends.

@@ -1,14 +1,20 @@
-# 131. In four wide seeds, two old disks go on when they should have stopped
+# 131. Two old disks ignore the third at an address that their maps lack, and go on
 
-**Open.**
+**Fixed.**
 
-**How it showed.** Seeds 4003115, 4070087, 4072089 and 4082155 of the simulation with `--wide`, at `344f50e`. In each, two disks of a cell are old, and the third is a little late.
-In the first, a server takes part with 47 entries, of the 50 that it had applied. In the others, one still takes part after it has followed the older group.
+**How it showed.** Four seeds of the simulation with `--wide`, at `344f50e`. In each, two disks of a cell are old, and the third is a little late. They had three causes.
 
-**Cause.** Not traced. Until `e825616` the simulation excused such groups during an upgrade, so these may be parts of [bug 9](09-two-old-disks.md) that it couldn't see.
+| seed | cause |
+|---|---|
+| 4003115 | This bug. |
+| 4070087, 4072089 | [Bug 129](129-seat-moves-while-two-old-disks-start.md), which was fixed just after. |
+| 4082155 | The judge. A crash took the only entry that the server had from the older group, before it was synced or acknowledged. So its disk was merely old, and rightly caught up. |
 
-**Fix.** None yet.
+**Cause.** For 3 s after a start or a pause, a server hears each id only at the address in its map. A backup's map may have an old one for the excluded third.
+So the pair dropped the third's answers while its wait for them ran out. That takes a pause with the usual wait of 6 s, and none with the seed's 1.5 s.
 
-**Test.** Those seeds, in [the list of cases](../../checks/faults/bugs.txt). Any change to the servers' messages shifts them.
+**Fix.** A server that starts expects no address of a peer that it doesn't count toward quorums. It hears the first machine that speaks for that id.
 
-**Cost.** None so far.
+**Test.** `unheard::two_old_disks_hear_the_third_at_an_address_that_their_maps_lack`, in `crates/node/tests/cluster`.
+
+**Cost.** None. If two machines run with an excluded server's id, a peer that restarts no longer prefers the one in its map.

@@ -1,14 +1,25 @@
-# 132. In five wide seeds, a server never becomes ready
+# 132. A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends
 
-**Open.**
+**Fixed.**
 
-**How it showed.** Seeds 4014805, 4039994, 4049481, 4070159 and 4073218 of the simulation with `--wide`, at `344f50e`. Seats change hands, beside a stand-in, a former holder that hears nothing, or an old or emptied folder.
-A server is still not ready when the run ends.
+**How it showed.** Five seeds of the simulation with `--wide`, at `344f50e`. A server is still not ready when the run ends.
 
-**Cause.** Not traced. Each may be a hole in the rules for rejoining, or a wait that safety needs.
+**Cause.** There were four.
 
-**Fix.** None yet.
+| seed | cause |
+|---|---|
+| 4049481 | A successor in the coordinator waited for its former holder, which had been emptied. That one called only former hosts, which may invite nobody without a leader. The successor sent it only hellos, which an empty server ignores. |
+| 4014805, 4070159 | A disk that [misses two changes of seats](../rejoining.md#during-an-upgrade) stops, since seats move only beside ready holders. A new cell's seats move regardless, so sound disks stopped. |
+| 4039994 | [Bug 130](130-upgrade-ends-as-a-successor-arrives.md). Its fix covered only peers that had joined: two that restarted just then still stopped. |
+| 4073218 | The wait of [bug 127](127-disk-that-is-behind-stops.md), which stays open. The simulation's operator didn't end it, because the stopped folder had been backed up and restored once more. |
 
-**Test.** Those seeds, in [the list of cases](../../checks/faults/bugs.txt). Any change to the servers' messages shifts them.
+**Fix.**
+- A replica that waits has its server greet the former holders that it waits for. An emptied one is then invited, and answers that it has no disk.
+- A cell's disk that has stopped as a fork, and has never had a command, is deleted and starts empty. That waits until the map has the seats that the disk knows of.
+- When the upgrade ends, a successor that is still asking drops its answers. The new ones name its peers' eras, so its claim does too.
 
-**Cost.** None so far.
+**Test.** In `crates/node/tests/cluster`: `unheard::a_successor_invites_…` and `unheard::a_server_of_a_new_cell_…`. In `crates/replica/tests/group`: `untold_eras::so_they_do_if_they_restart_just_then`.
+
+**Cost.** One greeting a second for each such wait, and one more round of hellos for that successor. No format changes.
+
+**What was ruled out.** Letting a new cell's disk go on as it is. If it has really forked, its empty log may have a later term than the group's, and would win.

@@ -136,6 +136,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [128](128-old-host-passes-for-a-stand-in.md) | A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied | fixed |
 | [129](129-seat-moves-while-two-old-disks-start.md) | Two old disks release the last sound one, if its seat moves while they start | fixed |
 | [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |
-| [131](131-old-disks-go-on-in-four-seeds.md) | In four wide seeds, two old disks go on when they should have stopped | **open** |
-| [132](132-waits-in-five-seeds.md) | In five wide seeds, a server never becomes ready | **open** |
+| [131](131-old-disks-go-on-in-four-seeds.md) | Two old disks ignore the third at an address that their maps lack, and go on | fixed |
+| [132](132-waits-in-five-seeds.md) | A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends | fixed |
 | [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **open** |

@@ -22,7 +22,7 @@
 //! - A cell bootstraps only if the coordinator's leader has confirmed, during this incarnation of
 //!   the server, a map in which the cell is new.
 //! - A disk is discarded only when the coordinator says that its group no longer needs it, or if
-//!   it is an empty one of a cell that was written off.
+//!   it is an empty one of a cell that was written off, or a stopped one that never had a command.
 //!
 //! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
 //! sockets, threads and files (`huddle-server`).

@@ -300,16 +300,20 @@ impl Node {
         }
     }
 
-    /// Gives the machines that the map names the first chance to speak for their ids.
+    /// Gives the machines that the map names the first chance to speak for their ids. An excluded
+    /// peer has had its chance, and must be heard before this server goes on without it.
     fn expect_mapped_addresses(&mut self, now: Time) {
         let (me, map) = (self.id(), self.membership.map());
         let servers = map.into_iter().flat_map(|map| &map.servers);
-        self.duplicates.expect(now, servers.filter(|server| server.id != me));
+        let excluded = self.replicas.each().flat_map(|(_, replica)| replica.exclusions());
+        let skipped = BTreeSet::from_iter(excluded.map(|(server, _)| server).chain([me]));
+        self.duplicates.expect(now, servers.filter(|server| !skipped.contains(&server.id)));
     }
 
     fn advance_cell(&mut self, now: Time) {
         if self.stopping.is_none() {
             self.replicas.reclaim_seat(now);
+            self.replicas.empty_blank_fork(now, &self.membership);
         }
         let wall_clock = self.wall_clock;
         if let Some(cell) = self.cell_mut() {
@@ -373,7 +377,10 @@ impl Node {
         self.send_to_coordinator(PeerMessage::Heartbeat(
             self.replicas.heartbeat(now, &self.membership),
         ));
-        for peer in self.replicas.peers().into_iter().chain(self.membership.sponsors()) {
+        // A former holder may have been emptied, and then answers nothing until it is invited.
+        let mut peers = self.replicas.peers();
+        peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));
+        for peer in peers.into_iter().chain(self.membership.sponsors()) {
             self.send(peer, self.membership.greeting());
         }
     }

@@ -296,7 +296,7 @@ fn no_server_takes_a_map_from_hosts_that_were_replaced() {
 }
 
 /// Servers 3 and 4 are down, with folders from when server 5 was excluded. It has since saved writes.
-fn with_two_old_folders(shop: &mut Shop) {
+pub fn with_two_old_folders(shop: &mut Shop) {
     shop.kill(5);
     shop.run(seconds(10));
     let backups = [3, 4].map(|server| (server, back_up(shop, server)));
@@ -367,7 +367,7 @@ fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
     }
 }
 
-fn is_milestone(packet: &Packet) -> bool {
+pub fn is_milestone(packet: &Packet) -> bool {
     matches!(packet, Packet::Peer { message: PeerMessage::Milestone { .. }, .. })
 }
 

@@ -242,6 +242,9 @@ impl Replica {
 
     /// Says which format version the cluster has reached. A lower one than before is ignored.
     pub fn set_format_version(&mut self, version: FormatVersion) {
+        if version.is_at_least_0_5() && !self.format_version.is_at_least_0_5() {
+            self.drop_answers_without_eras();
+        }
         self.format_version = self.format_version.max(version);
     }
 

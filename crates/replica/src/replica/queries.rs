@@ -92,6 +92,11 @@ impl Replica {
         matches!(self.phase, Phase::Joined)
     }
 
+    /// Whether it has stopped as a fork, though its disk has never had a command.
+    pub fn is_blank_fork(&self) -> bool {
+        self.state.is_forked && self.status().is_blank
+    }
+
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what
     /// the leader has applied, is heard and counted, and its disk keeps up. A replica that has
     /// joined may be far behind.

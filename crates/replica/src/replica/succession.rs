@@ -21,7 +21,7 @@ use huddle_wire::replica::{ExclusionStage as Stage, Lineage, ReplicaMessage, Rep
 use huddle_wire::{Seats, ServerId, Time, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::Answers;
+use crate::catch_up::rejoin::{Answers, Phase};
 use crate::{Event, Seat, third_seat};
 
 /// What a seat's new holder has heard, in this incarnation, of its former holder's lives.
@@ -50,6 +50,12 @@ impl Replica {
     /// Whether a seat is waiting for its former holder to hear that it was replaced.
     pub fn awaits_former_holder(&self, server: ServerId) -> bool {
         self.state.contested_by.contains(&Some(server))
+    }
+
+    /// While it waits, the former holders whose answers may end that.
+    pub fn awaited_former_holders(&self) -> impl Iterator<Item = ServerId> {
+        let all = self.state.contested_by.into_iter().chain([self.wanted_former_holder()]);
+        all.flatten().filter(|_| self.wait().is_some())
     }
 
     pub(super) fn is_contested(&self, seat: Seat) -> bool {
@@ -128,6 +134,17 @@ impl Replica {
 
     pub(super) fn is_seat_taken_up(&self) -> bool {
         self.state.lineage.taken_up >= self.state.seats.generation
+    }
+
+    /// Answers from during the upgrade name no era. A claim that rested on them would show that the
+    /// seat is taken up, and so make a fork of each peer whose era it lacks.
+    pub(super) fn drop_answers_without_eras(&mut self) {
+        let is_successor = self.state.seats.change.is_some_and(|it| it.successor == self.config.me);
+        if let Phase::Asking(answers) = &mut self.phase
+            && is_successor
+        {
+            *answers = answers.without_any();
+        }
     }
 
     pub(super) fn take_up_seat(&mut self) {

@@ -172,3 +172,24 @@ fn sound_disks_go_on_when_the_upgrade_ends_just_as_a_successor_arrives() {
     }
     assert_eq!(stopped, [], "a sound disk has stopped");
 }
+
+#[test]
+fn so_they_do_if_they_restart_just_then() {
+    let mut stopped = Vec::new();
+    for (delay, millis) in [5, 20].into_iter().flat_map(|it| (0..240).map(move |at| (it, at))) {
+        let mut group = Group::started_in(FormatVersion(6));
+        (0..3).for_each(|server| group.start(server));
+        group.write(5);
+        group.crash(2);
+        group.run(10_000);
+        group.delay_millis = 1..=delay;
+        group.hand_over_by(2, Position::default());
+        group.run(millis);
+        group.end_upgrade();
+        (0..2).for_each(|server| group.start(server));
+        group.run(500);
+        let has_stopped = (0..2).any(|it| group.replica(it).wait() == Some(Wait::Forked));
+        stopped.extend(has_stopped.then_some((delay, millis)));
+    }
+    assert_eq!(stopped, [], "a sound disk has stopped");
+}

@@ -1,0 +1,106 @@
+//! A server that is up, and has what its group needs, must be heard.
+
+use huddle_router::Options;
+use huddle_wire::control::Control;
+use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{RequestId, ServerId};
+
+use crate::harness::{Cluster, Packet};
+use crate::revivals::{is_milestone, with_two_old_folders};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+
+fn replace(cluster: &mut Cluster, server: u32) {
+    let leads = |node: &huddle_node::Node| node.coordinator().is_some_and(|it| it.leads());
+    let (host, _) = cluster.nodes().find(|(_, node)| leads(node)).unwrap();
+    let order = Order::Replace(ServerId(server));
+    cluster.tell(host, Control::Order { id: RequestId(1), order });
+    cluster.wait_until("the seat moves", |it| it.map().cell_of(ServerId(server)).is_none());
+}
+
+#[test]
+fn two_old_disks_hear_the_third_at_an_address_that_their_maps_lack() {
+    let mut shop = Shop::open(6, 6);
+    shop.loses = Box::new(is_milestone);
+    with_two_old_folders(&mut shop);
+    shop.servers.push(Default::default());
+    shop.servers[6].folder.replace(shop.servers[5].folder.take());
+    shop.servers[6].borrowed_id = Some(ServerId(5));
+    (3..5).for_each(|server| shop.start(server));
+    shop.run(seconds(2));
+
+    // After a pause, the address in the map gets another first chance.
+    let paused = [3, 4].map(|it| shop.servers[it].node.take());
+    shop.run(seconds(3));
+    [shop.servers[3].node, shop.servers[4].node] = paused;
+    shop.start(6);
+    let sound = shop.node(6).cell().unwrap().replica().last_index();
+    for _ in 0..100 {
+        shop.run(seconds(1) / 10);
+        let replica = shop.node(3).cell().unwrap().replica();
+        assert!(!replica.joined() || replica.last_index() >= sound, "two old disks go on");
+    }
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_successor_invites_an_emptied_former_holder_that_knows_of_no_present_host() {
+    let mut shop = Shop::open(4, 3);
+    shop.run(seconds(2));
+    shop.loses = Box::new(|it| {
+        use PeerMessage::{Cell, CoordinatorReplica};
+        matches!(
+            it,
+            Packet::Peer { to: ServerId(3), message: Cell { .. } | CoordinatorReplica(_), .. }
+        )
+    });
+    replace(&mut shop, 0);
+    shop.run(seconds(1));
+    assert_eq!(shop.map().coordinator.servers[0], ServerId(3), "set-up");
+    (1..4).for_each(|server| shop.kill(server));
+    shop.wipe(0);
+    shop.loses = Box::new(|_| false);
+    (1..4).for_each(|server| shop.start(server));
+    shop.hosts_have_moved = true;
+    shop.start(0);
+    shop.run(seconds(20));
+    assert!(shop.coordinator_leader().is_some(), "the successor still waits");
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_server_of_a_new_cell_goes_on_though_it_has_missed_two_changes_of_seats() {
+    use huddle_wire::version::{FormatVersion, rehearsal};
+    let mut cluster = Cluster::unfounded(9, 6, crate::shop::hashed());
+    cluster.servers[0].node = None;
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    cluster.start(0);
+    rehearsal::support_at_most(None);
+    // The cell starts, but the coordinator doesn't hear so.
+    cluster.loses = Box::new(|it| {
+        matches!(it, Packet::Peer { from: ServerId(3..), message: PeerMessage::Report(_), .. })
+    });
+    cluster.wait_until("the cell has an entry", |it| {
+        it.init(std::time::Duration::ZERO);
+        it.node(3).cell().is_some_and(|cell| cell.replica().applied() > 0)
+    });
+    cluster.loses = Box::new(|it| {
+        let is_inside = |server: &ServerId| (3..6).contains(&server.0);
+        matches!(it, Packet::Peer { from, to, .. } if is_inside(from) != is_inside(to))
+    });
+    cluster.run(seconds(5));
+    [4, 5].into_iter().for_each(|server| replace(&mut cluster, server));
+    assert!(!cluster.map().format_version.is_at_least_0_5(), "set-up");
+
+    cluster.loses = Box::new(|_| false);
+    cluster.run(seconds(20));
+    assert!(cluster.node(3).cell().unwrap().replica().joined(), "a sound disk has stopped");
+    cluster.found();
+    Shop::stock(cluster).read(ITEMS);
+}
