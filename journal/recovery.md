@@ -95,6 +95,17 @@ key absent until every surviving cell has logged the write-off, and a pass has h
 | Half of the cells, but at most three | Four cells that were cut off together kept each other serving. |
 | **To keep a pass, half of the cells. To get one, also a cell that serves, or else every cell** | Chosen. In a large cluster only leaders ask so many, and share their passes. |
 
+### Collectors
+
+If each leader asks half of the others, the calls grow with the square of the cells ([bug 133](bugs/133-a-thousand-idle-servers.md)). So from 24 cells on, in format 7, it asks a *collector*.
+At most twice a second that puts all new calls to every leader, in one message each, and tells each caller who has vouched for it (`crates/node/src/collector.rs`).
+
+Nothing rests on what a collector knows, so it may be old, or written off. A leader vouches for each caller as before: after a check, and with a note that holds a recovery back.
+It does so after the caller asked, since a call joins only a later round, and an answer names its round. The caller counts the vouchers by its own map, and times the pass from its own question. No clocks are compared.
+
+Six servers are collectors, by their places in the map, and all try them in the same order (`collector_calls.rs`). If fewer than two answer, a leader asks all cells itself, 2.5 s before its pass ends.
+A server without a pass does that ever more seldom as the cluster grows, or those calls would keep a slow cluster slow.
+
 ## During an upgrade
 
 An upgraded server renews its pass in every format, since 0.4 answers roll calls, and 0.3 greetings. Their leaders don't hold a recovery back, so an upgraded coordinator waits out a pass itself.

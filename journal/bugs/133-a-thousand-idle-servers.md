@@ -1,14 +1,27 @@
 # 133. A thousand idle servers use over ten times the CPU that they did in 0.4
 
-**Open.** It came with 0.5's fixes.
+**Fixed in part.** It came with 0.5's fixes.
 
 **How it showed.** The audit's `thousand`, at `fdbb06d` with seed 40927, never had all servers ready after its first restart. Other work left it about 8 cores of 32.
 On a quiet machine, 10 to 15 s after `huddle up --servers 1000 --threads 1`, `118b5c0` used 18, 21 and 27 cores with no client. 0.4 used 1.7 to 1.9. Later moments weren't measured.
 
-**Cause.** Not measured. The suspect is the roll call of [bug 29](29-written-off-while-cut-off.md): each leader needs half of all cells for its pass, so the calls and their connections grow with the square of the cells.
+**Cause.** The roll call of [bug 29](29-written-off-while-cut-off.md): each leader asked over half of the others for its pass, and at first all three servers of each.
+We counted in virtual time, with 999 servers. A link is one server that sends to another, and so a connection.
 
-**Fix.** None yet. [Bug 75](75-starved-gateways.md)'s cut the cost for 300 servers from 3.4 cores to 2.0.
+| | before | after |
+|---|---|---|
+| roll calls and answers between cells, a second, at rest | 62,300 | 1,000 |
+| all messages a second, at rest | 85,900 | 22,900 |
+| links at rest | 113,900 | 4,700 |
+| links in the first 8 s of a new cluster | 241,700 | 9,300 |
+| links in a cold start | 252,200 | 7,300 |
 
-**Test.** `an_idle_cell_sends_hardly_more_…`, in `crates/node/tests/cluster/idling.rs`, is expected to fail. It counts messages in virtual time. CI doesn't run the audit's `thousand`.
+**Fix.** From 24 cells on, the calls go through a [collector](../recovery.md#collectors). What counts as a pass is unchanged.
 
-**Cost.** None so far.
+**What is left.** The calls still grow with the square in formats 5 and 6, and while fewer than two of the six collectors answer and none has enough. The bytes always do: a caller is sent a list of its vouchers.
+No real cluster of that size has run with the fix, so its CPU is unknown, and so is whether `thousand` passes.
+
+**Test.** `crates/node/tests/cluster/idling.rs` counts messages. `collectors.rs` loses collectors and half of the cells, writes off cells that call through one, and repeats old answers.
+
+**Cost.** Format 7 adds `Collect`, `JointRollCall`, `JointAnswer` and `Collected`. A pass takes up to 0.5 s longer to come. While all six collectors are out of reach, a follower can't keep the pass
+for a leader that is cut off, and a cell without a pass waits 6 s and up to 0.25 s for each cell. A cell that reaches half of the others loses its pass if two collectors answer it, and none of the six reaches that many.

@@ -13,7 +13,7 @@ An upgraded cell renews its passes in every format. `huddle admin write-off` say
 
 **Test.** `a_cell_that_is_only_cut_off_…`, `four_cells_of_nine_…` and `one_cell_of_two_is_paused_…`, in `crates/node/tests/cluster/write_offs.rs`. `one_cell_of_two_that_is_only_cut_off_…` shows what is left. `write_offs_in_upgrades.rs` has formats 5 and 6.
 
-**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed, and always during an upgrade. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to over half of the other leaders, and to every server if too few answer (bug 75 paces that). Format 7 adds `SharedPass`.
+**Cost.** A cell that reaches too few others stops after 6 to 8 s, and then waits as after a cold start. A recovery takes 10 s longer if the cell was only cut off, or a leader has just changed, and always during an upgrade. Each server sends up to 11 small messages every 2 s. From nine cells on, each leader also sends one to over half of the other leaders, and to every server if too few answer (bug 75 paces that). From 24 cells on a collector does that for all (bug 133). Format 7 adds `SharedPass`.
 
 **Review.** A review found a hole. In a cluster of two cells, one server that was only cut off kept its pass for ever, and shared it when its written-off peers booted. Now a pass is renewed only
 while a server of the same cell answers (`one_server_that_was_only_cut_off_keeps_no_pass_…`). So a cell that has had two servers down for 8 s needs the other cells' word again, as after a restart.

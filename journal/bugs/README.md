@@ -138,4 +138,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |
 | [131](131-old-disks-go-on-in-four-seeds.md) | In four wide seeds, two old disks go on when they should have stopped | **open** |
 | [132](132-waits-in-five-seeds.md) | In five wide seeds, a server never becomes ready | **open** |
-| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **open** |
+| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **fixed in part** |

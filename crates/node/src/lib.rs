@@ -11,7 +11,8 @@
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `rebuilding` checks an order to host a new coordinator.
 //! - `relay` merges all cells' feeds for some of the routers.
-//! - `roll_call` keeps a written-off cell from serving after a cold start.
+//! - `roll_call` keeps a written-off cell from serving after a cold start. In a very large cluster
+//!   a `collector` makes the calls for all.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
 //!
@@ -27,6 +28,8 @@
 //! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
 //! sockets, threads and files (`huddle-server`).
 
+mod collector;
+mod collector_calls;
 mod config;
 mod duplicates;
 mod fence;

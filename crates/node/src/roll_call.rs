@@ -21,9 +21,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_wire::peer::Voucher;
 use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
 use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe, shrunk};
 
+use crate::collector_calls::{self, CollectorCalls};
 use crate::wide_calls::{self, Reach, WideCalls};
 
 /// A pass is renewed once it is this old. Guessed: the rest of it outlasts several elections.
@@ -47,6 +49,14 @@ pub(crate) struct Answer {
     pub is_leaders: bool,
 }
 
+/// Whom a server is to ask.
+#[derive(Default)]
+pub(crate) struct Asked {
+    pub servers: Vec<ServerId>,
+    /// These ask all cells for it.
+    pub collectors: Vec<ServerId>,
+}
+
 #[derive(Default)]
 pub(crate) struct RollCall {
     /// The cell that the rest is about.
@@ -65,6 +75,9 @@ pub(crate) struct RollCall {
     /// How many times it has turned to other cells.
     windows: usize,
     wide_calls: WideCalls,
+    collector_calls: CollectorCalls,
+    /// Whether a collector has answered since it last counted.
+    has_tally: bool,
     next_round: Time,
 }
 
@@ -119,26 +132,38 @@ impl RollCall {
         }
     }
 
+    /// Takes the leaders that a collector has heard.
+    pub fn handle_tally(&mut self, from: ServerId, asked_at: Time, vouchers: &[Voucher]) {
+        for &Voucher { leader, has_pass: is_serving, .. } in vouchers {
+            self.handle_answer(leader, Answer { asked_at, is_serving, is_leaders: true });
+        }
+        self.collector_calls.note_answer(from, vouchers.len());
+        self.has_tally = true;
+    }
+
     pub fn handle_peers_answer(&mut self, asked_at: Time) {
         self.peer_asked_at = self.peer_asked_at.max(Some(asked_at));
     }
 
     /// Extends the pass as far as the answers allow, and returns those that are to be asked now.
-    pub fn advance(&mut self, now: Time, map: &Map, leads: bool) -> Vec<ServerId> {
+    pub fn advance(&mut self, now: Time, map: &Map, leads: bool) -> Asked {
         let is_due = now >= self.next_round;
         let has_answers = !self.answers.is_empty() || self.peer_asked_at.is_some();
-        let has_news = has_answers && !self.has_pass(now);
-        let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Vec::new() };
+        // Counting hundreds of cells at every advance would slow a cold start down.
+        let is_eager = has_answers && !self.has_pass(now) && !collector_calls::is_used(map);
+        let has_news = std::mem::take(&mut self.has_tally) || is_eager;
+        let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Asked::default() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
         self.count_answers(now, &others);
         if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
             (self.rounds, self.next_round, self.wide_calls) = (0, renew_at, WideCalls::default());
-            return Vec::new();
+            self.collector_calls.restart(map, vouchers_needed(others.len() + 1));
+            return Asked::default();
         }
         if !is_due {
-            return Vec::new();
+            return Asked::default();
         }
         let interval = wide_calls::interval(others.len());
         (self.rounds, self.next_round) = (self.rounds + 1, now + interval);
@@ -146,7 +171,14 @@ impl RollCall {
             self.windows += 1;
         }
         let own = others.partition_point(|&(id, _)| id < cell);
-        let mut asked = if vouchers_needed(others.len() + 1) > WINDOW_CELLS {
+        let mut collectors = Vec::new();
+        let mut servers = if collector_calls::is_used(map) {
+            // The override's pass is made anew all the time.
+            let left = if self.is_overridden { Duration::ZERO } else { self.pass_until - now };
+            collectors = self.collector_calls.take_due(now, map, leads, left);
+            let reach = self.collector_calls.take_direct(now, (own, others.len()), leads, left);
+            reach.map_or_else(Vec::new, |reach| self.servers_within(now, reach, own, &others))
+        } else if vouchers_needed(others.len() + 1) > WINDOW_CELLS {
             // After a cold start only the first cell asks all others. They ask it, and hear that it serves.
             let has_hope =
                 self.has_pass(now) || own == 0 || self.answers.values().any(|it| it.is_serving);
@@ -158,8 +190,8 @@ impl RollCall {
         } else {
             self.servers_in_window(now, own, &others)
         };
-        asked.extend(map.cell(cell).into_iter().flat_map(|it| it.seats.servers));
-        asked
+        servers.extend(map.cell(cell).into_iter().flat_map(|it| it.seats.servers));
+        Asked { servers, collectors }
     }
 
     pub fn poll_timeout(&self) -> Time {

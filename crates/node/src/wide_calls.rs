@@ -4,6 +4,8 @@
 //! repeated them while answers were slow, they alone would keep the answers slow for good. So only
 //! leaders ask at first, and few more cells than they need. Each further try waits longer, and longer still
 //! in a larger cluster or at a follower. None of this decides what counts as a pass.
+//!
+//! In a very large cluster this holds only during an upgrade (`collector_calls`).
 
 use std::time::Duration;
 
@@ -87,7 +89,7 @@ impl WideCalls {
 
 #[cfg(test)]
 mod tests {
-    use huddle_wire::version::WIRE_VERSION;
+    use huddle_wire::version::FormatVersion;
     use huddle_wire::*;
 
     use super::*;
@@ -103,7 +105,7 @@ mod tests {
             founding_slots: None,
         };
         Map {
-            format_version: WIRE_VERSION,
+            format_version: FormatVersion(6),
             version: 1,
             servers: Vec::new(),
             cells: (0..CELLS).map(entry).collect(),
@@ -123,7 +125,7 @@ mod tests {
         let (mut now, seconds) = (Time::ZERO, 120);
         roll_call.set_cell(CellId(OWN as u16));
         while now < Time::ZERO + Duration::from_secs(seconds) {
-            for server in roll_call.advance(now, &map, leads) {
+            for server in roll_call.advance(now, &map, leads).servers {
                 let (cell, is_leaders) = (server.0 / 3, server.0 % 3 == 1);
                 calls += usize::from(cell != OWN);
                 if cell == OWN {

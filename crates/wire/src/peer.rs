@@ -75,6 +75,35 @@ pub enum PeerMessage {
     TellOverrideStart(OverrideStart),
     /// The receiver's last such start, as far as the sender knows. From 0.5.
     KnownOverrideStart(OverrideStart),
+    /// A roll call that the receiver is to put to all cells, as their *collector*. From 0.5.
+    Collect { server: ServerEntry, caller: Caller, nonce: u64 },
+    /// From a collector: the roll calls that it had got when it drew `nonce`. From 0.5.
+    JointRollCall { server: ServerEntry, map_version: u64, callers: Vec<Caller>, nonce: u64 },
+    /// The answer to that `nonce`: the leader of `cell` vouches for all but the `refused`. From 0.5.
+    JointAnswer { nonce: u64, map_version: u64, cell: CellId, has_pass: bool, refused: Vec<Caller> },
+    /// The answer to [`PeerMessage::Collect`]: the leaders that have vouched for `cell` since.
+    /// From 0.5.
+    Collected { cell: CellId, nonce: u64, vouchers: Vec<Voucher> },
+}
+
+/// A leader that has answered a collector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    /// Who it is.
+    pub leader: ServerId,
+    /// What it led.
+    pub cell: CellId,
+    /// Whether it had a pass itself.
+    pub has_pass: bool,
+}
+
+/// What a leader must know of a server, to vouch for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Caller {
+    /// Where it has its seat.
+    pub cell: CellId,
+    /// Which map it has.
+    pub map_version: u64,
 }
 
 impl PeerMessage {

@@ -1,10 +1,11 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `mirroring`, `relaying` and `vouching` connect the mirror, the relay and the roll call, and
-//! `status` only looks. `countersigning` gets another cell's word for each answer.
+//! `mirroring`, `relaying`, `vouching` and `collecting` connect the mirror, the relay, the roll call and
+//! the collector, and `status` only looks. `countersigning` gets another cell's word for each answer.
 //! A message that the server addresses to itself never leaves it.
 
+mod collecting;
 mod countersigning;
 mod milestones;
 mod mirroring;
@@ -37,6 +38,7 @@ use self::milestones::Milestones;
 use self::mirroring::Holders;
 use self::override_starts::OverrideStarts;
 use self::vouching::UnansweredCalls;
+use crate::collector::Collector;
 use crate::duplicates::Duplicates;
 use crate::fence::Fence;
 use crate::identity::Identity;
@@ -63,6 +65,7 @@ pub struct Node {
     replicas: Replicas,
     roll_call: RollCall,
     unanswered_calls: UnansweredCalls,
+    collector: Collector,
     fence: Fence,
     countersigning: Countersigning,
     witnesses: Witnesses,
@@ -106,6 +109,7 @@ impl Node {
             replicas,
             roll_call,
             unanswered_calls: UnansweredCalls::default(),
+            collector: Collector::default(),
             fence: Fence::default(),
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
@@ -165,6 +169,7 @@ impl Node {
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
+            self.advance_collector(now);
             self.advance_mirror(now);
             self.advance_countersigning(now);
             self.advance_relaying(now);
@@ -193,6 +198,7 @@ impl Node {
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(Cell::poll_timeout),
             self.cell().map(|_| self.roll_call.poll_timeout()),
+            self.collector.poll_timeout(),
             self.countersigning_timeout(),
             self.witnesses.poll_timeout(),
             self.inviting.poll_timeout(),

@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use super::Node;
+use super::vouching::Question;
 use super::waiting::waits_for_format;
+use crate::collector::Word;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
-use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::peer::{CellMessage, PeerMessage, Voucher};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
@@ -157,6 +159,27 @@ impl Node {
             PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
             }
+            PeerMessage::Collect { server, caller, nonce } if server.id == from => {
+                self.compare_maps(&server, caller.map_version);
+                self.collect(from, caller, nonce);
+            }
+            PeerMessage::JointRollCall { server, map_version, callers, nonce }
+                if server.id == from =>
+            {
+                // Comparing maps at every call would have hundreds of them sent for each change.
+                match callers.iter().all(|&it| self.may_vouch(it)) {
+                    true => self.membership.note_address(&server),
+                    false => self.compare_maps(&server, map_version),
+                }
+                self.await_check(now, from, Question::Joint(callers), nonce);
+            }
+            PeerMessage::JointAnswer { nonce, map_version, cell, has_pass, refused } => {
+                let voucher = Voucher { leader: from, cell, has_pass };
+                self.handle_joint_answer(nonce, map_version, Word { voucher, refused });
+            }
+            PeerMessage::Collected { cell, nonce, vouchers } => {
+                self.handle_collected(now, from, (cell, nonce), vouchers);
+            }
             PeerMessage::AskCountersign { cell, overrides, round } => {
                 self.countersign(now, from, (cell, overrides), round);
             }
@@ -166,6 +189,8 @@ impl Node {
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::RollCall { .. }
+            | PeerMessage::Collect { .. }
+            | PeerMessage::JointRollCall { .. }
             | PeerMessage::Greeting { .. }
             | PeerMessage::AskMapVersion { .. }
             | PeerMessage::Invitation { .. } => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_replica::ReadCheck;
 use huddle_wire::founding::Sender;
-use huddle_wire::peer::PeerMessage;
+use huddle_wire::peer::{Caller, PeerMessage};
 use huddle_wire::recovery::{Losses, PASS_SPAN};
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, ServerId, Time};
@@ -17,21 +17,25 @@ use super::{Node, countersigning};
 use crate::roll_call::Answer;
 use crate::wide_calls::{INTERVAL_MIN, interval};
 
+pub(super) enum Question {
+    Own(Caller),
+    /// A collector's.
+    Joint(Vec<Caller>),
+}
+
 /// A roll call that a leader answers once a peer has confirmed its lead. Its lease is no proof: its
 /// clock may have stood still while a successor logged the asker's write-off.
 struct UnansweredCall {
-    cell: CellId,
+    question: Question,
     nonce: u64,
-    /// The asker's.
-    map_version: u64,
     /// None until the next one is requested.
     check: Option<ReadCheck>,
 }
 
-/// At most one of each server. In a large cluster many share one check.
+/// At most one of each server, and one joint one. In a large cluster many share one check.
 #[derive(Default)]
 pub(super) struct UnansweredCalls {
-    by_asker: BTreeMap<ServerId, UnansweredCall>,
+    by_asker: BTreeMap<(ServerId, bool), UnansweredCall>,
     wants_check: bool,
     next_check: Time,
 }
@@ -50,7 +54,8 @@ impl Node {
         let me = self.id();
         let leads = self.cell().is_some_and(|it| it.replica().leads());
         let asked = self.roll_call.advance(now, map, leads);
-        for to in asked.into_iter().filter(|&to| to != me) {
+        asked.collectors.into_iter().for_each(|to| self.call_collector(now, cell, to));
+        for to in asked.servers.into_iter().filter(|&to| to != me) {
             if self.uses(FormatVersion::is_at_least_0_4) {
                 self.call_roll(now, cell, to);
             } else {
@@ -94,14 +99,29 @@ impl Node {
             let left = self.roll_call.pass_left(now);
             return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
         }
-        let may_vouch = own.replica().may_read(now) && self.may_vouch(cell, map_version);
+        let caller = Caller { cell, map_version };
+        let may_vouch = own.replica().may_read(now) && self.may_vouch(caller);
         // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
         if own.id() == cell || (may_vouch && !is_new) {
             self.vouch(now, asker.server, cell, nonce);
-        } else if may_vouch && own.replica().leads() {
+        } else if may_vouch {
+            self.await_check(now, asker.server, Question::Own(caller), nonce);
+        }
+    }
+
+    /// Keeps a call until its lead is confirmed. Only a leader answers.
+    pub(super) fn await_check(
+        &mut self,
+        now: Time,
+        asker: ServerId,
+        question: Question,
+        nonce: u64,
+    ) {
+        if self.cell().is_some_and(|it| it.replica().may_read(now) && it.replica().leads()) {
             // The first is kept, or a slow peer would never be in time for any.
-            let call = UnansweredCall { cell, nonce, map_version, check: None };
-            self.unanswered_calls.by_asker.entry(asker.server).or_insert(call);
+            let key = (asker, matches!(question, Question::Joint(_)));
+            let call = UnansweredCall { question, nonce, check: None };
+            self.unanswered_calls.by_asker.entry(key).or_insert(call);
             self.unanswered_calls.wants_check = true;
             self.check_for_calls(now);
         }
@@ -121,34 +141,48 @@ impl Node {
 
     /// Those that it can't answer are dropped. Their servers ask again by themselves.
     fn answer_confirmed_calls(&mut self, now: Time) {
-        for (asker, call) in std::mem::take(&mut self.unanswered_calls.by_asker) {
+        for (key @ (asker, _), call) in std::mem::take(&mut self.unanswered_calls.by_asker) {
             let Some(own) = self.cell().filter(|it| it.replica().may_read(now)) else { return };
-            if !own.replica().leads() || !self.may_vouch(call.cell, call.map_version) {
-                continue;
-            }
-            match call.check.is_some_and(|check| own.replica().has_confirmed_lead(check)) {
-                true => self.vouch(now, asker, call.cell, call.nonce),
-                false => _ = self.unanswered_calls.by_asker.insert(asker, call),
+            let is_confirmed = call.check.is_some_and(|it| own.replica().has_confirmed_lead(it));
+            match call.question {
+                _ if !own.replica().leads() => {}
+                Question::Own(caller) if !self.may_vouch(caller) => {}
+                _ if !is_confirmed => _ = self.unanswered_calls.by_asker.insert(key, call),
+                Question::Own(caller) => self.vouch(now, asker, caller.cell, call.nonce),
+                Question::Joint(callers) => self.vouch_jointly(now, asker, callers, call.nonce),
             }
         }
     }
 
     /// A server of a cell that was ever overridden must have a map that shows it whether it was
     /// left behind. It has just been sent this one.
-    fn may_vouch(&self, cell: CellId, map_version: u64) -> bool {
+    pub(super) fn may_vouch(&self, Caller { cell, map_version }: Caller) -> bool {
         let Some((own, map)) = self.cell().zip(self.map()) else { return false };
         let was_overridden =
             map.losses.override_count(cell) > 0 || own.has_written_off(Losses::history_of(cell));
         // A later map than its own may be a stray rebuild's.
         let informed = self.membership.losses_version()..=map.version;
         let is_informed = informed.contains(&map_version) && !own.is_ahead_of_map();
-        !own.has_written_off(cell) && !own.is_left_behind() && (is_informed || !was_overridden)
+        let is_kept = map.seats(Group::Cell(cell)).is_some() && !own.has_written_off(cell);
+        is_kept && !own.is_left_behind() && (is_informed || !was_overridden)
     }
 
     fn vouch(&mut self, now: Time, asker: ServerId, cell: CellId, nonce: u64) {
         let has_pass = self.roll_call.has_pass(now);
         self.fence.note_vouched(now, cell);
         self.send(asker, PeerMessage::RollCallAnswer { cell, nonce, has_pass });
+    }
+
+    fn vouch_jointly(&mut self, now: Time, collector: ServerId, callers: Vec<Caller>, nonce: u64) {
+        let Some(cell) = self.seated_cell() else { return };
+        let (vouched, refused): (Vec<_>, _) =
+            callers.into_iter().partition(|&it| self.may_vouch(it));
+        vouched.into_iter().for_each(|caller| self.fence.note_vouched(now, caller.cell));
+        let (map_version, has_pass) = (self.membership.map_version(), self.roll_call.has_pass(now));
+        self.send(
+            collector,
+            PeerMessage::JointAnswer { nonce, map_version, cell, has_pass, refused },
+        );
     }
 
     pub(super) fn handle_roll_call_answer(
@@ -219,7 +253,7 @@ impl Node {
     }
 
     /// When this incarnation asked that about its present cell, if it did.
-    fn asked_at(&self, now: Time, (cell, nonce): (CellId, u64)) -> Option<Time> {
+    pub(super) fn asked_at(&self, now: Time, (cell, nonce): (CellId, u64)) -> Option<Time> {
         let asked_at = self.time_of(nonce);
         (asked_at <= now && self.seated_cell() == Some(cell)).then_some(asked_at)
     }

@@ -21,10 +21,14 @@ fn messages_of_an_idle_cell(cells: u32) -> usize {
     count / cells as usize
 }
 
-// Expected to fail: bug 133. Each leader calls over half of the others.
 #[test]
-#[should_panic(expected = "an idle cell's messages grow with the cluster")]
 fn an_idle_cell_sends_hardly_more_in_a_cluster_of_three_times_the_size() {
     let [few, many] = [16, 48].map(messages_of_an_idle_cell);
     assert!(2 * many <= 3 * few, "an idle cell's messages grow with the cluster: {few} to {many}");
+}
+
+#[test]
+fn with_collectors_an_idle_cell_sends_no_more_in_a_cluster_of_twice_the_size() {
+    let [few, many] = [24, 48].map(messages_of_an_idle_cell);
+    assert!(many <= few + 1, "an idle cell's messages grow with the cluster: {few} to {many}");
 }
