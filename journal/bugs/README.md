@@ -10,10 +10,10 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |
-| [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
+| [05](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
 | [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
-| [8](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
+| [08](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
 | [9](09-two-old-disks.md) | Two old disks overrule a sound one, and reads alternate for good | **fixed in part** |
 | [10](10-two-empty-disks-after-a-replace.md) | Two empty disks go unnoticed after a `REPLACE` | fixed |
 | [11](11-flipped-bit-in-the-log.md) | A flipped bit in the log passes for a torn write | fixed |
@@ -138,4 +138,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |
 | [131](131-old-disks-go-on-in-four-seeds.md) | Two old disks ignore the third at an address that their maps lack, and go on | fixed |
 | [132](132-waits-in-five-seeds.md) | A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends | fixed |
-| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **open** |
+| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **fixed in part** |
