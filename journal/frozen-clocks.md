@@ -41,6 +41,15 @@ The question goes out beside the read check, and all that wait share it. A write
 
 Cells that were frozen together would sign for each other. So it takes enough to make half of all, as for a pass, but at most three. Any cells will do.
 
+### Beside 0.3
+
+That program has no question about another cell, but two of its habits make one. A replica sends a stranger's token back as stale, which shows that it spoke after the request arrived.
+The asker then claims a later map, and is greeted with the version of the other's. If that is its own, it counts as a signature.
+
+No greeting says which question it answers. It is fresh only because it *follows* the token. 0.3 sends on one connection at a time, and a server closes the earlier one when it takes the next, so its messages can't swap places.
+
+0.3 doesn't say whether it has a pass, or has rejoined, and a coordinator of 0.3 or 0.4 doesn't wait until its write-off is spread. So two such servers of one cell that both lack the write-off would sign.
+
 ### Why not half of a large cluster
 
 Whichever cells a request hears from may have been frozen and written off with its own. So nothing less than half of all, for every request, reaches [the limit](recovery.md#what-no-rule-can-do).

@@ -59,9 +59,13 @@ The map that it began from may be stale by the time that the cut ends. So the ot
 And if a cell has got further in a recovery than any rebuilt map says, the coordinator begins a new one, since no cell takes a step twice.
 
 Any one cell may be all that is left, so whatever must not be forgotten is first *spread*: two servers of every cell sync the map that has it.
-An added cell holds nothing until then, and a capacity or budget is answered with `PENDING`. A rebuild needs a cell with a leader, whose servers have
+An added cell holds nothing until then, and a setting is answered with `PENDING`. A rebuild needs a cell with a leader, whose servers have
 caught up with each other, so that an old disk can't hide that map. This also disarms an old coordinator that was only cut off: it reaches
 no cell that the new one does. The new one grants no permit until each cell has said how many it holds.
+
+An old coordinator that was only cut off can still confirm a setting *after* the rebuild has chosen its map. So the map counts changes of settings, and a rebuild only *inherits* that count and those settings.
+A server with a higher count refuses the rebuilt map, and sends its own, whose settings the rebuild takes. Once the rebuilt map is spread, it has met one holder of everything that was confirmed, and the old coordinator can spread nothing more.
+Only then does its count jump above all earlier ones, so that an order which was never confirmed can't undo its own. Until then it confirms no setting, changes no capacity, and grants no permit.
 
 ## After the override
 

@@ -1,6 +1,6 @@
 # 109. A coordinator that was rebuilt on cut-off servers undoes their write-off
 
-**Fixed in part.**
+**Fixed.**
 
 **How it showed.** In the fault simulation, and then in a test. A cell was cut off. The coordinator was rebuilt on its servers, against the guide, while the true one wrote that cell off.
 When the cut ended, every server took the rebuilt map, which had the cell again. A second write-off then never ended, and no order could end it.
@@ -13,13 +13,19 @@ so it also keeps the cells that were added since. No cell vouches for an overrid
 A write-off that had only reached its first step is not brought back, since its cell may have served ever since. The cells that logged it report its serial, the coordinator numbers the next above it, and their leaders say which cell must be written off again.
 If the rebuilt side has written off *all* the other's cells, its map stands, as the operator ordered.
 
-**Still open.** A capacity or a move budget that the true coordinator confirms after the rebuild has begun again, and before the cut ends, goes back to its earlier value. Give that order again.
-Nothing in the two maps says whose limit is the later. A fix needs a count of confirmed settings in the map, which hasn't been tried.
+A setting that the true coordinator confirmed during the cut was also forgotten, since nothing in the two maps said whose was the later. The map now counts such changes, and a rebuild takes the settings of any map with a higher count,
+until its own map is spread (`crates/wire/src/settings_serial.rs`). A pause, a price and a read limit are now confirmed only once they are spread, as the two limits were.
 
-**Test.** `crates/node/tests/cluster/stray_rebuilds.rs`. `one_that_has_heard_of_the_write_off_forgets_no_limit_…` is expected to fail.
+**Test.** `crates/node/tests/cluster/stray_rebuilds.rs`.
 
 **Cost.** The coordinator stays on the servers of the stray rebuild, and moves pause for a minute. Gateways that took the stray map fail on some keys until it has begun again, or, if its hosts have stopped, until they are restarted.
-No new message. While the format is below 7 on both sides, a write-off must still be given again.
+No new message. While the format is below 7 on both sides, a write-off must still be given again. So must a setting, if the rebuild began from a map below format 7.
+Until a rebuilt coordinator has reached two servers of every cell, it refuses a new capacity and grants no permit, and what it answered with `PENDING` may give way to the old one's settings.
+`pause`, `resume`, a price and a read limit wait for a sync in every cell, and are `PENDING` after 3 s while one has two servers down.
+In format 7, `capacity_serial` rises with every setting, so each costs one entry in every cell's log. A rebuild's version has one more bit set.
+
+**What failed.** Refusing every setting until the rebuilt map is spread left an operator without a budget while the old hosts' cell was down. A count alone would let orders that were never confirmed undo later ones that were.
+A new host can't refuse the rebuilt map, so it keeps later settings aside, in memory, until the coordinator has them. It has any only if they were confirmed in the moment between the rebuild's question and its order.
 
 **Review.** A review found two holes, both mended. One server showed the stray rebuild its map, and the cut went on. A cell that was added afterwards was forgotten when the cut ended, with its items (`nor_does_one_that_has_heard_…`).
 And if that map was from the middle of the recovery, which the cells then finished, the coordinator waited for their steps for ever (`a_recovery_ends_though_…`). It now begins a new recovery, which pauses moves for 10 s more.

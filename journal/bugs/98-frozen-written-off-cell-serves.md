@@ -8,20 +8,25 @@
 
 **Fix.** With three cells or more, other cells [countersign](../frozen-clocks.md#a-whole-cell-that-was-frozen) every confirmed write, and every answer to a router that doesn't trust clocks, after its request arrived (`crates/node/src/node/countersigning.rs`).
 It takes two servers in each of one cell of up to four, two of up to six, and three of more. That many cells can be frozen and written off together. In the format of 0.4 the question is a roll call, which that program answers too.
+Beside 0.3 it is [a token that comes back, and then a greeting](../frozen-clocks.md#beside-03).
 
 **Still open.** Half of the cells, frozen and written off together, where [no fix exists](../recovery.md#what-no-rule-can-do). Four or more of a larger cluster, for up to 8 s: see below.
-A cell that [still runs an earlier program](../recovery.md#during-an-upgrade). And an upgraded one beside 0.3, for up to 8 s: no message between its servers shows which question it answers. Asking its status port for each read hasn't been tried.
+A cell that [still runs an earlier program](../recovery.md#during-an-upgrade). And an upgraded one, for up to 8 s, if two servers of another cell run an earlier program and [both lack the write-off](../frozen-clocks.md#beside-03). No test shows that.
 
-**Test.** In `crates/node/tests/cluster/frozen_clocks.rs`: `a_cell_that_was_frozen_…`, `two_cells_that_were_frozen_…` and `nor_do_three_of_seven_or_more`. In `write_offs_in_upgrades.rs`: `upgraded_cells_that_were_frozen_…`.
-`nor_do_half_of_the_cells`, `nor_do_four_of_nine` and `nor_do_they_in_the_format_of_0_3` are expected to fail.
+**Test.** In `crates/node/tests/cluster/frozen_clocks.rs`: `a_cell_that_was_frozen_…`, `two_cells_that_were_frozen_…` and `nor_do_three_of_seven_or_more`. In `write_offs_in_upgrades.rs`: `upgraded_cells_that_were_frozen_…`, `nor_do_they_in_the_format_of_0_3` and `beside_0_3_neither_half_…`.
+`nor_do_half_of_the_cells` and `nor_do_four_of_nine` are expected to fail.
+Beside six real servers of 0.3, an upgraded cell was frozen, written off and thawed. Before the fix it gave an old value and confirmed a write, and now it does neither.
 
 **Cost.** Four more small messages for each signing cell, for each read check, and for each batch of writes. On a quiet machine, this and the other fixes of its time took [the rate](../frozen-clocks.md#what-it-costs) from 5,600 queries a second to 3,600.
 In one run on an overloaded machine (`tallow`, scale 0.03, 18 servers), 32 clients that wait got 810 queries a second, not 920.
 At 500 a second the median wait rose from 4.8 to 8.5 ms. Fan-out is the same. If a signer dies, answers wait 20 to 100 ms for each try. A cell that reaches too few others stops at once, not after 6 to 8 s, and its writes end as `UNKNOWN` after 2 s.
+Beside 0.3 it takes two round trips, and three if the signer is upgraded. One client that waits got 490 pairs of a write and a read a second, not 720, with a debug build against a release build.
 Format 7 adds `AskCountersign` and `Countersign`.
 Those figures are for one signing cell. With three, 150 servers that were short of CPU answered 166 queries a second, not 238, in one run each. At 30 a second, the median wait was 70 ms, not 33, and none failed.
 
 **What failed.** On paper: a router's clock, or a new pass for each new connection. A gateway that was frozen with the cell has neither.
+Also on paper, beside 0.3: a write-off that waits for the others' upgrade, since the frozen cell would never hear of that. Its status port would do, but needs a second kind of connection between servers.
+Sending the token and the claim together made each answer take 0.2 s, since 0.3 greets first.
 [Half of all cells, asked by one hub for everybody](../frozen-clocks.md#why-not-half-of-a-large-cluster), was built and was safe. It stopped a cluster of 150 servers that was short of CPU, and was undone.
 
 **Review.** A review found four faults, all mended (`crates/node/tests/cluster/countersigns.rs`). If signatures took over 20 ms, a cell's servers asked each other for ever, even when idle, and each came to call every server of the cluster.

@@ -86,11 +86,9 @@ impl Client {
             Notice::Map(map) => Some((server, map)),
             _ => None,
         });
-        let (running, maps): (_, Vec<_>) = maps.unzip();
-        (
-            maps.into_iter().chain([known]).max_by_key(|map| map.version).expect("one is known"),
-            running,
-        )
+        let (running, mut maps): (_, Vec<_>) = maps.unzip();
+        maps.push(known);
+        (Map::newest_of(&maps).expect("one is known"), running)
     }
 
     /// Whether a cell has two servers that have caught up among those `running`. One of the two has

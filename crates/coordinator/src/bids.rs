@@ -105,7 +105,8 @@ impl Bids {
             map.live_cells().map(|(cell, _)| Some(self.latest.get(&cell)?.report.items));
         self.items_total = items.try_fold(0, |total, items| Some(items?.saturating_add(total)));
         let settings = &map.settings;
-        let is_paused = settings.moves_paused || permits.unaccounted(map);
+        let is_paused =
+            settings.moves_paused || permits.unaccounted(map) || map.has_inherited_settings();
         let mut free = if is_paused { 0 } else { permits.free(map.asked_move_budget()) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();

@@ -23,6 +23,13 @@ use crate::orders::Refusal::{self, Never, NotYet};
 
 impl Observations<'_> {
     pub fn set_capacity(self, draft: &mut Draft<'_>, bytes: u64) -> Result<(), Refusal> {
+        if draft.map.has_inherited_settings() {
+            return Err(NotYet(
+                "the rebuilt coordinator hasn't reached two servers of every cell, which may know of \
+                 a later capacity: start them, or write their cell off"
+                    .into(),
+            ));
+        }
         let (promised, asked) = (draft.map.promised, draft.map.settings.capacity_bytes);
         if bytes < promised.capacity_bytes {
             self.check_peaks(draft, bytes)?;
@@ -47,20 +54,24 @@ impl Observations<'_> {
         self.promise_move_budget(draft);
     }
 
-    /// The answer to a committed order that sets a limit, unless it is worth waiting for a better.
-    pub fn confirm_limit(self, committed: &Map, order: &Order) -> Option<Effect> {
+    /// The answer to a committed order for a setting, unless it is worth waiting for a better.
+    pub fn confirm_setting(self, committed: &Map, order: &Order) -> Option<Effect> {
         let (settings, asked) = (&committed.settings, committed.asked_move_budget());
         let is_in_force = match *order {
             Order::SetCapacity(bytes) => committed.promised.capacity_bytes == bytes,
             Order::SetMoveBudget(items) => settings.move_budget == MoveBudget::Items(items),
+            Order::SetReadLimit(limit) => settings.read_limit == limit,
+            Order::SetMovePrice(price) => settings.move_price == price,
+            Order::PauseMoves(paused) => settings.moves_paused == paused,
             _ => settings.move_budget == MoveBudget::Auto,
         };
-        let is_lowering =
-            !matches!(order, Order::SetCapacity(_)) && committed.promised.move_budget != asked;
+        let is_lowering = matches!(order, Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
+            && committed.promised.move_budget != asked;
         if !is_in_force || (is_lowering && self.permits_taken > asked) {
             return Some(Effect::Pending);
         }
-        (!is_lowering && self.is_spread(committed)).then_some(Effect::Done)
+        let is_safe = self.is_spread(committed) && !committed.has_inherited_settings();
+        (!is_lowering && is_safe).then_some(Effect::Done)
     }
 
     /// Promises the budget that was asked for, as soon as that is safe.
@@ -124,14 +135,34 @@ impl Observations<'_> {
     }
 }
 
-pub(crate) fn sets_a_limit(order: &Order) -> bool {
-    matches!(order, Order::SetCapacity(_) | Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
+pub(crate) fn changes_a_setting(order: &Order) -> bool {
+    matches!(
+        order,
+        Order::SetCapacity(_)
+            | Order::SetMoveBudget(_)
+            | Order::SetAutomaticMoveBudget
+            | Order::SetReadLimit(_)
+            | Order::SetMovePrice(_)
+            | Order::PauseMoves(_)
+    )
+}
+
+/// Raises the serial if a cycle has changed a setting or a promise, so that a rebuild can tell.
+pub(crate) fn count_changes(draft: &mut Draft<'_>, committed: &Map) {
+    let map = &draft.map;
+    if (map.settings != committed.settings || map.promised != committed.promised)
+        && map.capacity_serial == committed.capacity_serial
+        && map.format_version.is_at_least_0_5()
+        && !map.has_inherited_settings()
+    {
+        draft.to_mut().map_mut().count_new_setting();
+    }
 }
 
 /// Lets cells fill up to the promised capacity again, because no order waits to lower it.
 pub(crate) fn restore_capacity(draft: &mut Draft<'_>) {
     let promised = draft.map.promised.capacity_bytes;
-    if draft.map.settings.capacity_bytes != promised {
+    if draft.map.settings.capacity_bytes != promised && !draft.map.has_inherited_settings() {
         probe::hit("coordinator: gave up a lower capacity");
         ask_capacity(draft, promised);
     }
@@ -141,6 +172,6 @@ fn ask_capacity(draft: &mut Draft<'_>, bytes: u64) {
     if draft.map.settings.capacity_bytes != bytes {
         let map = draft.to_mut().map_mut();
         map.settings.capacity_bytes = bytes;
-        map.capacity_serial += 1;
+        map.count_new_capacity();
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
 //! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
-//! and one that sets a limit only once that is spread.
+//! and one that changes a setting only once that is spread.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +44,7 @@ pub(crate) struct PendingOrders {
     waiting: Vec<PendingOrder>,
     /// The orders that the cycle in flight carries out.
     proposed: Vec<PendingOrder>,
-    /// Committed orders that set a limit, until it is spread.
+    /// Committed orders that change a setting, until it is spread.
     confirming: Vec<PendingOrder>,
     vacating: Option<ServerId>,
 }
@@ -110,8 +110,8 @@ impl PendingOrders {
         }
     }
 
-    /// Answers the orders whose limits are now spread, or have taken too long.
-    pub fn confirm_limits(
+    /// Answers the orders whose settings are now spread, or have taken too long.
+    pub fn confirm_settings(
         &mut self,
         observations: Observations<'_>,
         committed: &Map,
@@ -119,7 +119,7 @@ impl PendingOrders {
     ) {
         self.confirming.retain(|pending| {
             let overdue = observations.now >= pending.asked_at + ORDER_TIMEOUT;
-            let effect = observations.confirm_limit(committed, &pending.order);
+            let effect = observations.confirm_setting(committed, &pending.order);
             let effect = effect.or(overdue.then_some(Effect::Pending));
             outputs.extend(effect.map(|effect| pending.answer(Ok(effect))));
             effect.is_none()
@@ -128,7 +128,7 @@ impl PendingOrders {
 
     pub fn cycle_committed(&mut self, outputs: &mut VecDeque<Output>) {
         for pending in self.proposed.drain(..) {
-            match limits::sets_a_limit(&pending.order) {
+            match limits::changes_a_setting(&pending.order) {
                 true => self.confirming.push(pending),
                 false => outputs.push_back(pending.answer(Ok(Effect::Done))),
             }

@@ -9,6 +9,7 @@
 //! - Every drain counts as final, since its cell may have sealed itself.
 //! - Slots stay where they are, unless their cell is leaving, or another has under half a share.
 //! - A cell's latest seats, or the end of its drain, come from its servers when they return.
+//! - Its settings give way to later ones, until two servers of every cell have taken its map.
 //! - If it was made by servers that the others had given up, it begins again from the others' map.
 
 use std::collections::BTreeSet;
@@ -32,13 +33,18 @@ pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
 /// The layout of a rebuild from the map that `stray` has strayed from. Only its hosts, its servers and
 /// its own write-offs are kept.
 pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
-    let mut layout = Layout::rebuild(Arc::new(Map {
+    let mut map = Map {
         version: stray.map.version,
         format_version: stray.map.format_version.max(earlier.format_version),
         coordinator: stray.map.coordinator,
-        capacity_serial: stray.map.version,
         ..earlier.clone()
-    }));
+    };
+    if !stray.map.has_inherited_settings() {
+        map.capacity_serial = stray.map.version.max(stray.map.capacity_serial + 1);
+    } else if stray.map.capacity_serial > earlier.capacity_serial {
+        map.inherit_settings(&stray.map);
+    }
+    let mut layout = Layout::rebuild(Arc::new(map));
     let is_own = |id| earlier.server(id).is_none() || stray.map.coordinator.servers.contains(&id);
     let own_servers = stray.map.servers.iter().filter(|it| is_own(it.id));
     own_servers.for_each(|it| layout.register(it.clone()));
@@ -52,6 +58,20 @@ pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
         }
     }
     layout
+}
+
+/// Takes later settings from an `earlier` map. Once no server can have any that were confirmed, the
+/// settings become this coordinator's own.
+pub(crate) fn update_inherited_settings(
+    draft: &mut Draft<'_>,
+    earlier: Option<&Map>,
+    is_spread: bool,
+) {
+    if let Some(earlier) = earlier.filter(|it| draft.map.lacks_settings_of(it)) {
+        draft.to_mut().map_mut().inherit_settings(earlier);
+    } else if is_spread && draft.map.has_inherited_settings() {
+        draft.to_mut().map_mut().capacity_serial = draft.map.version;
+    }
 }
 
 /// Takes from an `earlier` map what the rebuild forgot of its cells, unless a server would then have

@@ -2,7 +2,7 @@
 //!
 //! A rebuild starts from the newest map among the servers that answer, which include two of a cell
 //! that has a leader. Any one cell may be the only one left. So a map is *spread* once two servers
-//! of every cell have synced it. Until then an added cell holds nothing, no limit is confirmed, and
+//! of every cell have synced it. Until then an added cell holds nothing, no setting is confirmed, and
 //! a recovery stays at its first step.
 
 use std::sync::Arc;

@@ -34,7 +34,7 @@ pub(crate) fn is_needed(
         return Err(format!("server {me} has no part in such a coordinator"));
     }
     // Earlier releases also start from too few servers' maps.
-    if map.capacity_serial != map.version {
+    if !map.was_rebuilt_by_0_5() {
         return Err(format!("server {me} takes this order only from a gateway of 0.5 or later"));
     }
     if coordinator.is_some_and(|it| it.replica().applied() >= map.version) {

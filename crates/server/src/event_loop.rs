@@ -70,6 +70,8 @@ pub struct Server {
     pub controls: u64,
     /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
     map_frame: (u64, Encoded),
+    /// The latest connection from each server that runs 0.3.
+    calls_from_0_3: Vec<(Sender, ConnectionId)>,
 }
 
 impl Server {
@@ -91,6 +93,7 @@ impl Server {
                 readers: None,
                 controls: 0,
                 map_frame,
+                calls_from_0_3: Vec::new(),
             })
         })
     }
@@ -139,6 +142,21 @@ impl Server {
         }
     }
 
+    /// 0.3 countersigns with two messages, which must not swap places. It has given its earlier
+    /// connection up, but late packets of that may still come.
+    fn keep_order_of_0_3(&mut self, sender: Sender, id: ConnectionId) {
+        if sender.versions.supported.newest.is_at_least_0_4() {
+            return;
+        }
+        self.calls_from_0_3.retain(|&(caller, earlier)| {
+            if (caller.server, caller.address_hash) == (sender.server, sender.address_hash) {
+                self.inbound.remove(earlier);
+            }
+            self.inbound.has_room(earlier).is_some()
+        });
+        self.calls_from_0_3.push((sender, id));
+    }
+
     /// Adds a connection to the peer port. Its writing half may become the link to its caller.
     fn add_peer(
         &mut self,
@@ -147,7 +165,9 @@ impl Server {
         task: Waker,
     ) -> ConnectionId {
         let Some(caller) = sender.filter(|&it| self.outbound.wants_way_back(it)) else {
-            return self.inbound.add(writer, task);
+            let id = self.inbound.add(writer, task);
+            sender.into_iter().for_each(|it| self.keep_order_of_0_3(it, id));
+            return id;
         };
         let unused = Connection::new(tokio::io::empty(), tokio::io::sink()).writer;
         let id = self.inbound.add(unused, task);

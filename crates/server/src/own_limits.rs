@@ -31,7 +31,7 @@ impl OwnLimits {
         let lower_capacity = self
             .capacity_bytes
             .filter(|&own| own < capacity)
-            .map(|own| conflict("capacity", own, capacity, is_new || map.capacity_serial == 0));
+            .map(|own| conflict("capacity", own, capacity, is_new || map.has_founding_capacity()));
         let budget = map.settings.move_budget;
         let lower_budget = self.move_budget.and_then(|own| {
             let MoveBudget::Items(own) = own else { return None };

@@ -145,7 +145,7 @@ pub enum Order {
 pub enum Effect {
     /// The map has the change.
     Done,
-    /// The map has the new limit, but too few servers have it for a rebuilt coordinator to be sure
+    /// The map has the new setting, but too few servers have it for a rebuilt coordinator to be sure
     /// to. Or grants obey a lower budget, but the permits already taken don't fit in it yet.
     Pending,
     /// The leader was deposed before it knew whether the order was committed.

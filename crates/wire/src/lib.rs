@@ -37,6 +37,7 @@ pub mod recovery;
 pub mod redis_cluster;
 pub mod replica;
 mod seeded;
+mod settings_serial;
 mod time;
 mod token_bucket;
 pub mod usage;

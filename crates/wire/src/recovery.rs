@@ -197,17 +197,28 @@ pub struct Reconciliation {
 const REBUILD_BITS: u32 = 40;
 /// They are then raised by a random multiple of 2 to this power, so that two operators who rebuild
 /// at once don't give two different maps one version.
-const TIE_BREAK_BITS: u32 = 20;
+pub(crate) const TIE_BREAK_BITS: u32 = 20;
+/// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
+const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
 
 impl Map {
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
-    /// can have reached. It is also the generation of the seats, the term and index of the new log,
-    /// and the capacity's serial, since a cell may have logged a later one than this map has.
+    /// can have reached. It is also the generation of the seats, and the term and index of the new log.
+    /// Below format 7 it is the capacity's serial too, since a cell may have logged a later one than
+    /// this map has. From then on that waits: see [`Map::has_inherited_settings`].
     pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
         let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
         let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
-        let coordinator = Seats::new(version, hosts);
-        Self { version, coordinator, capacity_serial: version, ..self.clone() }
+        let (version, capacity_serial) = match self.format_version.is_at_least_0_5() {
+            true => (version | INHERITS_FLAG, self.capacity_serial),
+            false => (version, version),
+        };
+        Self { version, coordinator: Seats::new(version, hosts), capacity_serial, ..self.clone() }
+    }
+
+    /// Of a new coordinator's first map: whether release 0.5 or a later one made it.
+    pub fn was_rebuilt_by_0_5(&self) -> bool {
+        self.capacity_serial == self.version || self.version & INHERITS_FLAG != 0
     }
 
     /// Whether two maps agree on all that a rebuilt coordinator must not forget.
@@ -215,6 +226,7 @@ impl Map {
         self.cells.len() == other.cells.len()
             && self.settings == other.settings
             && self.promised == other.promised
+            && self.capacity_serial == other.capacity_serial
             && self.losses.cells == other.losses.cells
     }
 
@@ -303,14 +315,10 @@ impl Map {
     }
 
     /// How many other cells must countersign a cell's answers. So this many can be frozen and
-    /// written off together, and are sure to answer nothing. 0.3 can't sign.
+    /// written off together, and are sure to answer nothing.
     pub fn signers_needed(&self) -> usize {
         let started = self.live_cells().filter(|(_, it)| !it.is_being_added()).count();
-        if self.format_version.is_at_least_0_4() {
-            vouchers_needed(started).min(SIGNERS_MAX)
-        } else {
-            0
-        }
+        vouchers_needed(started).min(SIGNERS_MAX)
     }
 
     /// Whether the coordinator has ever been rebuilt.

@@ -144,7 +144,7 @@ impl World {
     /// The first map of a new coordinator, unless the client would refuse or the guide forbids it.
     fn rebuilt_map(&mut self) -> Option<Arc<Map>> {
         let maps = (0..self.scenario.servers()).filter_map(|it| self.running_map(it));
-        let map = maps.max_by_key(|map| map.version)?.clone();
+        let map = Map::newest_of(&Vec::from_iter(maps.cloned()))?;
         let listed = map.servers.iter().map(|it| it.id.0 as usize);
         let mut running = Vec::from_iter(listed.filter(|&it| self.running_map(it).is_some()));
         let is_led = |(group, seats)| {

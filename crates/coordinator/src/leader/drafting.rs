@@ -63,11 +63,12 @@ impl Leader {
         self.overrides.begin_recovery(&mut draft, &self.bids);
         self.overrides.watch_handovers(context.now, committed, &self.bids);
         let earlier = self.earlier_map.take();
+        let is_spread = self.spread.check(context.now, &committed.map, &self.liveness);
+        rebuilding::update_inherited_settings(&mut draft, earlier.as_deref(), is_spread);
         let seated_twice = earlier.as_ref().and_then(|it| rebuilding::recall_cells(&mut draft, it));
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
-        let is_spread = self.spread.check(context.now, &committed.map, &self.liveness);
         let homes_are_due = context.now >= self.next_homes;
         for report in self.bids.reports() {
             if homes_are_due && layout::follow_slots(&mut draft, report) {
@@ -92,7 +93,7 @@ impl Leader {
             permits_taken,
             spread: is_spread.then_some(&*committed.map),
         };
-        self.pending_orders.confirm_limits(observations, &committed.map, context.outputs);
+        self.pending_orders.confirm_settings(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
         if !self.pending_orders.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
@@ -113,6 +114,7 @@ impl Leader {
         let wait = is_due.then(|| observations.move_leaving_host(&mut draft)).flatten();
         let since = self.drain_wait.take().map_or(now, |(since, _)| since);
         self.drain_wait = wait.map(|it| (since, it));
+        limits::count_changes(&mut draft, &committed.map);
         upgrading::raise_version(&mut draft, now, &self.liveness);
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();

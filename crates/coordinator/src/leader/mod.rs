@@ -255,7 +255,9 @@ impl Leader {
 
     pub fn handle_map(&mut self, context: &Context<'_>, earlier: Arc<Map>) {
         let is_news = |map: &Arc<Map>| {
-            map.has_strayed_from(&earlier) || map.forgotten_cells(&earlier).next().is_some()
+            map.has_strayed_from(&earlier)
+                || map.lacks_settings_of(&earlier)
+                || map.forgotten_cells(&earlier).next().is_some()
         };
         if context.state.map().is_some_and(is_news) {
             self.earlier_map = Some(earlier);

@@ -9,7 +9,8 @@
 //! it. A server that reaches no other cell has a peer ask for it. With two cells nobody is asked,
 //! since each must serve while the other is down.
 //!
-//! In the format of 0.4 the question is a roll call, which that program answers from its map.
+//! In the format of 0.4 the question is a roll call, which that program answers from its map. For
+//! that of 0.3, see `countersigning_beside_0_3`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::PASS_SPAN;
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, ConnectionId, Group, ServerId, Time};
 
 use super::Node;
@@ -54,6 +56,8 @@ pub(super) struct Countersigning {
     needs_peers: bool,
     /// The round that each peer has asked about, and this server's own that will answer it.
     relayed: BTreeMap<ServerId, (u64, u64)>,
+    /// Beside 0.3: the round that each server's next greeting answers.
+    pub awaited_greetings: BTreeMap<ServerId, u64>,
     /// The round that the last write must wait for.
     writes_round: u64,
     /// Writes' replies, oldest first, each with its round and its deadline.
@@ -172,15 +176,21 @@ impl Node {
             map.cell(cell).filter(|_| asks_peers).into_iter().flat_map(|it| it.seats.servers);
         let mut asked = state.signers.choose(map, cell, is_retry);
         asked.extend(peers.filter(|&it| it != me));
-        let question = if map.format_version.is_at_least_0_5() {
-            PeerMessage::AskCountersign { cell, overrides, round }
-        } else {
-            let (server, map_version) = (self.membership.me().clone(), map.version);
-            PeerMessage::RollCall { server, map_version, cell, nonce: round | ROUND_FLAG }
-        };
+        let format = map.format_version;
         for to in asked {
-            self.send(to, question.clone());
+            if format.is_at_least_0_5() {
+                self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
+            } else if self.uses(FormatVersion::is_at_least_0_4) {
+                self.send(to, self.roll_call_for_countersign(cell, round));
+            } else {
+                self.ask_beside_0_3(to, cell, round);
+            }
         }
+    }
+
+    pub(super) fn roll_call_for_countersign(&self, cell: CellId, round: u64) -> PeerMessage {
+        let (server, map_version) = (self.membership.me().clone(), self.membership.map_version());
+        PeerMessage::RollCall { server, map_version, cell, nonce: round | ROUND_FLAG }
     }
 
     /// An old disk has an old map, so it signs only once it has rejoined. A server without a pass

@@ -6,6 +6,7 @@
 //! A message that the server addresses to itself never leaves it.
 
 mod countersigning;
+mod countersigning_beside_0_3;
 mod milestones;
 mod mirroring;
 mod old_routers;

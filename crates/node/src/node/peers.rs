@@ -135,6 +135,7 @@ impl Node {
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
                 self.note_greeting(now, sender, map_version);
+                self.take_greeting_as_countersign(sender, map_version);
                 self.send_owed_milestones(sender);
                 self.remind_of_override_start(from);
                 // Earlier formats have no better answer, though this may have been sent long ago.
@@ -248,6 +249,9 @@ impl Node {
                 self.membership.identity.note_answer(from);
             }
         } else if let CellMessage::Replica(message) = message {
+            if let ReplicaMessage::StaleToken(token) = message {
+                self.note_returned_token(from, token);
+            }
             self.handle_without_seat(now, from, Group::Cell(cell), message);
         }
     }

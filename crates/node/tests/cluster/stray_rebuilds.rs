@@ -7,11 +7,12 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
-use huddle_wire::{CellId, RequestId, ServerId};
+use huddle_wire::{CellId, MoveBudget, MovePrice, ReadLimit, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::overrides::kill_one_of_cell_1;
-use crate::recovery::{ask, rebuild_coordinator};
+use crate::rebuilds::lose_coordinator;
+use crate::recovery::{ask, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
@@ -192,15 +193,102 @@ fn so_does_a_second_one_of_which_that_map_has_only_the_first_step() {
     shop.read(ITEMS);
 }
 
-// Expected to fail: bug 109. Nothing in the two maps says whose limit is the later.
 #[test]
-#[should_panic(expected = "a confirmed limit is forgotten")]
 fn one_that_has_heard_of_the_write_off_forgets_no_limit_that_was_confirmed_later() {
     const BUDGET: u64 = 7_000_000;
     let mut shop = rebuild_astray_and_begin_again();
-    let leader = (0..3).find(|&it| shop.node(it).coordinator().unwrap().leads()).unwrap();
-    let order = Control::Order { id: RequestId(2), order: Order::SetMoveBudget(BUDGET) };
-    assert_eq!(ask(&mut shop, leader, order), Ok(Effect::Done));
+    assert_eq!(ask_first_hosts(&mut shop, Order::SetMoveBudget(BUDGET)), Ok(Effect::Done));
     end_the_cut(&mut shop);
     assert_eq!(shop.map().promised.move_budget, BUDGET, "a confirmed limit is forgotten");
+}
+
+/// Gives an order to the leader of the coordinator that the cluster began with.
+fn ask_first_hosts(shop: &mut Shop, order: Order) -> Result<Effect, String> {
+    let leader = (0..3).find(|&it| shop.node(it).coordinator().unwrap().leads()).unwrap();
+    ask(shop, leader, Control::Order { id: RequestId(2), order })
+}
+
+#[test]
+fn nor_any_other_setting() {
+    for order in [
+        Order::SetCapacity(8 << 30),
+        Order::SetCapacity(1 << 30),
+        Order::SetMoveBudget(50_000),
+        Order::SetAutomaticMoveBudget,
+        Order::SetReadLimit(ReadLimit::ItemsPerSecond(1234)),
+        Order::SetMovePrice(MovePrice::Hundredths(77)),
+        Order::PauseMoves(true),
+    ] {
+        let mut shop = Shop::open(10, 9);
+        shop.order(Order::SetMoveBudget(100_000)).unwrap();
+        shop.run(seconds(3));
+        // Without a write-off, and with at most one server of each cell.
+        let hosts = [5, 8, 9];
+        shop.loses = Box::new(move |packet| match packet {
+            Packet::Peer { from, to, .. } => hosts.contains(&from.0) != hosts.contains(&to.0),
+            _ => false,
+        });
+        shop.run(seconds(11));
+        let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+        for host in hosts {
+            shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+        }
+        shop.run(seconds(2));
+        assert_eq!(ask_first_hosts(&mut shop, order.clone()), Ok(Effect::Done), "{order:?}");
+        let confirmed = shop.node(0).map().unwrap().clone();
+        assert_ne!(confirmed.settings, map.settings, "set-up");
+
+        shop.loses = Box::new(|_| false);
+        shop.run(seconds(20));
+        for (_, node) in shop.nodes() {
+            let map = node.map().unwrap();
+            assert!(map.is_rebuilt());
+            assert_eq!((&map.settings, map.promised), (&confirmed.settings, confirmed.promised));
+        }
+    }
+}
+
+#[test]
+fn settings_that_were_never_confirmed_undo_none_that_the_rebuilt_coordinator_confirmed() {
+    let mut shop = Shop::open(9, 9);
+    cut_off(&mut shop, 0..3);
+    for budget in 70_001..70_005 {
+        assert_eq!(ask_first_hosts(&mut shop, Order::SetMoveBudget(budget)), Ok(Effect::Pending));
+    }
+    assert_eq!(ask_first_hosts(&mut shop, Order::PauseMoves(true)), Ok(Effect::Pending));
+    let map =
+        Arc::new(shop.node(3).map().unwrap().with_new_coordinator([3, 4, 5].map(ServerId), 7));
+    for host in 3..6 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    (0..3).for_each(|server| shop.kill(server));
+    shop.run(seconds(13));
+    let reason = order(&mut shop, Order::SetCapacity(8 << 30)).unwrap_err();
+    assert!(reason.contains("write their cell off"), "{reason}");
+    assert_eq!(order(&mut shop, Order::SetMoveBudget(80_000)), Ok(Effect::Pending));
+    write_off(&mut shop, &[0]);
+    assert_eq!(order(&mut shop, Order::SetMoveBudget(80_000)), Ok(Effect::Done));
+
+    shop.loses = Box::new(|_| false);
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    for (_, node) in shop.nodes() {
+        assert_eq!(node.map().unwrap().settings.move_budget, MoveBudget::Items(80_000));
+    }
+}
+
+#[test]
+fn nor_is_a_setting_forgotten_that_only_the_new_hosts_have() {
+    let mut shop = Shop::open(3, 3);
+    let map = Arc::new(shop.map().with_new_coordinator([0, 1, 2].map(ServerId), 7));
+    assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
+    lose_coordinator(&mut shop);
+    shop.run(seconds(11));
+    for host in 0..3 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    shop.run(seconds(5));
+    let map = shop.map();
+    assert!(map.is_rebuilt() && !map.has_inherited_settings());
+    assert_eq!(map.promised.move_budget, 70_000);
 }

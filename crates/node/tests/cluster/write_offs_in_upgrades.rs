@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use huddle_wire::CellId;
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::{PASS_WAIT, RecoveryStep};
+use huddle_wire::replica::ReplicaMessage::StaleToken;
 use huddle_wire::version::{FormatVersion, rehearsal};
 
-use crate::frozen_clocks::thaw_in;
+use crate::frozen_clocks::{assert_answers_nothing, thaw_in};
+use crate::harness::Packet;
 use crate::recovery::order;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
@@ -74,9 +77,28 @@ fn upgraded_cells_that_were_frozen_answer_nothing_in_the_format_of_0_4() {
     thaw_in(open(6, 15, 9..15), 3..5, 9..15);
 }
 
-// Expected to fail: bug 98. 0.3 answers no question in a way that shows which one.
 #[test]
-#[should_panic(expected = "a written-off cell answered")]
 fn nor_do_they_in_the_format_of_0_3() {
     thaw_in(open(5, 9, 6..9), 2..3, 6..9);
+}
+
+/// A greeting may be old, and a token says nothing of the map.
+#[test]
+fn beside_0_3_neither_half_of_a_signature_is_enough() {
+    for loses_tokens in [false, true] {
+        let mut shop = open(5, 9, 6..9);
+        let item = ITEMS.zip(shop.locate(ITEMS)).find(|it| it.1 == CellId(2)).unwrap().0;
+        shop.loses = Box::new(move |packet| match packet {
+            Packet::Peer { from, message, .. } if from.0 < 6 => match message {
+                PeerMessage::Cell { message: CellMessage::Replica(StaleToken(_)), .. } => {
+                    loses_tokens
+                }
+                PeerMessage::Greeting { .. } => !loses_tokens,
+                _ => false,
+            },
+            _ => false,
+        });
+        let leader = shop.leader_of(CellId(2)).unwrap();
+        assert_answers_nothing(&mut shop, CellId(2), leader, item);
+    }
 }
