@@ -10,10 +10,10 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |
-| [05](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
+| [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
 | [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
-| [08](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
+| [8](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
 | [9](09-two-old-disks.md) | Two old disks overrule a sound one, and reads alternate for good | **fixed in part** |
 | [10](10-two-empty-disks-after-a-replace.md) | Two empty disks go unnoticed after a `REPLACE` | fixed |
 | [11](11-flipped-bit-in-the-log.md) | A flipped bit in the log passes for a torn write | fixed |
@@ -114,7 +114,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
-| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
+| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | fixed |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
 | [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | fixed |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |

@@ -7,6 +7,7 @@
 
 mod collecting;
 mod countersigning;
+mod countersigning_beside_0_3;
 mod milestones;
 mod mirroring;
 mod old_routers;
