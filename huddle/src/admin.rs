@@ -67,6 +67,8 @@ enum Order {
     /// two cells or during an upgrade, nor if half of the cells, or four, are cut off together.
     WriteOff {
         cell: u16,
+        // Gains nothing but the order itself. Off so that nobody gives up items by a slip. Give it
+        // once the cell's three disks are lost for good. See journal/recovery.md.
         /// Confirm that those items are to be lost; it can't be undone
         #[arg(long, required = true)]
         accept_data_loss: bool,

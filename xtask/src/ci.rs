@@ -92,6 +92,8 @@ pub struct Args {
     /// Run only these checks. `package` installs what `dist` last made.
     #[arg(value_parser = all().map(|check| check.name).collect::<Vec<_>>())]
     only: Vec<String>,
+    // Gains certainty that every check ran. Off because a machine may lack a tool, root or the
+    // network. Turn it on where it has all three. It has no journal entry, and nothing to measure.
     /// Fail if any check could not run.
     #[arg(long)]
     strict: bool,

@@ -20,6 +20,10 @@ struct Args {
     /// What the clients do.
     #[arg(long, value_enum, default_value_t)]
     workload: Workload,
+    // Each switch from here to `surges` gains one more kind of fault or of code under test; no gain
+    // was measured but the bugs that it found. They are off because each changes what a seed means,
+    // and some exclude each other. Turn one on after a change to what it names. See
+    // journal/simulation.md, and journal/one-death.md for `death`.
     /// Let servers answer reads on other threads, as with `huddle server --threads 2`.
     #[arg(long)]
     reading_threads: bool,
@@ -53,9 +57,13 @@ struct Args {
     /// How many failing seeds to print.
     #[arg(long, default_value_t = 40)]
     shown: usize,
+    // Gains a failing seed's story. Off because it is very long. Turn it on to replay one seed. See
+    // journal/simulation.md.
     /// Print every step; use it with `--seeds 1`.
     #[arg(long)]
     trace: bool,
+    // Gains proof that rare paths ran. Off to keep the report short. Turn it on after adding a rare
+    // path or a fault. See journal/simulation.md.
     /// Print how often each rare path ran.
     #[arg(long)]
     probes: bool,

@@ -18,6 +18,8 @@ use crate::Unsaved;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct Options {
+    // TLS gains privacy. It is off because it needs certificates, and cost 37 to 41% of the rate of
+    // large reads. Turn it on whenever the servers have it. See journal/server-shell.md.
     /// Plain TCP, or the cluster's mutual TLS.
     pub security: Security,
     /// The name that the cluster must have. Without one, whichever the seeds belong to will do.

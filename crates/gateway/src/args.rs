@@ -57,9 +57,15 @@ pub struct Args {
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
+    // Gains speed: on `tallow`, 18,200 queries a second where the default gave 3,600, and a p99 of
+    // 2.0 ms for 4.8. Off because a machine that wakes with its clock where it was then gives old
+    // values. Turn it on where no machine is ever frozen or moved. See journal/frozen-clocks.md.
     /// Reads on leases alone: faster, but a machine that was paused with its clock may give old values
     #[arg(long)]
     pub trust_clocks: bool,
+    // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
+    // knows the zone. Set it where that traffic is slow or paid for. See
+    // journal/choosing-a-replica.md.
     /// The zone that this gateway is in, as the servers' --domain names it; reads prefer its replicas
     #[arg(long, value_name = "NAME")]
     pub domain: Option<String>,
@@ -74,10 +80,17 @@ pub struct Args {
     #[arg(long, value_name = "BYTES", default_value_t = 256 << 20)]
     pub buffer_bytes: usize,
 
+    // Gains an error in place of a transaction that others can see half done, as 11% of racing
+    // reads did. Off because most applications use MULTI only to send a batch. Turn it on if yours
+    // may need atomicity across keys. See journal/cluster-mode.md for that figure, and
+    // journal/gateway-pipelines.md.
     /// Refuses any MULTI that spans keys, since a transaction is atomic only for each key
     #[arg(long)]
     pub strict_multi: bool,
 
+    // Gains clients of Redis Cluster, which can't connect otherwise; no speed was measured. Off
+    // because other clients expect a standalone Redis, and because it refuses writes to several
+    // keys with one tag. Turn it on for such clients. See journal/cluster-mode.md.
     /// Presents the gateway as a Redis Cluster of one node that has every slot
     #[arg(long, help_heading = "Clients of Redis Cluster")]
     pub cluster_mode: bool,
@@ -85,6 +98,9 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", requires = "cluster_mode")]
     #[arg(help_heading = "Clients of Redis Cluster")]
     pub advertise: Option<Endpoint>,
+    // Gains such writes in cluster mode; no speed was measured. Off because Redis Cluster makes
+    // them atomic, and here 11% of racing reads saw half of one. Turn it on if your keys share tags
+    // only to get past CROSSSLOT. See journal/cluster-mode.md.
     /// Lets one MSET or MULTI write several keys with one {tag}, though not atomically
     #[arg(long, help_heading = "Clients of Redis Cluster")]
     pub loose_tags: bool,
@@ -95,15 +111,26 @@ pub struct Args {
     /// Holds a separate password for HUDDLE.ADMIN and HUDDLE.MOVE [default: the clients']
     #[arg(long, value_name = "FILE", help_heading = "Security")]
     pub operator_password_file: Option<PathBuf>,
+    // Gains privacy, and keeps strangers out. Off because it needs certificates, and raised a
+    // gateway's CPU for a large MGET from 167 to 290 µs. Turn it on whenever the servers have it.
+    // See journal/gateway-protocol.md.
     /// The cluster's certificates, for mutual TLS with its servers
     #[arg(long, value_name = "DIR", help_heading = "Security")]
     pub certs: Option<PathBuf>,
+    // Gains privacy for clients' passwords and values. Off because clients must trust the
+    // certificate, and it raised a gateway's CPU for a large MGET from 290 to 333 µs, on a noisy
+    // machine. Turn it on if clients cross a network that others can read. See
+    // journal/gateway-protocol.md.
     /// Serves Redis clients and HTTP over TLS, showing this PEM certificate
     #[arg(long, value_name = "FILE", requires = "tls_key", help_heading = "Security")]
     pub tls_certificate: Option<PathBuf>,
     /// The private key of that certificate
     #[arg(long, value_name = "FILE", requires = "tls_certificate", help_heading = "Security")]
     pub tls_key: Option<PathBuf>,
+    // Gains a start without a password, and no speed that was measured. Off because whoever reaches
+    // the port can then read and change anything. Turn it on only behind a network that admits
+    // nobody else. It also lifts the check of `Host`: see 'A web page could read the dashboard' in
+    // journal/bugs.md.
     /// Allows listening beyond this machine without a password
     #[arg(long, help_heading = "Security")]
     pub insecure: bool,
@@ -116,6 +143,9 @@ pub enum ReadsOption {
     Leader,
     /// The least loaded replica
     Any,
+    // Gains reads that rely on no clock while servers of 0.4 remain. Off because it doubles the
+    // fan-out and keeps no copies; its rate wasn't measured beside 0.5's default. Turn it on during
+    // an upgrade, if machines may be frozen. See journal/frozen-clocks.md.
     /// The leader and a witness: twice the fan-out, and no reliance on clocks even at servers of 0.4
     Quorum,
 }

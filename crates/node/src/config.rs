@@ -24,10 +24,15 @@ pub struct Config {
     pub founders: usize,
     /// The settings of the first map. Later changes are orders.
     pub settings: Settings,
+    // Off unless the server has `--trust-own-disk`. That option, in crates/server/src/args.rs, says
+    // what it gains and when to use it. See journal/coming-back.md.
     /// The operator's override: rejoin without hearing from both peers. It can lose writes.
     pub trust_own_disk: bool,
     /// A server that stays silent this long loses its seats to spares; none never replaces one.
     pub replace_after: Option<Duration>,
+    // Gains notice of a server whose data port can't be reached; no speed was measured. Off because
+    // only a shell with sockets can make the calls. `huddle server` always turns it on. See
+    // journal/bugs/72-a-cell-that-no-gateway-can-reach.md.
     /// Whether its shell calls the data ports that the coordinator asks it to.
     pub calls_data_ports: bool,
     /// The timers of its replicas; the same on every server.

@@ -27,9 +27,14 @@ pub struct Config {
     /// Whether the caller has just seen this server gain its seat. During an upgrade nothing else can
     /// tell a new holder from one that has lost its disk.
     pub is_new_holder: bool,
+    // Off unless the server has `--trust-own-disk`. That option, in crates/server/src/args.rs, says
+    // what it gains and when to use it. See journal/coming-back.md.
     /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
     /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
     pub trust_own_disk: bool,
+    // Gains fewer syncs on a leader; that wasn't measured apart from the changes that came with it.
+    // Off because it is no use to a group with few entries, as the coordinator is. A node turns it
+    // on for every cell. See journal/cheap-entries.md.
     /// Whether a leader syncs its own log only with its pings, while both followers' disks keep
     /// up. It is worth it where the leader is busy, and entries are many.
     pub defers_leader_syncs: bool,

@@ -15,9 +15,15 @@ pub struct Options {
     pub deadline: Duration,
     /// Which servers answer reads, and on what grounds.
     pub reads: Reads,
+    // Gains speed: on `tallow`, 18,200 queries a second where the default gave 3,600, and a p99 of
+    // 2.0 ms for 4.8. Off because a machine that wakes with its clock where it was then gives old
+    // values. Turn it on where no machine is ever frozen or moved. See journal/frozen-clocks.md.
     /// Whether servers, mirrors and copies may answer on a lease alone. That saves a round trip. But a
     /// machine whose clock stood still while it was paused may then answer with old values.
     pub trusts_clocks: bool,
+    // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
+    // knows the zone. Set it where that traffic is slow or paid for. See
+    // journal/choosing-a-replica.md.
     /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
     /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
@@ -62,6 +68,9 @@ pub enum Reads {
     Leader,
     /// Whichever replica is least loaded.
     AnyReplica,
+    // Gains reads that rely on no clock while servers of 0.4 remain. Off because it doubles the
+    // fan-out and keeps no copies; its rate wasn't measured beside 0.5's default. Turn it on during
+    // an upgrade, if machines may be frozen. See journal/frozen-clocks.md.
     /// The leader and then a witness. It doubles the fan-out, and relies on no clock even at servers of 0.4.
     Quorum,
 }

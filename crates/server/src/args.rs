@@ -64,9 +64,15 @@ pub struct Args {
     /// A file with the bearer token that /metrics asks for
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
+    // Gains privacy, and keeps strangers out. Off because it needs certificates, and cost 37 to 41%
+    // of the rate of large reads. Turn it on for any cluster that leaves one machine. See
+    // journal/server-shell.md and journal/handshakes.md.
     /// Use mutual TLS, with the certificates that `huddle certs` put in this folder
     #[arg(long, value_name = "DIR")]
     pub certs: Option<PathBuf>,
+    // Gains a start without certificates, and saves what TLS costs: 37 to 41% of the rate of large
+    // reads. Off because whoever reaches the ports can then read and change anything. Turn it on
+    // only behind a network that admits nobody else. See journal/server-shell.md.
     /// Listen beyond loopback without TLS: whoever reaches the ports can read and change anything
     #[arg(long)]
     pub insecure: bool,
@@ -77,6 +83,10 @@ pub struct Args {
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
+    // Gains an end to a wait that would last for ever; there is no figure to measure. Off because
+    // an old disk then loses saved writes. Turn it on for one start, on the latest disk, when the
+    // peers that it waits for are lost for good. See journal/coming-back.md and
+    // journal/recovery.md.
     /// Come back without hearing from both peers, on a disk that was given up if there is one. If
     /// this disk is old, saved writes are lost. It acts once, until the server is started without it
     #[arg(long)]

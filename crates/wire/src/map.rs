@@ -249,6 +249,9 @@ pub struct Settings {
     pub evidence_bytes: u64,
     /// Bytes a second that one cell takes in by moves.
     pub inbound_bytes_per_second: u64,
+    // Gains a cluster whose items stay put; what that saves wasn't measured. Off because moves are
+    // what lowers the fan-out. Turn it on to rule moves out while you look for a fault. It has no
+    // journal entry; journal/move-price.md has what moves cost.
     /// While set, no move begins.
     pub moves_paused: bool,
 }

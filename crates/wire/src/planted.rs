@@ -153,6 +153,9 @@ impl Bug {
 }
 
 thread_local! {
+    // A planted bug gains proof that a check can fail; there is no speed to measure. Off because it
+    // breaks a promise. Turn one on only to try a check. See journal/simulation.md and
+    // journal/audit.md.
     static PLANTED: Cell<Option<Bug>> = Cell::new(Bug::from_environment());
 }
 

@@ -36,6 +36,9 @@ const RACES_LOST_MAX: u8 = 4;
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Mode {
+    // Gains a refill that keeps newer values; no speed was measured. Off because a restore should
+    // give back what the file holds. Turn it on after a write-off, or while clients write.
+    // journal/backups.md has the design, though not this option.
     /// Write only the keys that don't exist, and leave the others as they are
     #[arg(long)]
     only_missing: bool,

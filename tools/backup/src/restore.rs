@@ -32,6 +32,9 @@ pub struct Args {
     /// The file that `huddle backup` wrote
     #[arg(long, value_name = "PATH")]
     from: PathBuf,
+    // Gains a test of the file without a cluster; no speed was measured. Off because it restores
+    // nothing. Turn it on to try a backup after copying it. journal/backups.md has the design,
+    // though not this option.
     /// Only check that the file is whole; this needs no cluster
     #[arg(long)]
     check: bool,

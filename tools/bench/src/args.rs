@@ -30,6 +30,10 @@ pub struct Args {
     /// Huddle's gateways. The clients are dealt out among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub gateway: Vec<String>,
+    // The switches of this command choose what is measured. Where no figure is given, their gain
+    // wasn't measured. This one gains the library's rate, without a gateway's hop. Off because most
+    // applications use a gateway. Turn it on to measure the library, or the servers' limit. See
+    // journal/benchmark.md.
     /// Give each client its own router, asking the gateway only where the cluster is.
     #[arg(long, conflicts_with_all = ["redis", "bare_socket"])]
     pub direct: bool,
@@ -42,6 +46,9 @@ pub struct Args {
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,
+    // Gains speed: through a gateway, 18,200 queries a second on `tallow` for 3,600. Off because it
+    // isn't the routers' default, and is wrong beside a frozen clock. Turn it on to compare with
+    // 0.4. See journal/frozen-clocks.md.
     /// Lets those routers read on leases alone, as a gateway's option of this name does.
     #[arg(long, requires = "direct")]
     pub trust_clocks: bool,
@@ -57,9 +64,13 @@ pub struct Args {
     /// Measure these Redis servers instead, with the keys hashed among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub redis: Vec<String>,
+    // Gains the best that Redis could do. Off because it uses hindsight that no application has.
+    // Turn it on for an upper bound on that rival. See journal/benchmark.md.
     /// Put each of the trace's sets whole on one Redis server.
     #[arg(long, conflicts_with_all = ["gateway", "bare_socket"])]
     pub pre_placed: bool,
+    // Gains the machine's own floor: a p99 of 0.45 ms at 80,000 a second. Off because it measures
+    // no store. Turn it on to see whether the machine is the limit. See journal/benchmark.md.
     /// Measure a bare socket that sends as many bytes, with no store and no checks.
     #[arg(long)]
     pub bare_socket: bool,
@@ -86,6 +97,8 @@ pub struct Args {
     /// Before the warm-up, run closed-loop until the fan-out stops falling, for at most this long.
     #[arg(long, value_name = "S", default_value = "0", value_parser = seconds)]
     pub settle: Duration,
+    // Gains the highest rate within the limit. Off because it runs many rates in turn. Turn it on
+    // on a quiet machine. See journal/benchmark.md.
     /// After a closed-loop run, search for the highest rate within the p99 limit and with no error.
     #[arg(long, conflicts_with = "rate")]
     pub find_peak: bool,
@@ -99,6 +112,8 @@ pub struct Args {
     /// Which items to write before the run.
     #[arg(long, default_value = "all")]
     pub load: Load,
+    // Gains one load for many runs. Off because it measures nothing. Turn it on before several
+    // machines play one trace. See journal/best-sellers.md.
     /// Stop after loading.
     #[arg(long)]
     pub load_only: bool,
@@ -115,12 +130,16 @@ pub struct Args {
     /// Load and play one share of the trace, so that several machines can play it together.
     #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
     pub part: Part,
+    // Gains a workload too long for one machine to draw. Off because one machine can usually draw
+    // it all. Turn it on for runs across many machines. See journal/best-sellers.md.
     /// Draw only this part's queries, for a built-in workload that is too long for one machine.
     #[arg(long, requires = "part", conflicts_with = "redis")]
     pub draw_part: bool,
     /// Start to play at this time, in seconds since 1970, so that the parts start together.
     #[arg(long, value_name = "UNIX_SECONDS")]
     pub start_at: Option<u64>,
+    // Gains a check that no write was lost. Off because it lengthens the run. Turn it on for runs
+    // with faults. See journal/benchmark.md.
     /// At the end, read back every item that this run wrote.
     #[arg(long)]
     pub read_back: bool,
@@ -131,9 +150,13 @@ pub struct Args {
     /// Order this many items a second to move, as whole sets, while the clients run.
     #[arg(long, value_name = "N", value_parser = positive, conflicts_with_all = ["redis", "bare_socket"])]
     pub force_moves: Option<f64>,
+    // Gains the cost of moving single items. Off because whole sets are what is read. Turn it on to
+    // measure moves at their dearest. See journal/cheap-moves.md.
     /// Order those moves for items drawn from the whole catalogue, instead of for sets.
     #[arg(long, requires = "force_moves")]
     pub scattered: bool,
+    // Gains percentiles across machines. Off because it makes the JSON long. Turn it on with
+    // --part. See journal/benchmark.md.
     /// Give each second's histograms in the JSON, so that several parts' can be added up.
     #[arg(long, requires = "json")]
     pub histograms: bool,

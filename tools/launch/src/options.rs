@@ -39,9 +39,16 @@ pub struct Options {
     /// A file with the password for clients, operator commands and HTTP
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
+    // Gains privacy, and keeps strangers out. Off because it needs certificates, and cost 37 to 41%
+    // of the rate of large reads. Turn it on to try TLS, or if the machine has other users. See
+    // journal/server-shell.md and journal/handshakes.md.
     /// Use mutual TLS inside the cluster, with the certificates of `huddle certs`
     #[arg(long, value_name = "DIR")]
     pub certs: Option<PathBuf>,
+    // Gains privacy for clients' passwords and values. Off because clients must trust the
+    // certificate, and it raised a gateway's CPU for a large MGET from 290 to 333 µs, on a noisy
+    // machine. Turn it on if clients cross a network that others can read. See
+    // journal/gateway-protocol.md.
     /// Use TLS for Redis clients and the dashboard too; they must trust DIR/ca.pem of --certs
     #[arg(long, requires = "certs")]
     pub client_tls: bool,

@@ -73,6 +73,8 @@ pub struct Config {
     /// How often the `periodic` policy repartitions.
     #[arg(long, default_value_t = 60, hide = true)]
     pub period_seconds: u64,
+    // Gains a cause for each visit; what that costs wasn't measured. Off because the verdict
+    // doesn't need it. Turn it on to see why a fan-out stays high. See journal/held-out.md.
     /// Also say why queries touch more than one cell.
     #[arg(long)]
     pub causes: bool,

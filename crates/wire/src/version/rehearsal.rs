@@ -19,6 +19,9 @@ use crate::peer::PeerMessage;
 pub const NEXT_VERSION: FormatVersion = FormatVersion(WIRE_VERSION.0 + 1);
 
 thread_local! {
+    // Gains a test of an upgrade to a release that doesn't exist; there is no speed to measure. Off
+    // because no real release reads what it writes. Turn it on only in such tests. See
+    // journal/upgrading.md.
     static IS_ON: Cell<bool> = Cell::new(std::env::var_os("HUDDLE_REHEARSE_UPGRADE").is_some());
     static NEWEST: Cell<Option<FormatVersion>> = const { Cell::new(None) };
 }

@@ -44,6 +44,9 @@ pub struct Args {
     /// Use TLS to Redis, and trust the authority in this file
     #[arg(long, value_name = "FILE")]
     from_ca: Option<PathBuf>,
+    // Gains a copy from a cluster that can't be checked as a whole; no speed was measured. Off
+    // because it leaves out the other nodes' keys. Turn it on when the whole import is refused,
+    // once for each primary. See journal/bugs/26-partial-import.md.
     /// Of a Redis Cluster, copy only the node that is named [default: every primary]
     #[arg(long)]
     one_node: bool,
