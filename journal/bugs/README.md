@@ -139,3 +139,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [131](131-old-disks-go-on-in-four-seeds.md) | Two old disks ignore the third at an address that their maps lack, and go on | fixed |
 | [132](132-waits-in-five-seeds.md) | A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends | fixed |
 | [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **fixed in part** |
+| [134](134-django-redis-loses-increments.md) | One killed leader makes django-redis's `incr` lose increments | fixed |

@@ -73,6 +73,34 @@ fn a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting(
     ));
 }
 
+/// After any error it would send `GET` and `SET`, and so lose others' increments (bug 134).
+#[test]
+fn an_increment_of_django_redis_that_fails_breaks_its_connection() {
+    let line = format!("\n{}", " ".repeat(20));
+    let plain = "return redis.call('INCRBY', KEYS[1], ARGV[1])";
+    let any_key = format!("{line}{plain}{line}");
+    let old_key = format!(
+        "{line}local exists = redis.call('EXISTS', KEYS[1]){line}if (exists == 1) then\
+         {line}    {plain}{line}else return false end{line}"
+    );
+    let cluster = TestCluster::start(3);
+    let eval = |script: &str, key: &str| {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(cmd("EVAL").arg(script).arg(1).arg(key).arg(1).get_packed_command());
+        talk.reply()
+    };
+    assert_eq!(eval(&any_key, "number"), ":1");
+    assert_eq!(eval(&old_key, "number"), ":2");
+    // Its fallback is meant for this error.
+    assert_eq!(Talk::open(cluster.address()).ask("SET pickle x"), "+OK");
+    assert!(eval(&old_key, "pickle").starts_with("-ERR value is not an integer"));
+
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::KILL));
+    assert_eq!(eval(&any_key, "number"), "");
+    assert_eq!(eval(&old_key, "number"), "");
+    assert!(eval(plain, "number").starts_with("-UNAVAILABLE number"));
+}
+
 #[test]
 fn a_script_that_never_ends_or_crashes_changes_nothing_and_holds_nobody_up() {
     let cluster = TestCluster::start_with(3, |options, _| {

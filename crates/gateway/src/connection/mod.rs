@@ -6,6 +6,7 @@
 //! half-way through a command or a reply is closed after a while; an idle one never is.
 
 mod backlog;
+mod django_redis;
 mod horizon;
 mod input;
 mod parsing;
@@ -108,6 +109,8 @@ struct Connection<'a, S> {
     lacks_room: bool,
     /// Whether the client has filled the input buffer, and has read nothing for a while.
     reads_only_after_sending: bool,
+    /// Whether the only command that awaits its reply is django-redis's `incr`.
+    awaits_django_increment: bool,
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
@@ -137,6 +140,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             pacing: Pacing::default(),
             lacks_room: false,
             reads_only_after_sending: false,
+            awaits_django_increment: false,
             outbox: Outbox::default(),
             is_flushed: true,
             history: ChunkHistory::default(),
@@ -220,6 +224,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 return Ok(true);
             };
             match self.run_chunk().await {
+                Ok(())
+                    if self.awaits_django_increment
+                        && django_redis::would_misread(self.outbox.chunk()) =>
+                {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
                 Ok(()) => {}
                 Err(Greedy::BeforeRunning) => {
                     Box::pin(self.close_for_memory()).await?;

@@ -5,10 +5,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use tokio::time::Instant;
 
-use super::{Connection, Login, join_budget};
+use super::{Connection, Login, django_redis, join_budget};
 use crate::command::words::is;
 use crate::failure::name_refused;
 use crate::queue::Room;
@@ -76,6 +76,9 @@ impl<S> Connection<'_, S> {
                     commands += 1;
                     self.worker.turnstile().note_command(arguments.len());
                     self.activity.note_command(&self.session, &name, &arguments);
+                    self.awaits_django_increment = self.queue.is_empty()
+                        && !self.outbox.has_remaining()
+                        && django_redis::is_increment(&name, &arguments);
                     let Self { session, input, queue, worker, .. } = self;
                     session.interpret(&name, arguments, |mut step, held_bytes| {
                         if let Step::Access(_, Access::Read { keys, .. }) = &step
@@ -132,6 +135,7 @@ impl<S> Connection<'_, S> {
         }
         let error = name_refused(words);
         input.parser.skip(&mut input.bytes);
+        self.awaits_django_increment = false;
         let held_bytes = error.capacity();
         self.queue.push(Step::Refused(error), Bytes::new(), held_bytes);
         true
