@@ -11,7 +11,7 @@ and padding. And during an upgrade from 0.3 the router refuses a whole batch for
 don't end as `UNKNOWN`, a batch that takes many entries stops sending three entries' time before its deadline. The gateway joins commands only while their worst case fits
 the allowance. During an upgrade, commands that need 0.4 get chunks of their own.
 
-**Test.** `writes_that_a_working_cell_had_not_come_to_get_a_deadline_of_their_own` and the last two tests of `crates/gateway/src/chunk/tests.rs`; and the router's
+**Test.** `writes_that_a_working_cell_had_not_come_to_get_a_deadline_of_their_own` and `commands_that_are_joined_stay_within_one_writes_allowance`, and the last test of `crates/gateway/src/chunk/tests.rs`; and the router's
 `what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_unknown`.
 
 **Cost.** Pipelined float increments of one key take a sync for every 48. A pipeline's operations are copied once more. One command on very many large items stops up to

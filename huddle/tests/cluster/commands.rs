@@ -127,6 +127,19 @@ fn a_full_cell_names_the_keys_that_did_not_fit() {
 }
 
 #[test]
+fn a_write_that_does_not_fit_fails_no_other_in_its_pipeline() {
+    let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
+    let large = "v".repeat(60_000);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("SET k old -> +OK \n HSET h a 1 b 2 -> :2");
+    // `DBSIZE` takes a while, so the rest have all come when they are planned.
+    talk.send(format!(
+        "DBSIZE\r\nDEL k\r\nSETRANGE k 60000 x\r\nHSET h c {large}\r\nHDEL h a\r\nEXISTS k\r\n"
+    ));
+    assert_eq!([(); 6].map(|()| talk.reply()), [":2", ":1", "-FULL k", "-FULL h", ":1", ":0"]);
+}
+
+#[test]
 fn a_key_that_a_command_repeats_has_one_outcome() {
     let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
     let large = "v".repeat(60_000);

@@ -6,6 +6,18 @@ use crate::support::TestCluster;
 use crate::talk::Talk;
 
 #[test]
+fn a_malformed_subcommand_or_exec_ends_a_transaction_with_nothing_run() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    for bad in ["CLIENT FOO", "CLIENT SETNAME", "SCRIPT LOAD", "MEMORY USAGE", "CONFIG GET"] {
+        talk.script(&format!(
+            "MULTI -> +OK \n SET k 1 -> +QUEUED \n {bad} -> +QUEUED \n EXEC -> -EXECABORT... \n GET k -> $-1"
+        ));
+    }
+    talk.script("MULTI -> +OK \n SET k 1 -> +QUEUED \n EXEC x -> -EXECABORT... \n GET k -> $-1");
+}
+
+#[test]
 fn a_transaction_replies_as_in_redis() {
     let cluster = TestCluster::start(3);
     Talk::open(cluster.address()).script(

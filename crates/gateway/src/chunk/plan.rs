@@ -2,8 +2,8 @@
 //!
 //! A chunk is a sequence of *phases*, usually one. A phase sends its queries and its batch of
 //! writes side by side. A command goes in the earliest phase that keeps it behind the earlier
-//! commands on its keys, so `SET a, GET a, SET b, GET b` takes two. Writes to one key in one phase
-//! are joined into a *run*, which is one entry in one log. This module does no I/O.
+//! commands on its keys, so `SET a, GET a, SET b, GET b` takes two. What one command or transaction
+//! writes to one key is a *run*, which fits in one entry of one log. This module does no I/O.
 
 use bytes::Bytes;
 use huddle_client::{Asked, Database, Operation, Projection};
@@ -63,9 +63,10 @@ pub struct Query {
 pub struct Run {
     pub key: Bytes,
     pub operations: Vec<Operation>,
-    /// Whether these are several commands of one transaction. No other command joins them, since
-    /// they may be undone together.
+    /// Whether these are several commands of one transaction, which may be undone together.
     pub is_transaction: bool,
+    /// Which of the chunk's steps it is for.
+    step: usize,
     pub size: RunSize,
     /// Whether an earlier run of its phase has the same key.
     pub has_predecessor: bool,
@@ -334,14 +335,15 @@ impl<'a> Planner<'a> {
 
     fn add_run(&mut self, phase: usize, key: &'a Bytes, operations: Vec<Operation>) -> Source {
         let (size, is_transaction) = (RunSize::of(&operations), operations.len() > 1);
-        let runs = &mut self.plan.phases[phase].runs;
+        let (step, runs) = (self.plan.step_count, &mut self.plan.phases[phase].runs);
         let (position, mut has_predecessor) = (runs.len(), false);
         if let Some(&source @ Source::Run { phase: last_phase, index }) = self.latest.get(key)
             && last_phase == phase
         {
             let last = &mut runs[index];
-            if let Some(joined) = last.size.joined(size)
-                && !(is_transaction || last.is_transaction)
+            // A run fails as a whole, so another command has its own: it may fit where this doesn't.
+            if last.step == step
+                && let Some(joined) = last.size.joined(size)
             {
                 last.operations.extend(operations);
                 last.size = joined;
@@ -352,7 +354,7 @@ impl<'a> Planner<'a> {
         let (source, successor) = (Source::Run { phase, index: position }, None);
         self.latest.insert(key, source);
         let key = key.clone();
-        runs.push(Run { key, operations, is_transaction, size, has_predecessor, successor });
+        runs.push(Run { key, operations, is_transaction, step, size, has_predecessor, successor });
         source
     }
 }

@@ -69,14 +69,14 @@ fn multi_gets_that_piled_up_are_separate_queries() {
 #[test]
 fn a_read_and_a_write_of_one_key_are_in_different_phases() {
     check("SET a 1, GET a, SET b 1, GET b", "a*1 b*1 | ?ab +0");
-    check("GET a, EXPIRE a 9, GET b, EXPIRE b 9, INCR b", "?ab | a*1 b*2 +0");
+    check("GET a, EXPIRE a 9, GET b, EXPIRE b 9, INCR b", "?ab | a*1 b*1 b*1 +0");
     check("SET a 1, MGET a b, GET b, DEL b", "a*1 | ?abb | b*1 +0");
 }
 
 #[test]
 fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
     check("MULTI, GET a, MGET a b, INCR a, EXPIRE a 9, TTL a, EXEC", "?b a*5 +0");
-    check("INCR a, MULTI, DEL a, INCR a, EXEC, INCR a, INCR a", "a*1 a*2 a*2 +0");
+    check("INCR a, MULTI, DEL a, INCR a, EXEC, INCR a, INCR a", "a*1 a*2 a*1 a*1 +0");
 }
 
 #[test]
@@ -86,7 +86,6 @@ fn a_chunk_ends_at_a_task_another_database_or_a_limit() {
     assert!(
         first_chunk(&["INCR a, GET a"; 9].join(", "), &ChunkHistory::default()).ends_with("?a +2")
     );
-    check(&["GETDEL a"; 9].join(", "), "a*4 a*4 a*1 +0");
 }
 
 #[test]
@@ -165,20 +164,14 @@ fn during_an_upgrade_a_transaction_that_could_be_applied_in_part_is_not_sent() {
     };
     let replace = "MULTI, DEL h, HSET h a 1, EXEC";
     let pipeline = format!("{replace}, HSET h b 1, HSET h c 1, {replace}, {replace}, DEL h, DEL k");
-    assert_eq!(sent(&pipeline, true), [0, 1, 2, 3, 4, 5]);
-    assert_eq!(sent(&pipeline, false), [1, 4, 5]);
+    assert_eq!(sent(&pipeline, true), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(sent(&pipeline, false), [1, 2, 5, 6]);
     for unsafe_pair in ["APPEND k x, EXPIRE k 9", "SET k 1, GETDEL k", "DEL k, INCRBYFLOAT k 1"] {
         assert!(sent(&format!("MULTI, {unsafe_pair}, EXEC"), false).is_empty(), "{unsafe_pair}");
     }
     for safe_pair in ["INCR k, EXPIRE k 9", "DEL k, SET k 1", "HSET k a 1, HGETALL k"] {
         assert_eq!(sent(&format!("MULTI, {safe_pair}, EXEC"), false), [0], "{safe_pair}");
     }
-}
-
-#[test]
-fn commands_that_are_joined_stay_within_one_writes_allowance() {
-    check(&["SETRANGE a 1000000 x, DEL a"; 5].join(", "), "a*6 a*4 +0");
-    check(&["INCRBYFLOAT a 0E-8"; 100].join(", "), "a*48 a*48 a*4 +0");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Sending one phase's writes. That is one batch, unless a key has more runs than fit in one write.
 //!
-//! A key's consecutive runs are sent as one *group*, so that a thousand transactions wait for one
+//! A key's consecutive runs are sent as one *group*, so that a thousand commands wait for one
 //! sync and not for a thousand. If the cell undoes a group or has no room for it, nothing has
 //! changed, and its runs are sent again one by one. Each batch has a deadline of its own.
 //!
@@ -290,6 +290,23 @@ mod tests {
         let groups = (0..3).map(|first| (Group::starting_at(first, true, runs), Form::Other));
         let next = outcomes.record_all(groups.zip(written).collect(), runs, true);
         next.iter().map(|group| group.first).collect()
+    }
+
+    /// How many commands each write has, of a pipeline that repeats `commands` on one key.
+    fn joined(commands: &str, repeats: usize) -> Vec<usize> {
+        let queue = queue_of(&vec![commands; repeats].join(", "));
+        let plan = Plan::new(queue.iter(), &Default::default());
+        let runs = &plan.phases[0].runs;
+        let group = |first| Group::starting_at(first, true, runs);
+        let next = |last: &Group| same_key(last.first, runs).nth(last.count).map(group);
+        std::iter::successors(Some(group(0)), next).map(|it| it.count).collect()
+    }
+
+    #[test]
+    fn commands_that_are_joined_stay_within_one_writes_allowance() {
+        assert_eq!(joined("GETDEL a", 9), [4, 4, 1]);
+        assert_eq!(joined("SETRANGE a 1000000 x, DEL a", 5), [6, 4]);
+        assert_eq!(joined("INCRBYFLOAT a 0E-8", 100), [48, 48, 4]);
     }
 
     #[test]

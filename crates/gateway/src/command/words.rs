@@ -83,3 +83,9 @@ pub fn name_if_unknown(refusal: &str) -> Option<String> {
     let name = refusal.strip_prefix("ERR unknown ")?.split('\'').nth(1)?;
     Some(name.to_ascii_lowercase().replace(' ', "|"))
 }
+
+/// Whether Redis would have given this error as the command was queued, and aborted the transaction.
+pub fn is_bad_subcommand(refusal: &str) -> bool {
+    refusal.starts_with("ERR unknown subcommand")
+        || ["config|get", "config|set"].iter().any(|name| refusal == wrong_arity(name))
+}

@@ -152,6 +152,9 @@ impl<'a> Session<'a> {
             }
             Ok(spec) if self.queued.is_some() => self.queue(spec, arguments).map(|step| (step, 0)),
             Ok(spec) => self.step(spec, arguments).map(|step| (step, held_bytes)),
+            Err(refusal) if is(name, "exec") && !self.is_unauthenticated() => {
+                Err(self.refuse_execution(&refusal))
+            }
             Err(refusal) => Err(self.abort_transaction(refusal)),
         };
         let (step, held_bytes) = step.unwrap_or_else(|refusal| (self.refuse(refusal), 0));

@@ -15,7 +15,7 @@ use huddle_wire::SeededMap;
 
 use super::watching::{Watching, guard};
 use super::{Refused, Session};
-use crate::command::words::is;
+use crate::command::words::{is, is_bad_subcommand};
 use crate::command::{self, Action, KEYS_MAX, KeyPlaces, Refusal, SessionCommand, Spec};
 use crate::queue::held_bytes_of;
 use crate::resp::{Reply, Words};
@@ -80,6 +80,12 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// An `EXEC` that is refused still ends its transaction, as in Redis.
+    pub(super) fn refuse_execution(&mut self, refusal: &str) -> Refusal {
+        (self.queued, self.watching) = (None, Watching::Nothing);
+        aborted(refusal.strip_prefix("ERR ").unwrap_or(refusal).into())
+    }
+
     /// Passes `refusal` on, and sees that an open transaction will be aborted.
     pub(super) fn abort_transaction(&mut self, refusal: Refusal) -> Refusal {
         if let Some(queued) = &mut self.queued {
@@ -125,6 +131,9 @@ impl Session<'_> {
             let keys = keys_to_write(spec, &arguments);
             let step = match tentative.step_within_limits(spec, arguments) {
                 Ok(step) => step,
+                Err(Refused::AsInRedis(refusal)) if is_bad_subcommand(&refusal) => {
+                    return Err(aborted(refusal));
+                }
                 Err(Refused::AsInRedis(refusal)) => Step::Reply(Reply::Error(refusal)),
                 Err(Refused::OwnRule(refusal)) => return Err(aborted(refusal)),
             };
