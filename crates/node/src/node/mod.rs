@@ -100,11 +100,12 @@ impl Node {
         if config.trust_own_disk {
             override_starts.begin(now, config.server.id, membership.incarnation(), &mut *storage);
         }
+        let duplicates = Duplicates::new(now, config.timing.exclude_after);
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         let mut node = Self {
             membership,
-            duplicates: Duplicates::default(),
+            duplicates,
             last_writes: LastWrites::default(),
             old_routers: BTreeSet::new(),
             replicas,
@@ -166,6 +167,7 @@ impl Node {
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
             self.exchange_milestones(now);
+            self.await_excluded_peers(now);
             self.tell_override_start(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
@@ -307,14 +309,24 @@ impl Node {
         }
     }
 
-    /// Gives the machines that the map names the first chance to speak for their ids. An excluded
-    /// peer has had its chance, and must be heard before this server goes on without it.
+    /// Gives the machines that the map names the first chance to speak for their ids.
     fn expect_mapped_addresses(&mut self, now: Time) {
         let (me, map) = (self.id(), self.membership.map());
         let servers = map.into_iter().flat_map(|map| &map.servers);
-        let excluded = self.replicas.each().flat_map(|(_, replica)| replica.exclusions());
-        let skipped = BTreeSet::from_iter(excluded.map(|(server, _)| server).chain([me]));
-        self.duplicates.expect(now, servers.filter(|server| !skipped.contains(&server.id)));
+        self.duplicates.expect(now, servers.filter(|server| server.id != me));
+    }
+
+    /// Two old disks must not go on while they and the third only ignore each other's addresses.
+    fn await_excluded_peers(&mut self, now: Time) {
+        let until = self.duplicates.heard_by();
+        for group in self.replicas.seated_groups().into_iter().flatten() {
+            let Some(replica) = self.replicas.seated_replica(group) else { continue };
+            replica.await_excluded_peer(until);
+            // Only a greeting says where to answer, and the third may only just have begun to listen.
+            if now < until && until - now < HEARTBEAT_INTERVAL && replica.wants_milestone() {
+                self.membership.schedule_heartbeat_soon();
+            }
+        }
     }
 
     fn advance_cell(&mut self, now: Time) {

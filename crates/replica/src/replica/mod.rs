@@ -101,6 +101,8 @@ pub struct Replica {
     farewells: Farewells,
     /// The latest milestone that the caller knows of.
     witnessed: Milestone,
+    /// Until then it doesn't go on without an excluded peer, unless its partner has joined.
+    awaits_excluded_until: Time,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -169,6 +171,7 @@ impl Replica {
             guards: UpgradeGuards::default(),
             farewells: Farewells::default(),
             witnessed: Milestone::default(),
+            awaits_excluded_until: now,
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,

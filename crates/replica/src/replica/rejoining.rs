@@ -1,8 +1,8 @@
 //! Takes a replica from its start to joining. The rules are in [`crate::catch_up::rejoin`].
 
 use huddle_wire::planted::{self, Bug};
-use huddle_wire::probe;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
+use huddle_wire::{Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
@@ -145,6 +145,11 @@ impl Replica {
         self.history = count;
     }
 
+    /// Says that a peer which is up may go unheard `until` then. A restarted pair waits that long.
+    pub fn await_excluded_peer(&mut self, until: Time) {
+        self.awaits_excluded_until = until;
+    }
+
     /// Keeps the operator's override from acting, or lets it act.
     pub fn hold_override(&mut self, is_held: bool) {
         self.is_override_held = is_held;
@@ -224,8 +229,9 @@ impl Replica {
         // Only with lives would the peers have said that an earlier disk took the seat up.
         let is_first_disk = has_lives && self.state.floor.is_some();
         // If both partners have restarted, both disks may be old, and the third may no longer be excluded.
-        let has_waited =
-            answers.is_any_joined() || answers.have_waited(self.now, timing.exclude_after);
+        let has_waited = answers.is_any_joined()
+            || (answers.have_waited(self.now, timing.exclude_after)
+                && self.now >= self.awaits_excluded_until);
         // Two disks must record that a seat is taken up, or one empty disk could hide it.
         let may_do_without = has_waited && (!is_first_disk || answers.has_former());
         let is_excluded = |&peer: &Seat| {
