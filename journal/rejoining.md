@@ -75,12 +75,12 @@ entries in an era that a peer doesn't know, and that peer is provably further: i
 A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead. A sound replica takes nothing from
 a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
 
-Two survivors that have *both* restarted first wait 6 s for the excluded third. Their disks may both be old, and it may only be cut off.
+Two survivors that have *both* restarted first wait 6 s for the excluded third, and 3 s more in which [it may ignore their addresses](bugs/140-third-ignores-two-old-disks.md). Their disks may both be old, and it may only be cut off.
 
 ## Milestones
 
 Once a seat has been excluded, the leader tells eight servers outside its group how often each seat was readmitted. While an exclusion holds, it also tells them each second
-what it has applied. They save that. A pair asks every server of the map during its 6 s. If one knows more than both disks, the pair waits for the third, or for the override.
+what it has applied. They save that. A pair asks every server of the map during its wait. If one knows more than both disks, the pair waits for the third, or for the override.
 A pair that has gone on stops when a witness tells it of a readmission that it has missed. An override asks too, and is numbered above the last that a witness knows.
 
 | option | why not |
@@ -113,7 +113,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
 - A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
   A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
 - These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
-- A token's mark also shows that its replica has joined, so only a restarted pair waits its 6 s. A partner of an earlier release shows nothing, and counts as restarted.
+- A token's mark also shows that its replica has joined, so only a restarted pair waits. A partner of an earlier release shows nothing, and counts as restarted.
 - A start without a leader begins an era, even a cell's very first. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
   A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
 - That era ends when a successor is heard. A disk that took entries in it, and finds that it has missed two changes of seats, has forked.
@@ -125,6 +125,21 @@ Milestones go to each witness that has just answered a greeting as a server of 0
 
 **Left open** are the parts of bugs [3](bugs/03-backup-and-two-former-members.md), [4](bugs/04-paused-server-and-its-stand-in.md), [9](bugs/09-two-old-disks.md) and [99](bugs/99-superseded-witness.md) in which an old program is the one that would have to stop.
 Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no message of ours to go on. The same holds for a superseded machine and its peer.
+
+### Beside two old programs
+
+Two backups that run 0.4 or 0.3 go on at once. The proof is their record that C is excluded, which C knows to have ended. They destroy it if they see C's record, or hear C and readmit it.
+So C sends such a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
+One that shows the old record is *suspect*, and C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
+
+One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log.
+Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.
+A wrong suspicion ends with the next welcome.
+
+| option | why not |
+|---|---|
+| C refuses a log that lacks what it has applied | Both histories may use the same terms and indexes. And after a restart C knows only its last checkpoint to be committed. |
+| C stops for good at the first old record | One backup shows the same, and so does a late welcome. |
 
 ## What no running server can know
 

@@ -7,23 +7,27 @@
 **Cause.** Both backups said that the third was excluded, so the two went on. When it returned, they took over its later record, and nothing compared the two histories.
 If they had given its seat away first, the coordinator had its disk deleted.
 
-**Fix.** Two survivors that have both restarted wait 6 s for the third, in every format. Meanwhile they [ask all other servers](../rejoining.md#milestones), and go on waiting if one knows that the group got further.
+**Fix.** Two survivors that have both restarted wait 9 s for the third, in every format. Meanwhile they [ask all other servers](../rejoining.md#milestones), and go on waiting if one knows that the group got further.
 If they have gone on, they stop when such a witness is heard, or [the third returns](../rejoining.md#eras), however often the real group has restarted.
 If it has lost its seat, [it keeps its disk, and they stop](../rejoining.md#releases). If their cell was drained meanwhile, it keeps its disk too, but their values live on in other cells.
+A pair that runs 0.4 or 0.3 does none of this. So an upgraded third [hides its readmission from it, keeps its own disk, and stops it](../rejoining.md#beside-two-old-programs).
 
 Still open:
 - With no witness up, they serve old values until the third returns: [none can know](../rejoining.md#what-no-running-server-can-know). Witnesses also lack an exclusion's last second of writes.
-- Programs of 0.4 and 0.3 neither wait nor stop, and are no witnesses.
+- Programs of 0.4 and 0.3 don't wait for the third, and are no witnesses. If the third runs one too, no code of ours takes part.
+- A pair that went on under such a program, and is then upgraded and started together with the third, passes for two mere backups.
 
 **Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
+Beside old programs, `old_programs::` and the case `two_old_disks_of_0_3_meet_the_third`.
 The case `two_old_disks_split_a_cell_for_good` gives the third server 10 s to start, so it is listed as `timed`. It failed once beside a thousand servers that were restarting. A start makes over 30 syncs
 ([bug 102](102-copied-folder-is-not-synced.md)): with each delayed by 0.3 s it fails in the same way, also at `c2a76fd`, and the pair stops as soon as the third is up. With the usual disk it passed 60 runs of 60.
 
-**Cost.** If both survivors of a death restart together, their cell is down for 6 s more. During an upgrade so it is if one restarts beside an old program.
+**Cost.** If both survivors of a death restart together, their cell is down for 9 s more. During an upgrade so it is if one restarts beside an old program.
 After a fork, or two disks that a witness shows to be old, the cell waits for the operator.
 A group that ever had an exclusion sends eight small messages every 10 s, and every second while one holds. Witnesses sync a new file, `milestones`, in the background.
 A former holder's disk is deleted a second later, and not during an upgrade. A server that was once readmitted, and missed the end of its cell's drain, keeps that disk. It is no spare until the operator has moved it.
 One sound backup may be taken for a fork: if it was made after a pair's start during an upgrade and is restored before that ends, or after a pair's start that another such start and ten of the whole group have followed.
+Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to an old program.
 During an upgrade each milestone takes a greeting and its answer first.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended

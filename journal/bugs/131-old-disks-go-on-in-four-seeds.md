@@ -13,8 +13,10 @@
 **Cause.** For 3 s after a start or a pause, a server hears each id only at the address in its map. A backup's map may have an old one for the excluded third.
 So the pair dropped the third's answers while its wait for them ran out. That takes a pause with the usual wait of 6 s, and none with the seed's 1.5 s.
 
-**Fix.** A server that starts expects no address of a peer that it doesn't count toward quorums. It hears the first machine that speaks for that id.
+**Fix.** The pair goes on waiting until it can have heard a peer that has moved. See also [bug 140](140-third-ignores-two-old-disks.md).
 
 **Test.** `unheard::two_old_disks_hear_the_third_at_an_address_that_their_maps_lack`, in `crates/node/tests/cluster`.
 
-**Cost.** None. If two machines run with an excluded server's id, a peer that restarts no longer prefers the one in its map.
+**Cost.** Up to 4 s after a pause.
+
+**What failed.** At first a server expected no address of a peer that it had excluded. That lost a write ([bug 139](139-backup-hears-a-second-machine.md)).

@@ -7,7 +7,7 @@
 import os, shutil, sys, time
 
 sys.dont_write_bytecode = True
-from known import PREVIOUS, passes, read, require, require_latest, saves, within
+from known import HOSTS, PREVIOUS, passes, read, require, require_latest, saves, within
 from replicas import roles
 
 
@@ -27,6 +27,26 @@ def paused_server_of_0_3_returns_beside_its_successor(cluster):
     assert saves(client, "k", "new")
     time.sleep(5)
     require_latest(cluster.gateway([1, 2]), "k", b"new", "both sides of the partition serve")
+
+
+def two_old_disks_of_0_3_meet_the_third(cluster):
+    """As `two_old_disks_split_a_cell_for_good`, but only the third has been upgraded. Its disk must outlast the meeting."""
+    cluster.programs = dict.fromkeys([0, 1, 2, 51], PREVIOUS)
+    client = cluster.found(3)
+    assert saves(client, "k", "old")
+    cluster.stop(2), time.sleep(10), cluster.back_up(0), cluster.back_up(1)
+    cluster.programs.pop(2), cluster.start(2), client.wait_for_cells(1), time.sleep(2)
+    cluster.stop(0, 1), cluster.start(0, 1), client.wait_for_cells(1)
+    assert saves(client, "k", "new")
+    time.sleep(2), cluster.stop(*HOSTS), cluster.restore(0), cluster.restore(1), cluster.start(0, 1)
+    assert all(saves(client, "other", n) for n in range(30))
+    cluster.start(2), time.sleep(10)
+    require_latest(client, "k", b"new", "all three run", seconds=3)
+    cluster.stop(*HOSTS), cluster.wipe(0), cluster.wipe(1), cluster.programs.clear()
+    cluster.more_options[2] = ["--trust-own-disk"]
+    cluster.start(*HOSTS)
+    found = read(cluster.gateway(HOSTS), "k", 40)
+    require(found == b"new", f"b'new' was confirmed, and GET gave {found}: the third's disk was trusted")
 
 
 def leader_of_0_3_cuts_a_transaction(cluster):
@@ -66,7 +86,7 @@ def kept_disk_is_put_back(cluster):
     require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
 
 
-CASES = [paused_server_of_0_3_returns_beside_its_successor, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
+CASES = [paused_server_of_0_3_returns_beside_its_successor, two_old_disks_of_0_3_meet_the_third, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

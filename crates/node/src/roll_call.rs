@@ -45,7 +45,8 @@ pub(crate) struct Answer {
     pub asked_at: Time,
     /// Whether that server had a pass itself.
     pub is_serving: bool,
-    /// Programs before 0.5 answer from their maps, whether they lead or not. It takes two of them.
+    /// Programs before 0.5 answer from their maps, whether they lead or not, and so do their
+    /// followers. It takes two of them.
     pub is_leaders: bool,
 }
 

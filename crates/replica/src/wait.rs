@@ -13,6 +13,8 @@ pub enum Wait {
     SoundDisk,
     /// A witness has shown that its disk and its partner's are old. This is the third server.
     LastSoundDisk(ServerId),
+    /// This peer's disk is from before the replica's readmission, and may have gone on under an old program.
+    OldDisk(ServerId),
     /// It is a seat's new holder, and can't tell what this former holder had saved.
     FormerDisk(ServerId),
     /// A peer's seat has changed hands, and this former holder may not know.
@@ -37,6 +39,11 @@ impl fmt::Display for Wait {
                 formatter,
                 "another server knows that the group got further than this disk and its partner's, \
                  and server {server} doesn't answer"
+            ),
+            Self::OldDisk(server) => write!(
+                formatter,
+                "server {server} has an old disk, which may have served under an earlier release, \
+                 and may lack writes that only this one has"
             ),
             Self::FormerDisk(server) => write!(
                 formatter,

@@ -84,6 +84,9 @@ pub enum PeerMessage {
     /// The answer to [`PeerMessage::Collect`]: the leaders that have vouched for `cell` since.
     /// From 0.5.
     Collected { cell: CellId, nonce: u64, vouchers: Vec<Voucher> },
+    /// Answers a roll call as an earlier program would, from a follower whose leader runs one. From
+    /// 0.5, in any format, to a server whose handshake shows that program.
+    FollowersAnswer { cell: CellId, nonce: u64, has_pass: bool },
 }
 
 /// A leader that has answered a collector.

@@ -21,7 +21,7 @@ use crate::witnesses::VERSION_THAT_ASKS;
 
 /// How many servers a leader tells. Guessed: two cells, and two more.
 const WITNESSES: usize = 8;
-/// How often a replica asks, and a leader tells of new entries. Guessed: several times in the 6 s
+/// How often a replica asks, and a leader tells of new entries. Guessed: several times in the 9 s
 /// that a restarted pair waits.
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How often a leader repeats itself, for witnesses that were down or are new. Guessed.

@@ -91,6 +91,7 @@ impl Node {
 
     fn handle_member(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
+        self.note_program(sender, &message);
         match message {
             PeerMessage::Cell { .. } | PeerMessage::CoordinatorReplica(_)
                 if self.override_starts.awaits_witnesses(now) => {}
@@ -160,6 +161,9 @@ impl Node {
             PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
             }
+            PeerMessage::FollowersAnswer { cell, nonce, has_pass } => {
+                self.handle_followers_answer(now, from, (cell, nonce), has_pass);
+            }
             PeerMessage::Collect { server, caller, nonce } if server.id == from => {
                 self.compare_maps(&server, caller.map_version);
                 self.collect(from, caller, nonce);
@@ -212,6 +216,19 @@ impl Node {
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.handle_map(now, from, map),
+        }
+    }
+
+    fn note_program(&mut self, sender: Sender, message: &PeerMessage) {
+        let group = match *message {
+            PeerMessage::Cell { cell, .. } => Group::Cell(cell),
+            PeerMessage::CoordinatorReplica(_) => Group::Coordinator,
+            _ => return,
+        };
+        let own = self.membership.identity.versions().supported.newest;
+        let is_old = own.is_at_least_0_5() && !sender.versions.supported.newest.is_at_least_0_5();
+        if let Some(replica) = self.replicas.seated_replica(group) {
+            replica.note_program(sender.server, is_old);
         }
     }
 

@@ -101,9 +101,15 @@ impl Node {
         }
         let caller = Caller { cell, map_version };
         let may_vouch = own.replica().may_read(now) && self.may_vouch(caller);
+        let replica = own.replica();
+        let has_old_leader = replica.leader().is_some_and(|it| replica.runs_old_program(it));
         // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
         if own.id() == cell || (may_vouch && !is_new) {
             self.vouch(now, asker.server, cell, nonce);
+        } else if may_vouch && has_old_leader {
+            // That leader's answer is only one of the two that are needed.
+            let has_pass = self.roll_call.has_pass(now);
+            self.send(asker.server, PeerMessage::FollowersAnswer { cell, nonce, has_pass });
         } else if may_vouch {
             self.await_check(now, asker.server, Question::Own(caller), nonce);
         }
@@ -210,6 +216,20 @@ impl Node {
             self.roll_call.extend_pass(asked_at + PASS_SPAN);
         } else {
             self.note_peers_answer(now, asked_at);
+        }
+    }
+
+    pub(super) fn handle_followers_answer(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        question: (CellId, u64),
+        is_serving: bool,
+    ) {
+        let is_of_other_cell =
+            self.map().and_then(|map| map.cell_of(from)).is_some_and(|it| it != question.0);
+        if let Some(asked_at) = self.asked_at(now, question).filter(|_| is_of_other_cell) {
+            self.roll_call.handle_answer(from, Answer { asked_at, is_serving, is_leaders: false });
         }
     }
 

@@ -52,6 +52,28 @@ fn a_drain_that_waits_for_the_upgrade_says_so() {
 }
 
 #[test]
+fn an_upgraded_cell_serves_while_only_the_leaders_of_the_others_are_not_upgraded() {
+    for format in [5, 6] {
+        let mut shop = open(format, 9, 6..9);
+        let leaders = [0, 1].map(|cell| shop.leader_of(CellId(cell)).unwrap());
+        for server in (0..6).filter(|it| !leaders.contains(it)) {
+            shop.kill(server);
+            shop.start(server);
+            shop.run(seconds(2));
+        }
+        shop.run(seconds(30));
+        assert_eq!([0, 1].map(|cell| shop.leader_of(CellId(cell)).unwrap()), leaders, "set-up");
+        shop.read(ITEMS);
+
+        // Those followers keep no cell alive that is written off.
+        cut_off(&mut shop, 6..9);
+        write_off(&mut shop, &[2]);
+        shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Map(_), .. }));
+        assert_serve_nothing(&mut shop, 6..9);
+    }
+}
+
+#[test]
 fn an_upgraded_cell_that_is_only_cut_off_stops_in_either_earlier_format() {
     for format in [5, 6] {
         let mut shop = open(format, 9, 6..9);

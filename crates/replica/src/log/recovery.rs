@@ -65,6 +65,9 @@ pub(crate) struct HardState {
     /// The seats that it last saw change hands. A coordinator of 0.3 doesn't name them.
     #[serde(skip)]
     pub moved: [bool; 3],
+    /// The peers whose disks may have gone on without it: see `replica::old_programs`.
+    #[serde(skip)]
+    pub suspects: [bool; 3],
 }
 
 impl HardState {
@@ -83,6 +86,7 @@ impl HardState {
             is_new_holder: false,
             standing: None,
             moved: [false; 3],
+            suspects: [false; 3],
         }
     }
 
@@ -138,7 +142,9 @@ impl SavedState {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
         let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
-        postcard::to_stdvec(&(all, hard.moved)).expect("numbers always encode").into()
+        postcard::to_stdvec(&(all, hard.moved, hard.suspects))
+            .expect("numbers always encode")
+            .into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -151,7 +157,8 @@ impl SavedState {
             let past;
             ((past, hard.floor, hard.is_new_holder, hard.standing), rest) =
                 postcard::take_from_bytes(rest).ok()?;
-            hard.moved = postcard::from_bytes(rest).unwrap_or_default();
+            (hard.moved, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            hard.suspects = postcard::from_bytes(rest).unwrap_or_default();
             (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)

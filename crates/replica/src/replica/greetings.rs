@@ -89,7 +89,8 @@ impl Replica {
         let wants_answer = matches!(self.phase, Phase::Asking(_))
             || self.has_contested_seat()
             || self.awaits_first_life()
-            || self.guards.wants_welcome(peer);
+            || self.guards.wants_welcome(peer)
+            || self.hides_return_from(peer);
         self.fencing.hello_due(peer, wants_answer)
     }
 
@@ -126,6 +127,7 @@ impl Replica {
         status.last = status.last.max(self.state.floor.unwrap_or_default());
         let at_once = self.records_to_answer_with_at_once();
         let mut exclusions = at_once.unwrap_or(self.exclusions.records());
+        self.hide_return(peer, &mut exclusions);
         status.saw_seat_change = at_once.is_none() && self.fencing.is_first(peer);
         if self.state.is_forked {
             // Nothing on its disk belongs to the group's history.
@@ -198,6 +200,9 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
+        if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
+            return;
+        }
         if (peer != self.seat && self.guards.shows_stand_in(peer, token))
             || fencing::is_marked(token)
         {

@@ -5,7 +5,7 @@
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
 //! `farewells` when its former holder's disk may be deleted, `milestones` what
-//! servers outside the group can prove, and `upgrade_guards` and `untold_eras` have the rules for a cluster that still uses an earlier format.
+//! servers outside the group can prove, and `upgrade_guards`, `untold_eras` and `old_programs` have the rules for a cluster that still uses an earlier format.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -16,6 +16,7 @@ mod lead_proofs;
 mod leader;
 mod lineage_driver;
 mod milestones;
+mod old_programs;
 mod overriding;
 mod peers;
 mod proposals;
@@ -60,6 +61,7 @@ use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
+use old_programs::OldPrograms;
 use succession::FormerLives;
 use upgrade_guards::UpgradeGuards;
 
@@ -98,6 +100,7 @@ pub struct Replica {
     life: Option<u64>,
     former_lives: FormerLives,
     guards: UpgradeGuards,
+    old_programs: OldPrograms,
     farewells: Farewells,
     /// The latest milestone that the caller knows of.
     witnessed: Milestone,
@@ -169,6 +172,7 @@ impl Replica {
             life: None,
             former_lives: FormerLives::default(),
             guards: UpgradeGuards::default(),
+            old_programs: OldPrograms::default(),
             farewells: Farewells::default(),
             witnessed: Milestone::default(),
             awaits_excluded_until: now,

@@ -109,6 +109,9 @@ impl Replica {
     /// the peer's seat is contested. All that could make a quorum waits for the peer's welcome.
     pub(super) fn address(&self, peer: Seat, term: u64, body: Body) -> Option<Event> {
         let token = self.fencing.outgoing_token(peer).filter(|_| !self.is_contested(peer))?;
+        if self.hides_return_from(peer) {
+            return None;
+        }
         let may_precede_welcome = matches!(
             body,
             Body::Pull(_)
@@ -172,6 +175,7 @@ impl Replica {
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
     pub(super) fn fence(&mut self, peer: Seat) {
         self.fencing.fence(peer, &mut self.random);
+        self.old_programs.has_shown[peer] = false;
         self.sender.note_fenced(peer);
         self.exclusions.forget(self.now, peer);
         self.forget_progress(peer);

@@ -17,6 +17,7 @@ impl Replica {
         self.leave_quorums();
         self.fencing = Fencing::new(&mut self.random);
         self.guards.note_new_incarnation();
+        self.old_programs.has_shown = [false; 3];
         self.former_lives = Default::default();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {
@@ -104,6 +105,8 @@ impl Replica {
 
     /// What keeps it from taking part, once its peers have had time to answer.
     pub fn wait(&self) -> Option<Wait> {
+        let suspect = self.peers().into_iter().find(|&it| self.is_suspect(it));
+        let suspect = suspect.map(|it| Wait::OldDisk(self.server(it)));
         let answers = match &self.phase {
             Phase::Forked => return Some(Wait::Forked),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
@@ -111,7 +114,7 @@ impl Replica {
                 let former = self.state.contested_by.into_iter().flatten().next();
                 let voucher = self.peers().into_iter().find(|&it| self.guards.wants_welcome(it));
                 let voucher = voucher.map(|it| Wait::Answer(self.server(it)));
-                return former.map(Wait::FormerHolder).or(voucher);
+                return suspect.or(former.map(Wait::FormerHolder)).or(voucher);
             }
             _ => return None,
         };
@@ -127,7 +130,7 @@ impl Replica {
                 false => Wait::Answer(self.server(peer)),
             }
         });
-        self.reason_to_keep_quiet().or(silent).or(Some(Wait::SoundDisk))
+        self.reason_to_keep_quiet().or(suspect).or(silent).or(Some(Wait::SoundDisk))
     }
 
     /// Whether it can't go on before [`Replica::confirm_seats`], unless a leader answers it.

@@ -16,6 +16,8 @@ pub struct Server {
     /// Reads that wait for a check, each with what had been applied anywhere when it arrived.
     pub reads: Vec<(ReadCheck, u64)>,
     pub paused: bool,
+    /// The peers whose handshakes show a program from before 0.5.
+    pub old_peers: Vec<ServerId>,
     /// Whether it is known to have another history than the checker's.
     pub is_unchecked: bool,
     pub sync_millis: u64,
@@ -44,6 +46,7 @@ impl Server {
             inbox: Vec::new(),
             reads: Vec::new(),
             paused: false,
+            old_peers: Vec::new(),
             is_unchecked: false,
             sync_millis: 2,
             table_stalled: false,
@@ -109,6 +112,7 @@ impl Server {
         }
         self.wake_ups += 1;
         for (from, message) in self.inbox.drain(..self.inbox.len().min(self.reads_max)) {
+            replica.note_program(from, self.old_peers.contains(&from));
             replica.handle_message(now, from, message);
         }
         replica.advance(now);

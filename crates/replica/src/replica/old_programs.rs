@@ -1,0 +1,98 @@
+//! Keeps a sound disk from two old ones that run a program from before 0.5.
+//!
+//! Two backups from when this seat was excluded go on at once, and such a program never stops. The only
+//! proof is their record of that exclusion, which this disk knows to have ended. They would take over
+//! the later record if they saw it, and readmit this replica if they heard it.
+//!
+//! So such a peer gets only hellos, and welcomes without that record, until it has shown its own.
+//! If that is the old one, it stays *suspect*, also once it is upgraded. One old disk learns better
+//! from its partner. Two never do, and this replica stops them: it says that both are being excluded.
+//!
+//! It leaves out a pair that is upgraded before it meets the third.
+
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus};
+use huddle_wire::{ServerId, probe};
+
+use super::Replica;
+use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
+use crate::exclusion::Records;
+use crate::{Seat, third_seat};
+
+/// By seat.
+#[derive(Default)]
+pub(super) struct OldPrograms {
+    /// The holder, if it was last heard running one.
+    holders: [Option<ServerId>; 3],
+    /// Whether the peer has shown its records, since it or this replica last began to rejoin.
+    pub has_shown: [bool; 3],
+}
+
+impl Replica {
+    /// Says whether a server runs a program from before 0.5. Call it before each of its messages.
+    pub fn note_program(&mut self, server: ServerId, is_old: bool) {
+        if let Some(seat) = self.state.seats.seat_of(server) {
+            self.old_programs.holders[seat] = is_old.then_some(server);
+        }
+    }
+
+    /// Whether a peer does, as far as the caller has said.
+    pub fn runs_old_program(&self, server: ServerId) -> bool {
+        self.old_programs.holders.contains(&Some(server))
+    }
+
+    /// Whether the peer must neither hear this replica, nor learn that it was readmitted.
+    pub(super) fn hides_return_from(&self, peer: Seat) -> bool {
+        let is_unknown =
+            !self.old_programs.has_shown[peer] && self.runs_old_program(self.server(peer));
+        self.has_return_to_prove(peer) && (is_unknown || self.state.suspects[peer])
+    }
+
+    pub(super) fn hide_return(&self, peer: Seat, records: &mut Records) {
+        if self.hides_return_from(peer) {
+            records[self.seat] = Exclusion::default();
+        }
+    }
+
+    pub(super) fn is_suspect(&self, peer: Seat) -> bool {
+        self.has_return_to_prove(peer) && self.state.suspects[peer]
+    }
+
+    /// Takes what a peer's welcome says, and returns whether the rest of it must be ignored.
+    pub(super) fn suspect_old_disk(
+        &mut self,
+        peer: Seat,
+        status: ReplicaStatus,
+        records: Records,
+    ) -> bool {
+        let (third, server) = (third_seat(self.seat, peer), self.server(peer));
+        // An override readmits without asking, and is the operator's choice of a history.
+        let has_missed_return = self.may_have_forked(records, None)
+            && status.term / OVERRIDE_TERM_GAP == self.override_count()
+            && !status.overrides;
+        // Beside a dead partner it has nobody else to learn from.
+        let is_only_behind = self.exclusions.stage(third) == Stage::Excluded
+            && !status.leads
+            && status.last <= self.last();
+        self.old_programs.has_shown[peer] = true;
+        self.state.suspects[peer] = has_missed_return
+            && !is_only_behind
+            && self.has_return_to_prove(peer)
+            && (self.state.suspects[peer] || self.runs_old_program(server));
+        if self.is_suspect(peer) && self.is_suspect(third) {
+            probe::hit("replica: it stops two old disks that run old programs");
+            // If either turns out to be sound, both are heard again, and so readmitted.
+            for seat in [peer, third] {
+                if self.exclusions.stage(seat) == Stage::Included {
+                    self.set_exclusion_stage(seat, Stage::Excluding);
+                }
+            }
+            self.welcome(peer);
+        }
+        self.state.suspects[peer]
+    }
+
+    fn has_return_to_prove(&self, peer: Seat) -> bool {
+        let is_sound = self.is_seated() && self.state.trusted && !self.state.is_forked;
+        is_sound && peer != self.seat && self.exclusions.records()[self.seat].readmissions > 0
+    }
+}
