@@ -25,7 +25,7 @@ The price is that no replica can answer for an item that is *due*: past its expi
 - **A read** of one goes to the leader, which proposes the delete and holds the read for one commit.
   One entry serves all the due keys of a request.
 - **The sweep** makes that rare. An index sorted by expiry lets the leader wake at the next one, and
-  delete up to 128 items in an entry: at most every 25 ms, or back to back when there are more.
+  delete up to 128 items in an entry: at most every 25 ms, or back to back when there are more. Beside many writes it takes [several entries at once](bugs/138-sweep-falls-behind.md).
 - **A copy** would be served until the sweep reached its item, which is late when a million expire
   at once. So none is granted in an item's last second, and one that is held is revoked by then.
 - **A write** carries the leader's time in its entry, and first deletes its item if that is due.

@@ -142,6 +142,8 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [134](134-django-redis-loses-increments.md) | One killed leader makes django-redis's `incr` lose increments | fixed |
 | [135](135-a-delete-shares-a-refusal.md) | On a full cell, a pipelined delete is refused because of another write to its key | fixed |
 | [136](136-malformed-subcommand-in-a-transaction.md) | A transaction with a malformed subcommand is run, where Redis aborts it | fixed |
+| [137](137-drain-beside-a-busy-item.md) | A drain never ends while one large hash is being written | fixed |
+| [138](138-sweep-falls-behind.md) | Expired values pile up under steady writes, until a nearly empty cell is full | fixed |
 | [139](139-backup-hears-a-second-machine.md) | A restored server hears a second machine in place of the first, and a write is lost | fixed |
 | [140](140-third-ignores-two-old-disks.md) | The third ignores two old disks at new addresses, and they go on though it is back in time | fixed |
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |

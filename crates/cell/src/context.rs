@@ -46,6 +46,8 @@ pub(crate) struct Context {
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
     has_proposed: bool,
+    /// How many keys routers' writes have brought into the log since the last sweep of expired items.
+    pub keys_since_sweep: usize,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
     /// The connections that have many replies unsent.
@@ -66,6 +68,7 @@ impl Context {
             overrides_as_leader: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
+            keys_since_sweep: 0,
             load: 0,
             backed_up_routers: Vec::new(),
             config,

@@ -30,7 +30,10 @@ use crate::proposal::Requester;
 use crate::state::{Command, State};
 
 /// Guessed: applying so many deletes takes about as long as a large query.
-const SWEEP_KEYS_MAX: usize = 128;
+const ENTRY_KEYS_MAX: usize = 128;
+/// A sweep that is behind takes more entries, in proportion to the writes since the last, up to this
+/// many keys. Guessed: more than writers get into the log at once.
+const SWEEP_KEYS_MAX: usize = 1 << 16;
 /// The least time between sweeps that find less than a full batch. Guessed: each costs a sync on
 /// three disks, and a read that gets to a due item first waits for one.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -41,8 +44,10 @@ const HELD_READS_MAX: usize = 64;
 pub(crate) struct Expiry {
     /// In the order of the log.
     held: VecDeque<HeldRead>,
-    /// The last sweep's entry, until it is applied.
+    /// The last sweep's last entry, until it is applied.
     sweeping: Option<Position>,
+    /// Whether that sweep may have left due items.
+    is_behind: bool,
     next_sweep_at: Time,
 }
 
@@ -108,13 +113,23 @@ impl Expiry {
             return;
         }
         let wall_time = wall_clock.at(now);
-        let keys = context.state.due_keys(context.replica.table(), wall_time, SWEEP_KEYS_MAX);
-        let is_full = keys.len() == SWEEP_KEYS_MAX;
-        if !keys.is_empty() {
+        // Writers have many entries in the log at once, and would outrun one. A write may leave both
+        // an item and its placeholder to delete.
+        let written = std::mem::take(&mut context.keys_since_sweep);
+        let more = if self.is_behind { 2 * written } else { 0 };
+        let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
+        let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
+        self.is_behind = keys.len() == count_max;
+        for keys in keys.chunks(ENTRY_KEYS_MAX) {
             let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
-            self.sweeping = propose(context, keys.into_iter().map(expire).collect(), wall_time);
+            let writes = keys.iter().cloned().map(expire).collect();
+            let Some(entry) = propose(context, writes, wall_time) else {
+                self.is_behind = true;
+                break;
+            };
+            self.sweeping = Some(entry);
         }
-        let hurries = is_full && self.sweeping.is_some();
+        let hurries = self.is_behind && self.sweeping.is_some();
         self.next_sweep_at = if hurries { now } else { now + SWEEP_INTERVAL };
     }
 }

@@ -101,7 +101,7 @@ impl Writing<'_> {
         if !writes.iter().all(|write| write.edit.suits_leader(self.context.map.format_version)) {
             return Err(Refusal::NotReady);
         }
-        if items.iter().any(|&item| leader.in_flight.is_frozen(now, item)) {
+        if leader.in_flight.is_any_frozen(now, items) {
             probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);
         }
@@ -180,6 +180,10 @@ impl Writing<'_> {
             probe::hit("cell: a write had been fenced");
             return self.send_back(requester, &writes);
         }
+        // It may have been admitted before its item was frozen.
+        if self.leader.as_ref().is_some_and(|it| it.in_flight.is_any_frozen(now, &request.items)) {
+            return self.context.refuse(requester, Refusal::Overloaded);
+        }
         // Its results may be large, and could no longer be refused.
         if !writes.is_empty() && self.context.backed_up_routers.contains(&requester.connection) {
             probe::hit("cell: a write was refused because its router's replies are backed up");
@@ -201,6 +205,7 @@ impl Writing<'_> {
         screening.forget_unproposed(self.context.replica.last_index());
         match proposed {
             Ok(position) => {
+                self.context.keys_since_sweep += request.items.len();
                 self.backlog.note_proposed(position.index, request);
                 self.track_new_entries(now);
             }

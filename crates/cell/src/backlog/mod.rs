@@ -48,7 +48,7 @@ const HEAVY: usize = 1;
 pub(crate) struct Weighed {
     pub requester: Requester,
     pub writes: Vec<Write>,
-    items: Vec<KeyHash>,
+    pub items: Vec<KeyHash>,
     work: Work,
 }
 

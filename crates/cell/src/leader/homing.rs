@@ -55,6 +55,8 @@ pub(super) struct Homing {
     /// The coordinator's latest instructions for this cell's drain, less the bytes sent since.
     pub drain: Drain,
     is_offering_slots: bool,
+    /// How many moves in a row have outlasted their freeze, and found their items changed.
+    pub short_freezes: u32,
     random: SmallRng,
 }
 
@@ -86,6 +88,7 @@ impl Homing {
             crowded: None,
             drain: Drain::default(),
             is_offering_slots: false,
+            short_freezes: 0,
             random: SmallRng::seed_from_u64(seed),
         }
     }

@@ -1,9 +1,12 @@
 //! Draining cells, cancelling drains, and replacing servers without taking a group down.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_router::{Change, Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
+use huddle_wire::item::Operation;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 
 use crate::harness::Cluster;
@@ -71,6 +74,39 @@ fn a_drain_moves_the_coordinators_seats_to_different_cells() {
     let map = shop.map();
     let [a, b, c] = map.coordinator.servers.map(|host| map.cell_of(host));
     assert!(a != b && b != c && a != c, "one cell has two of the coordinator's hosts");
+}
+
+/// Drains a cell while 48 clients append to one of its items, each as soon as it has had its answer.
+fn drain_beside_writers(value_bytes: usize, adjust: impl FnOnce(&mut Shop)) {
+    let mut shop = Shop::open_with(6, 6, hashed());
+    let key = fill(&mut shop, CellId(1), 1, value_bytes).remove(0);
+    let append = Change::run(key, vec![Operation::Append("x".into())]);
+    adjust(&mut shop);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    let (began, mut writing) = (shop.now, Vec::new());
+    while !shop.is_removed(CellId(1)) {
+        assert!(shop.now - began < seconds(90), "the drain doesn't end");
+        let now = shop.now;
+        writing.retain(|ticket| shop.finished.remove(ticket).is_none());
+        while writing.len() < 48 {
+            writing.push(shop.router().write(now, vec![append.clone()]).unwrap());
+        }
+        shop.step();
+    }
+}
+
+#[test]
+fn a_drain_moves_an_item_whose_writes_wait_outside_the_log() {
+    drain_beside_writers(500_000, |shop| {
+        shop.servers[3..].iter_mut().for_each(|it| it.apply_time = Duration::from_millis(10));
+    });
+}
+
+#[test]
+fn a_drain_moves_an_item_that_is_never_left_alone_to_a_slow_cell() {
+    drain_beside_writers(100_000, |shop| {
+        shop.servers[..3].iter_mut().for_each(|it| it.wait_time = Duration::from_millis(130));
+    });
 }
 
 #[test]

@@ -178,6 +178,23 @@ fn a_read_never_waits_for_the_sweep_of_many_items_that_expire_at_once() {
 }
 
 #[test]
+fn the_sweep_keeps_up_with_many_writers_of_items_that_expire() {
+    let mut shop = Shop::open(3, 3);
+    let (mut items, mut writing) = (1000.., Vec::new());
+    while items.start < 60_000 {
+        let now = shop.now;
+        writing.retain(|ticket| shop.finished.remove(ticket).is_none());
+        while writing.len() < 10 {
+            let changes = items.by_ref().take(100).map(|item| set_for(key(item), "tea", 5));
+            writing.push(shop.router().write(now, changes.collect()).unwrap());
+        }
+        shop.step();
+    }
+    let held = shop.status_of(CellId(0)).items;
+    assert!(held < 15_000, "it holds {held} items, of which at most 2,000 are alive");
+}
+
+#[test]
 fn the_largest_key_and_value_move_with_their_database_and_expiry() {
     let mut shop = Shop::open(6, 6);
     let mut name = Bytes::from(vec![b'k'; KEY_BYTES_MAX]);

@@ -26,7 +26,9 @@ const OPEN_MOVES_MAX: usize = 8192;
 /// An item that is written all the time never survives a move, and would hold up a drain for ever.
 /// So once a draining cell has failed to move items, it refuses their writes for up to this long.
 /// Guessed.
-const FREEZE_MAX: Duration = Duration::from_millis(500);
+const FREEZE_FIRST: Duration = Duration::from_millis(500);
+/// That time doubles, up to this, while moves outlast it. Derived: within a router's deadline.
+const FREEZE_MAX: Duration = Duration::from_secs(2);
 
 /// Where some items go, and why.
 #[derive(Clone, Copy, Debug)]
@@ -100,7 +102,8 @@ impl Leader {
     ) -> u32 {
         let blocks_writes =
             route.reason == Reason::Homing && context.is_draining() && self.homing.has_failed();
-        let frozen_until = if blocks_writes { now + FREEZE_MAX } else { Time::ZERO };
+        let freeze = FREEZE_FIRST.saturating_mul(2_u32.saturating_pow(self.homing.short_freezes));
+        let frozen_until = if blocks_writes { now + freeze.min(FREEZE_MAX) } else { Time::ZERO };
         let rent_per_item = route.rent_per_second / items.len().max(1) as f32;
         let mut begun = 0;
         for (items, sizes) in split(context, items) {
@@ -155,6 +158,11 @@ impl Leader {
             Ending::Decided(outgoing) => outgoing,
         };
         let mut stayed = hashes(offer.items());
+        if outgoing.is_some() {
+            self.homing.short_freezes = 0;
+        } else if matches!(ending, Ending::Decided(_)) && self.in_flight.has_thawed(now, &stayed) {
+            self.homing.short_freezes += 1;
+        }
         self.in_flight.remove(&stayed, offer.size.bytes);
         let released = outgoing.map_or(&[][..], |outgoing| &outgoing.released);
         for hash in released.iter().map(|(key, _)| KeyHash::of(key)) {

@@ -43,7 +43,13 @@ impl InFlight {
     }
 
     /// Whether a write to the item should be refused, so that its move can end.
-    pub fn is_frozen(&self, now: Time, hash: KeyHash) -> bool {
-        self.items.get(&hash).is_some_and(|&frozen_until| now < frozen_until)
+    pub fn is_any_frozen(&self, now: Time, hashes: &[KeyHash]) -> bool {
+        hashes.iter().filter_map(|hash| self.items.get(hash)).any(|&until| now < until)
+    }
+
+    /// Whether any was frozen, and is no longer.
+    pub(super) fn has_thawed(&self, now: Time, hashes: &[KeyHash]) -> bool {
+        let mut ends = hashes.iter().filter_map(|hash| self.items.get(hash));
+        ends.any(|&until| Time::ZERO < until && until <= now)
     }
 }
