@@ -1,8 +1,9 @@
 //! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
 
 use huddle_gateway::status::Status;
-use huddle_launch::Target;
+use huddle_launch::{Gateway, Target};
 use huddle_server::parse_bytes;
+use huddle_wire::CellId;
 use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::version::FormatVersion;
 
@@ -82,7 +83,8 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
     const PENDING: &str = "pending: it holds once every cell has heard of it, and for a lower budget \
         once the last minute fits it. Give the order again to find out";
-    let is_write_off = matches!(order, Order::WriteOff { .. });
+    let written_off =
+        if let Order::WriteOff { cell, .. } = order { Some(CellId(cell)) } else { None };
     let (name, value, outcome) = match order {
         Order::MoveBudget { budget } => ("BUDGET", Some(budget.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
@@ -102,14 +104,20 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     let values = value.iter().flat_map(|value| value.split(' '));
     let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(values).collect();
     let mut gateway = target.connect()?;
+    let read_status = |gateway: &mut Gateway| {
+        serde_json::from_str::<Status>(&gateway.call(&["HUDDLE.STATUS"]).ok()?).ok()
+    };
+    // Cells may have been added since the first order, and the cut-off one doesn't count those.
+    let is_repeated = written_off.is_some_and(|cell| {
+        read_status(&mut gateway).is_none_or(|status| status.lost_cells.contains(&cell))
+    });
     let is_pending = gateway.call(&words)? == "PENDING";
     println!("{}", if is_pending { PENDING } else { outcome });
-    if is_write_off {
-        let status = gateway.call(&["HUDDLE.STATUS"]).ok();
-        let status = status.and_then(|it| serde_json::from_str::<Status>(&it).ok());
-        if !status.is_some_and(|it| stops_by_itself(&it)) {
-            println!("{MAY_STILL_SERVE}");
-        }
+    if is_repeated
+        || written_off.is_some()
+            && !read_status(&mut gateway).is_some_and(|it| stops_by_itself(&it))
+    {
+        println!("{MAY_STILL_SERVE}");
     }
     Ok(())
 }

@@ -101,3 +101,25 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     });
     fetch(&mut redis, &kept);
 }
+
+/// A cell that was cut off doesn't count those that were added since, so the present count proves nothing.
+#[test]
+fn a_repeated_write_off_warns_whatever_the_count_of_cells() {
+    let mut cluster = TestCluster::start_with(9, |options, _| {
+        options.server_args.push("--replace-after=0".into());
+    });
+    let in_cell = |server: &serde_json::Value| server["cell"] == 2;
+    for server in cluster.servers().into_iter().filter(in_cell) {
+        cluster.kill(Process::Server(server["id"].as_u64().unwrap() as u32));
+    }
+    let write_off = || {
+        let output = cluster.command("admin write-off 2 --accept-data-loss");
+        output.status.success().then(|| succeeds(output))
+    };
+    eventually("the cell is written off", write_off);
+    wait_until("the recovery is over", || {
+        let status = cluster.status();
+        status["recovery"].is_null() && status["lost_cells"][0] == 2
+    });
+    assert!(eventually("the order is taken again", write_off).contains("Make sure"));
+}

@@ -29,7 +29,7 @@ const WAIT_MAX: Duration = Duration::from_millis(600);
 /// Any more are refused. Guessed: a tenth of a second of a full server's reads.
 const WAITING_MAX: usize = 1024;
 /// The most bytes of keys and projections that wait. Guessed: several of the largest reads.
-const WAITING_BYTES_MAX: usize = 32 << 20;
+pub(super) const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A turn answers no more once its answers have this much, so that the shell sends those first, and
 /// peers' messages don't wait. Derived: one full reply.
 const TURN_BYTES_MAX: usize = REPLY_BYTES_MAX;
@@ -68,10 +68,13 @@ struct Waiting {
 
 impl Question {
     fn size_bytes(&self) -> usize {
-        let Self::Read(_, read) = self else { return 0 };
-        let keys = read.lookups.iter().map(|lookup| size_of_val(lookup) + lookup.key.len());
-        keys.chain(read.projections.iter().flatten().map(Projection::size_bytes)).sum()
+        if let Self::Read(_, read) = self { read_bytes(read) } else { 0 }
     }
+}
+
+pub(super) fn read_bytes(read: &Read) -> usize {
+    let keys = read.lookups.iter().map(|lookup| size_of_val(lookup) + lookup.key.len());
+    keys.chain(read.projections.iter().flatten().map(Projection::size_bytes)).sum()
 }
 
 impl Unchecked {
@@ -86,6 +89,15 @@ impl Unchecked {
     pub fn count_answers(&mut self, answers: &[Answer]) {
         let bytes = answers.iter().map(|it| size_of_val(it) + answers::value_bytes(it));
         self.answered_bytes = self.answered_bytes.saturating_add(bytes.sum());
+    }
+
+    /// Each queue of reads has a turn of its own, so that none starves another.
+    pub(super) fn begin_turn(&mut self) {
+        self.answered_bytes = 0;
+    }
+
+    pub(super) fn is_turn_over(&self) -> bool {
+        self.answered_bytes >= TURN_BYTES_MAX
     }
 
     fn has_room_for(&self, question: &Question) -> bool {
@@ -136,13 +148,15 @@ impl Reading<'_> {
 
     /// Goes on with the questions whose wait is over. `pending` must be up to date.
     pub(super) fn advance_checks(&mut self, now: Time) {
-        self.unchecked.answered_bytes = 0;
-        while let Some(waiting) = self.unchecked.questions.front_mut() {
+        self.unchecked.begin_turn();
+        loop {
+            let is_turn_over = self.unchecked.is_turn_over();
+            let Some(waiting) = self.unchecked.questions.front_mut() else { return };
             let replica = &mut self.context.replica;
             let has_passed =
                 replica.has_passed(waiting.check) && self.context.countersigns.has(waiting.round);
             let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
-            if has_passed && self.unchecked.answered_bytes >= TURN_BYTES_MAX {
+            if has_passed && is_turn_over {
                 waiting.until = now;
                 return;
             }

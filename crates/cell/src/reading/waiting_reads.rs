@@ -18,6 +18,7 @@ use huddle_wire::data::Read;
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, Time, TokenBucket, probe};
 
+use super::checks::{WAITING_BYTES_MAX, read_bytes};
 use super::{PendingKeys, Reading};
 use crate::proposal::Requester;
 
@@ -36,6 +37,8 @@ const WAITING_READS_MAX: usize = 1024;
 #[derive(Debug, Default)]
 pub(crate) struct WaitingReads {
     reads: Vec<WaitingRead>,
+    /// What their keys and projections take.
+    bytes: usize,
     /// An entry that a read has waited for in vain.
     held_up_index: u64,
     redirects: TokenBucket,
@@ -57,6 +60,7 @@ pub struct WaitCounts {
 struct WaitingRead {
     requester: Requester,
     read: Read,
+    bytes: usize,
     /// The entry that it waits for.
     index: u64,
     since: Time,
@@ -77,7 +81,12 @@ impl WaitingReads {
     }
 
     fn has_room(&self) -> bool {
-        self.reads.len() < WAITING_READS_MAX
+        self.reads.len() < WAITING_READS_MAX && self.bytes < WAITING_BYTES_MAX
+    }
+
+    fn push(&mut self, waiting: WaitingRead) {
+        self.bytes += waiting.bytes;
+        self.reads.push(waiting);
     }
 
     pub fn count_vouched(&mut self) {
@@ -101,21 +110,26 @@ impl Reading<'_> {
             return self.serve_all_but_pending(now, requester, &read);
         }
         probe::hit("cell: a read waited for a pending write");
-        let (since, until) = (now, now + ENTRY_WAIT);
-        self.waiting_reads.reads.push(WaitingRead { requester, read, index, since, until });
+        let (bytes, since, until) = (read_bytes(&read), now, now + ENTRY_WAIT);
+        self.waiting_reads.push(WaitingRead { requester, read, bytes, index, since, until });
     }
 
     /// Goes on with the reads whose wait is over. `pending` must be up to date.
     pub(super) fn advance_waiting_reads(&mut self, now: Time) {
+        self.unchecked.begin_turn();
+        self.waiting_reads.bytes = 0;
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
             let WaitingRead { requester, index, since, until, .. } = waiting;
-            if index <= self.context.replica.applied() {
+            let is_applied = index <= self.context.replica.applied();
+            if self.unchecked.is_turn_over() && (is_applied || until <= now) {
+                self.waiting_reads.push(WaitingRead { until: now, ..waiting });
+            } else if is_applied {
                 self.serve(now, requester, &waiting.read, PendingKeys::Answer);
             } else if now < until {
-                self.waiting_reads.reads.push(waiting);
+                self.waiting_reads.push(waiting);
             } else if now - since < ENTRY_WAIT_MAX && !self.waiting_reads.may_redirect(now) {
                 probe::hit("cell: a read waited on, to spare the leader");
-                self.waiting_reads.reads.push(WaitingRead { until: now + ENTRY_WAIT, ..waiting });
+                self.waiting_reads.push(WaitingRead { until: now + ENTRY_WAIT, ..waiting });
             } else {
                 self.waiting_reads.held_up_index = index;
                 self.serve_all_but_pending(now, requester, &waiting.read);

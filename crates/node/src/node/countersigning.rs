@@ -15,7 +15,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_wire::data::{Reply, ReplyBody};
+use huddle_wire::data::{Outcome, Reply, ReplyBody};
+use huddle_wire::item::Value;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::PASS_SPAN;
 use huddle_wire::version::FormatVersion;
@@ -35,11 +36,22 @@ const RETRY_AFTER_MAX: Duration = Duration::from_millis(100);
 const HOLD_MAX: Duration = Duration::from_secs(2);
 /// Or when so many wait behind it. Guessed: more than a leader has in flight.
 const HELD_MAX: usize = 4096;
+/// Or when they yield this much. Guessed: what a leader applies in a tenth of a second.
+const HELD_BYTES_MAX: usize = 128 << 20;
 /// Set in the nonce of a roll call that asks for a signature. The rest is the round.
 const ROUND_FLAG: u64 = 1 << 63;
 
 pub(super) fn round_of(nonce: u64) -> Option<u64> {
     nonce.checked_sub(ROUND_FLAG)
+}
+
+fn yielded_bytes(reply: &Reply) -> usize {
+    let ReplyBody::Write(outcomes) = &reply.body else { return 0 };
+    let values = outcomes.iter().flat_map(|outcome| match outcome {
+        Outcome::Ran(values) => &values[..],
+        _ => &[],
+    });
+    values.map(Value::memory_bytes).sum()
 }
 
 #[derive(Default)]
@@ -62,6 +74,7 @@ pub(super) struct Countersigning {
     writes_round: u64,
     /// Writes' replies, oldest first, each with its round and its deadline.
     held: VecDeque<(u64, Time, ConnectionId, Reply)>,
+    held_bytes: usize,
 }
 
 impl Countersigning {
@@ -90,6 +103,7 @@ impl Node {
     /// Queues the reply to a write, or holds it until its round is signed.
     pub(super) fn send_outcome(&mut self, connection: ConnectionId, reply: Reply) {
         let (round, until) = (self.countersigning.writes_round, self.advanced_at + HOLD_MAX);
+        self.countersigning.held_bytes += yielded_bytes(&reply);
         self.countersigning.held.push_back((round, until, connection, reply));
         self.release_outcomes();
     }
@@ -105,11 +119,13 @@ impl Node {
     fn release_outcomes(&mut self) {
         while let Some(&(round, until, ..)) = self.countersigning.held.front() {
             let is_signed = self.cell().is_some_and(|it| it.countersigns().has(round));
-            let held = &mut self.countersigning.held;
-            if !is_signed && self.advanced_at < until && held.len() <= HELD_MAX {
+            let Countersigning { held, held_bytes, .. } = &mut self.countersigning;
+            let has_room = held.len() <= HELD_MAX && *held_bytes <= HELD_BYTES_MAX;
+            if !is_signed && self.advanced_at < until && has_room {
                 return;
             }
             let (.., connection, mut reply) = held.pop_front().expect("it is at the front");
+            *held_bytes -= yielded_bytes(&reply);
             if !is_signed {
                 reply.body = ReplyBody::Unknown;
             }

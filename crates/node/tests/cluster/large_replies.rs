@@ -1,0 +1,70 @@
+//! Replies that wait in a server must not all be in its memory at once.
+
+use huddle_router::Change;
+use huddle_wire::data::{Edit, Lookup, Read, ReadMode, ReplyBody, Request, RequestBody, Write};
+use huddle_wire::item::{Expiry, Operation};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::{CellId, ConnectionId, RequestId, RouterId};
+
+use crate::harness::Packet;
+use crate::shop::{Shop, key};
+
+const REQUESTS: usize = 300;
+const LARGE_BYTES: usize = 1 << 20;
+
+fn request(shop: &mut Shop, server: u32, body: &RequestBody) {
+    let now = shop.now;
+    for id in (1..).map(RequestId).take(REQUESTS) {
+        let request = Request { id, cell: CellId(0), body: body.clone() };
+        shop.node(server).handle_request(now, ConnectionId(0), request);
+    }
+}
+
+/// How many replies of a kind each of the next steps gives.
+fn replies(shop: &mut Shop, steps: usize, is_counted: fn(&ReplyBody) -> bool) -> Vec<usize> {
+    let counts = |packet: &&Packet| matches!(packet, Packet::Reply(ConnectionId(0), reply) if is_counted(&reply.body));
+    let step = |_| {
+        shop.step();
+        shop.network.iter().filter(counts).count()
+    };
+    (0..steps).map(step).collect()
+}
+
+#[test]
+fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
+    let mut shop = Shop::open(3, 3);
+    shop.change(vec![Change::set("large", vec![0; LARGE_BYTES])]);
+    let follower = (shop.leader_of(CellId(0)).unwrap() + 1) % 3;
+    let now = shop.now;
+    shop.router().write(now, vec![Change::set("hot", "1")]).unwrap();
+    while shop
+        .node(follower)
+        .cell()
+        .is_some_and(|it| it.replica().last_index() == it.replica().applied())
+    {
+        shop.step();
+    }
+    let lookup = |key: &'static str| Lookup { key: key.into(), proof: None, wants_copy: false };
+    let (lookups, mode) = (vec![lookup("hot"), lookup("large")], ReadMode::Lease);
+    let read = Read { lookups, mode, wants_values: true, ..Read::witness(RouterId(0)) };
+    request(&mut shop, follower, &RequestBody::Read(read));
+
+    let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));
+    assert_eq!(counts.iter().sum::<usize>(), REQUESTS);
+    assert!(counts.iter().all(|&count| count <= 10), "{counts:?}");
+}
+
+#[test]
+fn only_so_many_large_outcomes_wait_for_a_countersign() {
+    let mut shop = Shop::open(9, 9);
+    let key = key(shop.native_of(CellId(0)));
+    shop.change(vec![Change::set(key.clone(), vec![0; LARGE_BYTES])]);
+    shop.loses =
+        Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Countersign { .. }, .. }));
+    let edit = Edit::Run(vec![Operation::GetExpire(Expiry::Keep)]);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    request(&mut shop, leader, &RequestBody::Write(vec![Write { key, proof: None, edit }]));
+
+    let answered: usize = replies(&mut shop, 1900, |_| true).iter().sum();
+    assert!(REQUESTS - answered <= 128, "{} values wait", REQUESTS - answered);
+}
