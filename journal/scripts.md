@@ -24,6 +24,8 @@ The limit on time counts CPU, so that a busy machine stops no script.
 | The replies that the script got, checked again by the cell | It survives changes that the script didn't look at. But a `PTTL` never gives the same reply twice |
 | **The item's bytes** | Chosen. If they are the same, the script would do the same, so it doesn't matter what happened in between. It sends the item twice, which is cheap for locks and counters |
 
+That is false for a script that has used the time. Since 0.5 its swap also says [where its snapshot was taken](bugs/143-script-saved-after-its-time-was-overtaken.md).
+
 A swap that fails brings the present item back, so the next try needs no read. Scripts that wait for one key in one gateway run in turn on one
 snapshot and share one swap, so a key isn't limited to one script for each sync.
 

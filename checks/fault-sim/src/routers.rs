@@ -160,7 +160,7 @@ impl World {
                 self.reads_answered(router, ticket, &answered)?;
             }
             Output::Written(ticket, results) if self.commands.is_some() => {
-                self.commands_written(router, ticket, &results);
+                self.commands_written(router, ticket, &results)?;
             }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
             Output::Refused(ticket) if self.surge.is_some() => {

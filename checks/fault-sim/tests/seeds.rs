@@ -319,7 +319,9 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
+            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+                &[Promise::Latest]
+            }
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatFenceAtOnce => &[Promise::Rest],
             Bug::ProposeFencedWrite => &[Promise::Latest],
@@ -332,7 +334,9 @@ fn every_planted_bug_is_caught() {
             | Bug::NeverSweep
             | Bug::ScanSkipsPointers
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => Workload::Scripts,
+            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+                Workload::Scripts
+            }
             _ => Workload::Strings,
         };
         let reading_threads = bug == Bug::PublishAfterSending;

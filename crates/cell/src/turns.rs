@@ -66,7 +66,7 @@ impl Admitted {
     }
 
     fn is_swap(&self) -> bool {
-        matches!(self.writes[..], [Write { edit: Edit::Swap(_), .. }])
+        matches!(self.writes[..], [Write { edit: Edit::Swap(_) | Edit::PlacedSwap(_), .. }])
     }
 
     /// A script that has nothing to write on its second try sends an empty run instead.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
-use huddle_wire::data::{Outcome, Refusal, ReplyBody, Write, Writer};
+use huddle_wire::data::{Edit, Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::planted::{self, Bug};
@@ -195,9 +195,10 @@ impl Writing<'_> {
         };
         let wall_time = self.wall_clock.at(now);
         self.track_new_entries(now);
-        let Some(Leader { screening, .. }) = self.leader.as_deref_mut() else {
+        let Some(Leader { screening, overtaking, .. }) = self.leader.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
+        writes.iter_mut().for_each(|write| overtaking.judge(write));
         let withheld = screening.screen(self.context, self.pending, &mut writes, wall_time);
         let command = Command::Write { writes, room_bytes, wall_time };
         let proposed =
@@ -217,8 +218,12 @@ impl Writing<'_> {
     /// Marks the keys of new entries as pending, after which no copy of them is granted.
     pub fn track_new_entries(&mut self, now: Time) {
         let table = self.context.replica.table();
-        let prepare =
-            |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
+        let prepare = |index, command: &Command| {
+            self.context.fetching.prepare_entry(table, index, command);
+            if let Some(leader) = &mut self.leader {
+                leader.overtaking.note(index, command);
+            }
+        };
         for (index, touched) in self.pending.track(&self.context.replica, prepare) {
             if let Touched::Items(items) = touched {
                 self.copies.hold_entry(now, self.context, index, items);
@@ -231,6 +236,10 @@ fn is_within_limits(writes: &[Write]) -> bool {
     let mut total_bytes = 0;
     for write in writes {
         if !keyspace::is_within_limit(&write.key) || !write.edit.is_within_limits() {
+            return false;
+        }
+        // A place names an entry, so it couldn't tell the writes of one apart.
+        if writes.len() > 1 && matches!(write.edit, Edit::PlacedSwap(_)) {
             return false;
         }
         total_bytes += write.key.len() + write.edit.size_bytes();

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
 use huddle_wire::Time;
-use huddle_wire::guard::Snapshot;
+use huddle_wire::guard::{Place, Snapshot};
 use tokio::time::Instant;
 
 use crate::failure::{Failure, name_keys};
@@ -41,10 +41,15 @@ impl Trouble {
 }
 
 impl Key {
-    pub async fn snapshot(&self, worker: &Worker, patience: Patience) -> Result<Snapshot, Trouble> {
-        let asked = vec![(self.name.clone(), Projection::Snapshot)];
-        match self.client(worker, patience).await?.peek(asked).await.map(|mut it| it.values.pop()) {
-            Ok(Some(Value::Snapshot(snapshot))) => Ok(*snapshot),
+    pub async fn snapshot(
+        &self,
+        worker: &Worker,
+        patience: Patience,
+    ) -> Result<(Snapshot, Option<Place>), Trouble> {
+        let client = self.client(worker, patience).await?;
+        let asked = vec![(self.name.clone(), Projection::snapshot_in(client.map().format_version))];
+        match client.peek(asked).await.map(|it| it.values.last().and_then(Value::to_snapshot)) {
+            Ok(Some(snapshot)) => Ok(snapshot),
             Ok(_) | Err(Error::Unreachable { .. }) => Err(Trouble(Failure::Unavailable, None)),
             Err(error) => Err(Trouble::unavailable(error)),
         }

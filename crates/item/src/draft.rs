@@ -16,6 +16,7 @@ use huddle_wire::item::{
 use huddle_wire::limits::RESULTS_BYTES_MAX;
 
 use super::fields::Fields;
+use super::scratch::TimeUse;
 use super::stored::Stored;
 
 /// One key's item, or the lack of one, at one instant.
@@ -32,6 +33,8 @@ pub struct Draft<'a> {
     pub(super) has_shown_time: bool,
     /// Whether somebody has learned what time it is.
     pub(super) has_shown_clock: bool,
+    /// Whether an operation has compared the time with one that was given or stored.
+    pub(super) has_compared_time: bool,
     pub(super) allowance: Allowance,
 }
 
@@ -112,6 +115,7 @@ impl<'a> Draft<'a> {
             is_expiry_relative: false,
             has_shown_time: false,
             has_shown_clock: false,
+            has_compared_time: false,
             allowance,
         }
     }
@@ -126,6 +130,15 @@ impl<'a> Draft<'a> {
         self.has_shown_clock = true;
         self.has_shown_time |= self.expires_at.is_some() && !self.is_expiry_relative;
         self.wall_time
+    }
+
+    /// How far what was done with it depends on the time of day.
+    pub fn time_use(&self) -> TimeUse {
+        match (self.has_shown_clock, self.has_shown_time || self.has_compared_time) {
+            (true, _) => TimeUse::Clock,
+            (false, true) => TimeUse::Expiry,
+            (false, false) => TimeUse::None,
+        }
     }
 
     /// How much of its allowance has been used, for results or for other work.
@@ -156,7 +169,7 @@ impl<'a> Draft<'a> {
     }
 
     pub(super) fn try_project(&mut self, projection: &Projection) -> Result<Value, ItemError> {
-        if *projection == Projection::Snapshot {
+        if projection.is_snapshot() {
             return self.snapshot();
         }
         let Some(kind) = self.body.kind() else { return Ok(Value::Absent) };
@@ -201,7 +214,9 @@ impl<'a> Draft<'a> {
             Projection::AllFields => {
                 list(existing(body, Kind::Hash)?, allowance, |field, value| [field, value])?
             }
-            Projection::Snapshot => unreachable!("it was answered above"),
+            Projection::Snapshot | Projection::PlacedSnapshot => {
+                unreachable!("it was answered above")
+            }
         })
     }
 

@@ -36,7 +36,7 @@ use huddle_wire::planted::{self, Bug};
 pub use bounds::{always_fit, growth_bytes_max};
 pub use draft::Draft;
 pub use operations::work_bytes_max;
-pub use scratch::Scratch;
+pub use scratch::{Scratch, TimeUse};
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,
     watched_placeholder,
@@ -99,7 +99,7 @@ pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -
 #[inline]
 pub fn answer_absent(question: Question<'_>, wall_time: UnixMillis) -> Answer {
     match question {
-        Question::Projections(all) if all.contains(&Projection::Snapshot) => {
+        Question::Projections(all) if all.iter().any(Projection::is_snapshot) => {
             project(None, all, wall_time)
         }
         _ => Answer::Absent,

@@ -147,6 +147,7 @@ impl<'a> Draft<'a> {
         if expiry != Expiry::Keep {
             self.is_expiry_relative = matches!(expiry, Expiry::Set(Deadline::AfterMillis(_)));
         }
+        self.has_compared_time |= matches!(expiry, Expiry::Set(_)) && !self.is_expiry_relative;
         if matches!(expiry, Expiry::Set(_)) && expires_at <= Some(self.wall_time) {
             self.delete();
         } else if self.exists() && expires_at != self.expires_at {
@@ -156,6 +157,7 @@ impl<'a> Draft<'a> {
 
     fn expire(&mut self, deadline: Deadline, only_if: ExpireIf) -> bool {
         let (old, new) = (self.expires_at, self.time_of(deadline));
+        self.has_compared_time |= old.is_some() && (only_if.is_later || only_if.is_earlier);
         let holds = self.exists()
             && (!only_if.has_none || old.is_none())
             && (!only_if.has_one || old.is_some())

@@ -8,18 +8,31 @@
 //! runs from the swap, so it is never cut short by their own delay. But if they have seen the time, or
 //! the item's expiry, it runs from the snapshot: one that is read and written back would otherwise grow.
 //! The exception is a short life for a key that had no expiry, which always runs from the swap.
+//! Operations that have used the time are saved only if nothing has happened to the key since the snapshot.
 
 use bytes::Bytes;
 use huddle_wire::UnixMillis;
 use huddle_wire::data::Edit;
-use huddle_wire::guard::{Snapshot, Swap};
+use huddle_wire::guard::{Basis, Place, PlacedSwap, Snapshot, Swap};
 use serde::{Deserialize, Serialize};
 
 use crate::{Draft, Stored};
 
-/// A life up to this long could be over before its swap. The key would then stay absent, and every other
-/// gateway's script that had found it so would succeed too. Guessed: several of a gateway's deadlines.
+/// A life up to this long could be over before its swap. A lock would then never be held, and a cluster in
+/// 0.4's formats would give it to every script that had found it free. Guessed: several of a gateway's deadlines.
 const SHORT_LIFE_MILLIS_MAX: i64 = 30_000;
+
+/// How far some operations depend on the time of day. Each is more than the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum TimeUse {
+    /// On the same bytes, they would do the same at any time.
+    #[default]
+    None,
+    /// They have seen it, or been judged by it, only through an expiry.
+    Expiry,
+    /// They have read it.
+    Clock,
+}
 
 /// A snapshot, with the changes so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,14 +76,29 @@ impl Scratch {
         })
     }
 
-    /// The write that makes the changes, given the snapshot that they began from. None if there are none.
-    pub fn into_swap(self, snapshot: &Snapshot) -> Option<Edit> {
+    /// The write that ends operations which began from this snapshot. None if they need none.
+    /// A snapshot has no place while the cluster is in 0.4's formats.
+    pub fn into_edit(
+        self,
+        snapshot: &Snapshot,
+        place: Option<Place>,
+        time_use: TimeUse,
+    ) -> Option<Edit> {
+        let swap = self.into_swap(snapshot);
+        let Some(place) = place else { return swap.map(|swap| Edit::Swap(swap.into())) };
+        let basis = if time_use == TimeUse::None { Basis::Bytes } else { Basis::Place(place) };
+        (swap.is_some() || time_use == TimeUse::Clock)
+            .then(|| Edit::PlacedSwap(PlacedSwap { swap, basis }.into()))
+    }
+
+    /// The changes, given the snapshot that they began from. None if there are none.
+    pub fn into_swap(self, snapshot: &Snapshot) -> Option<Swap> {
         let expires_at = self.stored.as_deref().and_then(|it| Stored::parse(it).expires_at);
         let lifetime_millis = expires_at
             .filter(|_| self.is_expiry_relative)
             .map(|time| time.0.saturating_sub(self.wall_time.0));
         let swap =
             Swap { expected: snapshot.stored.clone(), replacement: self.stored, lifetime_millis };
-        self.is_changed.then(|| Edit::Swap(swap.into()))
+        self.is_changed.then_some(swap)
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::guard::{Swap, Version};
+use crate::guard::{PlacedSwap, Swap, Version};
 use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page, WholeList, WholePage};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
@@ -133,6 +133,8 @@ pub enum Edit {
     /// Its outcome is `Applied`. Or else the item differs, and it yields a [`Value::Snapshot`] of
     /// that. From 0.4.
     Swap(Box<Swap>),
+    /// The same, but it yields a [`Value::PlacedSnapshot`]. It must be alone in its request. From 0.5.
+    PlacedSwap(Box<PlacedSwap>),
 }
 
 impl Edit {
@@ -143,6 +145,7 @@ impl Edit {
                 value.as_ref().map_or(0, Bytes::len) + condition.size_bytes()
             }
             Self::Swap(swap) => swap.size_bytes(),
+            Self::PlacedSwap(placed) => placed.swap.as_ref().map_or(0, Swap::size_bytes) + 16,
             _ => self.operations().iter().map(Operation::size_bytes).sum(),
         }
     }
@@ -151,7 +154,7 @@ impl Edit {
     pub fn operations(&self) -> &[Operation] {
         match self {
             Self::Run(all) | Self::Transaction(all) | Self::Watched(_, all) => all,
-            Self::Replace { .. } | Self::Watch | Self::Swap(_) => &[],
+            Self::Replace { .. } | Self::Watch | Self::Swap(_) | Self::PlacedSwap(_) => &[],
         }
     }
 
@@ -162,6 +165,7 @@ impl Edit {
                 value.as_ref().map_or(0, Bytes::len).max(condition.size_bytes()) <= VALUE_BYTES_MAX
             }
             Self::Swap(swap) => swap.is_within_limits(),
+            Self::PlacedSwap(placed) => placed.swap.as_ref().is_none_or(Swap::is_within_limits),
             _ => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
         }
     }
@@ -178,6 +182,11 @@ impl Edit {
             operation.needs_0_4()
                 || matches!(operation, Operation::Read(it) if it.before_0_4().is_some())
         };
+        if matches!(self, Self::PlacedSwap(_))
+            || self.operations().contains(&Operation::Read(Projection::PlacedSnapshot))
+        {
+            return version.is_at_least_0_5();
+        }
         version.is_at_least_0_4()
             || matches!(self, Self::Replace { .. } | Self::Run(_) | Self::Transaction(_))
                 && !self.operations().iter().any(is_new)

@@ -1,8 +1,9 @@
-//! Writes that take effect only if their item is still what their sender saw. All are from 0.4.
+//! Writes that take effect only if their item is still what their sender saw. From 0.4.
 //!
 //! A script runs in a gateway on a [`Snapshot`], and its result is written by a [`Swap`], which
 //! compares the bytes. That the item was something else in between doesn't matter, since the script
-//! would do the same again. `WATCH` must notice even that, so it compares a [`Version`].
+//! would do the same again. That isn't so if it has used the time, so from 0.5 it sends a
+//! [`PlacedSwap`]. `WATCH` must notice any change too, so it compares a [`Version`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,36 @@ pub struct Swap {
     pub replacement: Option<Bytes>,
     /// Gives the replacement an expiry this long after the cell's leader takes the write.
     pub lifetime_millis: Option<i64>,
+}
+
+/// Where in the history of its key a snapshot was taken. From 0.5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The cell that answered.
+    pub cell: CellId,
+    /// The last entry of its log that had been applied.
+    pub index: u64,
+}
+
+/// The end of a script that began from a snapshot with a [`Place`]. From 0.5.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacedSwap {
+    /// None for a script that has read the time and changed nothing. No script that saw an earlier
+    /// time can write after it.
+    pub swap: Option<Swap>,
+    /// What must still hold.
+    pub basis: Basis,
+}
+
+/// What a script's result rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    /// The item's bytes alone.
+    Bytes,
+    /// Also the time of its snapshot, so nothing may have happened to the key since then.
+    Place(Place),
+    /// The leader puts this in the log instead, if something may have. The swap fails.
+    Overtaken,
 }
 
 /// Changes whenever a key is written, deleted, expires or moves, and never returns to what it was:

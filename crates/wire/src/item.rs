@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::UnixMillis;
 use crate::data::Condition;
-use crate::guard::{Snapshot, Version};
+use crate::guard::{Place, Snapshot, Version};
+use crate::version::FormatVersion;
 
 /// What each projection, operation, field or result counts toward a limit on bytes, beside its own
 /// bytes. Derived: no less than the tag and the length that encode it.
@@ -89,6 +90,8 @@ pub enum Projection {
     AreMembers(Vec<Bytes>),
     /// What a script starts from: [`Value::Snapshot`].
     Snapshot,
+    /// The same, as a [`Value::PlacedSnapshot`]. From 0.5.
+    PlacedSnapshot,
 }
 
 /// One command's effect on one item. One that yields [`Value::Error`] changes nothing.
@@ -194,6 +197,8 @@ pub enum Value {
     Snapshot(Box<Snapshot>),
     /// What a watch found. From 0.4.
     Version(Version),
+    /// A snapshot, and where it was taken. From 0.5.
+    PlacedSnapshot(Box<(Snapshot, Place)>),
 }
 
 /// Why a projection or an operation couldn't be done. Each displays as its Redis error reply.
@@ -287,14 +292,26 @@ impl Projection {
     /// Whether 0.3 has nothing that asks the same.
     #[inline]
     pub fn needs_0_4(&self) -> bool {
-        matches!(self, Self::Members | Self::MemberCount | Self::AreMembers(_) | Self::Snapshot)
+        matches!(self, Self::Members | Self::MemberCount | Self::AreMembers(_))
+            || self.is_snapshot()
     }
 
     /// Whether its answer holds a time of day, or depends on one. Keys expire by their leader's clock,
     /// so only the leader answers it.
     #[inline]
     pub fn needs_leader(&self) -> bool {
-        matches!(self, Self::TimeToLive | Self::Snapshot)
+        matches!(self, Self::TimeToLive) || self.is_snapshot()
+    }
+
+    /// Whether it is what a script starts from.
+    #[inline]
+    pub fn is_snapshot(&self) -> bool {
+        matches!(self, Self::Snapshot | Self::PlacedSnapshot)
+    }
+
+    /// How a script asks for its snapshot in a cluster at this format version.
+    pub fn snapshot_in(version: FormatVersion) -> Self {
+        if version.is_at_least_0_5() { Self::PlacedSnapshot } else { Self::Snapshot }
     }
 
     /// How 0.3 asks the same, if it does so in other words.
@@ -336,6 +353,22 @@ impl Item {
 }
 
 impl Value {
+    /// A snapshot of either kind, and its place if it has one.
+    pub fn to_snapshot(&self) -> Option<(Snapshot, Option<Place>)> {
+        match self {
+            Self::Snapshot(snapshot) => Some((Snapshot::clone(snapshot), None)),
+            Self::PlacedSnapshot(placed) => Some((placed.0.clone(), Some(placed.1))),
+            _ => None,
+        }
+    }
+
+    /// Gives it a place, if it is a snapshot.
+    pub fn place(&mut self, place: Place) {
+        if let Some((snapshot, _)) = self.to_snapshot() {
+            *self = Self::PlacedSnapshot((snapshot, place).into());
+        }
+    }
+
     /// Gives a string a buffer of its own, as [`unshare`] does.
     pub fn unshare(&mut self) {
         if let Self::Bytes(bytes) = self {
@@ -370,6 +403,9 @@ impl Value {
                 Self::List(entries) => entries.iter().map(entry).sum(),
                 Self::Item(item) => item.size_bytes(),
                 Self::Snapshot(snapshot) => snapshot.stored.as_ref().map_or(0, sized),
+                Self::PlacedSnapshot(placed) => {
+                    placed.0.stored.as_ref().map_or(0, sized) + size_of::<Place>()
+                }
                 Self::Version(_) => size_of::<Version>(),
                 Self::Absent | Self::Integer(_) | Self::Kind(_) | Self::Error(_) => 0,
             }

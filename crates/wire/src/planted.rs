@@ -85,6 +85,8 @@ pub enum Bug {
     ForgetAnswers,
     /// A cell writes a script's result although the item has changed since the script read it.
     SwapChangedItem,
+    /// A script that has used the time is saved although its key has changed and changed back.
+    SwapOvertakenItem,
     /// A watch on an absent key doesn't notice that the key has come and gone.
     WatchMissesAbsentKey,
     /// A seat's new holder answers as if its former holder had saved nothing.
@@ -97,7 +99,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 43] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -136,6 +138,7 @@ impl Bug {
         Self::MirrorBeyondCapacity,
         Self::ForgetAnswers,
         Self::SwapChangedItem,
+        Self::SwapOvertakenItem,
         Self::WatchMissesAbsentKey,
         Self::ForgetFormerHolder,
         Self::TrustEmptiedServer,

@@ -1,6 +1,8 @@
 //! Scripts and time: what those that share a key or a write see of it, and how they share a turn.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use redis::cmd;
 
@@ -31,6 +33,41 @@ fn each_script_on_a_key_sees_a_later_time_than_the_one_before() {
     keys("id", 30).iter().for_each(|key| _ = pipeline.cmd("EVAL").arg(LOG_TIME).arg(1).arg(key));
     let times: Vec<u64> = pipeline.query(&mut cluster.redis()).unwrap();
     assert_eq!(BTreeSet::from_iter(times).len(), 30, "scripts on different keys shared a time");
+}
+
+/// The slow gateway's script finds the lock free, and so does its swap, but others hold it in between.
+#[test]
+fn each_holder_of_a_lock_sees_a_later_time() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateways = 3;
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let take = "if redis.call('EXISTS', KEYS[1]) == 1 then return 0 end \
+        local now = redis.call('TIME') for _ = 1, tonumber(ARGV[1]) do end \
+        redis.call('SET', KEYS[1], 1) return now[1] * 1e6 + now[2]";
+    let times = Mutex::new(Vec::new());
+    std::thread::scope(|scope| {
+        for (gateway, work) in cluster.manifest.gateways.iter().zip([0, 0, 1_000_000]) {
+            let (mut redis, times) = (redis(&gateway.address), &times);
+            scope.spawn(move || {
+                for _ in 0..100 {
+                    let time: u64 = cmd("EVAL")
+                        .arg(take)
+                        .arg(1)
+                        .arg("lock")
+                        .arg(work)
+                        .query(&mut redis)
+                        .unwrap();
+                    if time > 0 {
+                        times.lock().unwrap().push(time);
+                        cmd("DEL").arg("lock").exec(&mut redis).unwrap();
+                    }
+                    std::thread::sleep(Duration::from_millis(time % 20));
+                }
+            });
+        }
+    });
+    assert_eq!(times.into_inner().unwrap().windows(2).find(|pair| pair[0] >= pair[1]), None);
 }
 
 #[test]

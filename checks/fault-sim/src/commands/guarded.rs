@@ -3,19 +3,22 @@
 //! Each takes the steps that a gateway takes, with the same `Scratch`, but without Lua. Other clients and
 //! faults come between its steps, and a few keys get most of them. It goes into its key's history as one
 //! call. So a lock that two hold, or an increment that is lost or doubled, isn't linearizable.
+//!
+//! Half of the scripts read the time. One of those must fail if another was sent and saved between its
+//! snapshot and its swap, unless neither changes anything.
 
 use huddle_history::commands::{Command, Lifetime, Reply, draw_writes};
 use huddle_item::Scratch;
 use huddle_router::{Change, Found, Want, Written};
 use huddle_wire::data::Edit;
-use huddle_wire::guard::{Snapshot, Version};
+use huddle_wire::guard::{Place, Snapshot, Version};
 use huddle_wire::item::{Operation, Projection, Value};
 use huddle_wire::probe;
 use rand::Rng;
 
 use super::wall_clocks::WallClocks;
 use super::{Asked, Open, translate};
-use crate::checks::Checked;
+use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
 use crate::world::World;
 
@@ -30,11 +33,41 @@ pub(super) struct Guarded {
     step: Step,
     /// What it does if the write that it has sent is applied.
     sent: Option<(Vec<Command>, Vec<Reply>)>,
+    reads_time: bool,
+    /// Of the swap that it has sent, if that rests on the time.
+    timed: Option<TimedSwap>,
+}
+
+#[derive(Clone, Copy)]
+struct TimedSwap {
+    sent_at: u64,
+    is_change: bool,
+    must_fail: bool,
+}
+
+/// When the last of a key's saved scripts that read the time were sent.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TimedSaves {
+    any: u64,
+    change: u64,
+}
+
+/// What a script runs on.
+struct Start {
+    snapshot: Snapshot,
+    place: Option<Place>,
+    received_at: u64,
+}
+
+impl Start {
+    fn of(value: &Value, received_at: u64) -> Option<Self> {
+        value.to_snapshot().map(|(snapshot, place)| Self { snapshot, place, received_at })
+    }
 }
 
 enum Step {
     ReadSnapshot(Script),
-    Swap(Script, Snapshot),
+    Swap(Script, Start),
     Watch,
     ReadWatched(Version),
     /// With what the client has read since the watch.
@@ -49,8 +82,8 @@ enum Script {
 
 impl Script {
     /// The commands that it runs on this snapshot, their replies, and the write that makes them so.
-    fn run(&self, snapshot: &Snapshot) -> (Vec<Command>, Vec<Reply>, Option<Edit>) {
-        let scratch = Scratch::of(snapshot);
+    fn run(&self, start: &Start, reads_time: bool) -> (Vec<Command>, Vec<Reply>, Option<Edit>) {
+        let scratch = Scratch::of(&start.snapshot);
         let commands = match (self, scratch.draft().project(&Projection::String)) {
             (Self::Fixed(commands), _) => commands.clone(),
             (&Self::Lock(ref token, lifetime), Value::Absent) => {
@@ -69,7 +102,12 @@ impl Script {
         let mut draft = scratch.draft();
         let run = |(command, operation)| translate::reply(command, &draft.run(operation));
         let replies = commands.iter().zip(&operations).map(run).collect();
-        (commands, replies, Scratch::changed_to(&draft).and_then(|it| it.into_swap(snapshot)))
+        if reads_time {
+            draft.show_time();
+        }
+        let (time_use, changed) = (draft.time_use(), Scratch::changed_to(&draft));
+        let edit = changed.unwrap_or(scratch).into_edit(&start.snapshot, start.place, time_use);
+        (commands, replies, edit)
     }
 }
 
@@ -85,7 +123,8 @@ impl World {
         } else if self.random.random_ratio(1, 4) {
             return self.send_writes_to(router, vec![key]);
         } else if self.commands().may_write(key) {
-            let guarded = Guarded { key, step: self.draw_first_step(key), sent: None };
+            let (step, reads_time) = (self.draw_first_step(key), self.random.random());
+            let guarded = Guarded { key, step, sent: None, reads_time, timed: None };
             let (start, started_at) = (self.commands().tick(), self.now);
             self.take_step(router, Open { start, started_at, asked: Asked::Guarded(guarded) });
         }
@@ -107,18 +146,24 @@ impl World {
 
     /// One that its router turns down is given up, having done nothing.
     fn take_step(&mut self, router: usize, mut open: Open) {
-        let Asked::Guarded(Guarded { key, step, sent }) = &mut open.asked else { unreachable!() };
+        let Asked::Guarded(Guarded { key, step, sent, reads_time, timed }) = &mut open.asked else {
+            unreachable!()
+        };
         let (key, name) = (*key, self.clients.keys[*key].clone());
         let question = match step {
-            Step::ReadSnapshot(_) => Ok(Projection::Snapshot),
+            Step::ReadSnapshot(_) => {
+                let version = self.give_router(router, |it, _| it.map().format_version);
+                Ok(version.map_or(Projection::Snapshot, Projection::snapshot_in))
+            }
             Step::ReadWatched(_) => Ok(Projection::String),
             Step::Watch => Err(Edit::Watch),
-            Step::Swap(script, snapshot) => match script.run(snapshot) {
+            Step::Swap(script, start) => match script.run(start, *reads_time) {
                 (commands, replies, None) => {
                     return self.record_call(&open, key, &commands, Some(replies));
                 }
                 (commands, replies, Some(swap)) => {
                     *sent = Some((commands, replies));
+                    *timed = reads_time.then(|| self.timed_swap(key, start, &swap)).flatten();
                     Err(swap)
                 }
             },
@@ -150,6 +195,29 @@ impl World {
         self.commands().open.extend(ticket.map(|ticket| ((router, ticket), open)));
     }
 
+    fn timed_swap(&mut self, key: usize, start: &Start, swap: &Edit) -> Option<TimedSwap> {
+        let Edit::PlacedSwap(placed) = swap else { return None };
+        let (is_change, saves) = (placed.swap.is_some(), self.commands().timed_saves[key]);
+        let must_fail = start.received_at < if is_change { saves.any } else { saves.change };
+        Some(TimedSwap { sent_at: self.commands().tick(), is_change, must_fail })
+    }
+
+    /// Comes before [`Self::guarded_written`].
+    pub(super) fn check_time_order(&mut self, guarded: &Guarded, written: &Written) -> Checked {
+        let Some(swap) = guarded.timed.filter(|_| matches!(written, Written::Applied { .. }))
+        else {
+            return Ok(());
+        };
+        let saves = &mut self.commands().timed_saves[guarded.key];
+        saves.any = saves.any.max(swap.sent_at);
+        if swap.is_change {
+            saves.change = saves.change.max(swap.sent_at);
+        }
+        ensure(!swap.must_fail, Promise::Latest, || {
+            format!("a script on key {} was saved after one that it should precede", guarded.key)
+        })
+    }
+
     /// Many are deletes or short-lived, so that watched keys often come and go.
     fn draw_watched_write(&mut self) -> Command {
         let value = self.random.random_range(0..1_000_000).to_string();
@@ -162,8 +230,8 @@ impl World {
         let Asked::Guarded(Guarded { step, .. }) = &mut open.asked else { unreachable!() };
         *step = match (std::mem::replace(step, Step::Watch), found) {
             (_, Found::Unreachable) => return,
-            (Step::ReadSnapshot(script), Found::Projected(Value::Snapshot(snapshot))) => {
-                Step::Swap(script, Snapshot::clone(snapshot))
+            (Step::ReadSnapshot(script), Found::Projected(value)) => {
+                Step::Swap(script, Start::of(value, self.commands().tick()).expect("a snapshot"))
             }
             (Step::ReadWatched(version), Found::Projected(seen)) => {
                 Step::Execute(version, seen.clone())
@@ -175,13 +243,17 @@ impl World {
     }
 
     pub(super) fn guarded_written(&mut self, mut open: Open, written: &Written) {
-        let Asked::Guarded(Guarded { key, step, sent }) = &mut open.asked else { unreachable!() };
+        let Asked::Guarded(Guarded { key, step, sent, .. }) = &mut open.asked else {
+            unreachable!()
+        };
         let (key, values) =
             (*key, if let Written::Ran(values) = written { &values[..] } else { &[] });
         *step = match (std::mem::replace(step, Step::Watch), sent.take(), written, values) {
             (Step::Watch, _, _, &[Value::Version(version)]) => Step::ReadWatched(version),
-            (Step::Swap(script, _), _, _, [Value::Snapshot(newer)]) => {
-                Step::Swap(script, Snapshot::clone(newer))
+            (Step::Swap(script, _), _, _, [value])
+                if let Some(newer) = Start::of(value, self.commands().tick()) =>
+            {
+                Step::Swap(script, newer)
             }
             (_, _, Written::ConditionFailed, _) => {
                 return probe::hit("sim: a watched key had changed");

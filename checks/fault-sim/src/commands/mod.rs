@@ -24,7 +24,7 @@ use rand::rngs::SmallRng;
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
 use crate::world::{Event, MILLISECOND, Micros, World};
-use guarded::Guarded;
+use guarded::{Guarded, TimedSaves};
 use wall_clocks::WallClocks;
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
@@ -42,6 +42,7 @@ pub(crate) struct Commands {
     has_scripts: bool,
     /// Scripts and watched transactions that are between two steps.
     waiting: Vec<Open>,
+    timed_saves: Vec<TimedSaves>,
     /// The next page of the scan, which any router may be asked for.
     scan: List,
     keys_unreachable: u64,
@@ -79,6 +80,7 @@ impl Commands {
             open: BTreeMap::new(),
             has_scripts,
             waiting: Vec::new(),
+            timed_saves: vec![TimedSaves::default(); keys.len()],
             scan: List { count: 2, ..List::default() },
             keys_unreachable: 0,
             instant: 0,
@@ -236,10 +238,17 @@ impl World {
         Ok(())
     }
 
-    pub fn commands_written(&mut self, router: usize, ticket: Ticket, results: &[Written]) {
+    pub fn commands_written(
+        &mut self,
+        router: usize,
+        ticket: Ticket,
+        results: &[Written],
+    ) -> Checked {
         let open = self.close(router, ticket);
-        if matches!(open.asked, Asked::Guarded(_)) {
-            return self.guarded_written(open, &results[0]);
+        if let Asked::Guarded(guarded) = &open.asked {
+            self.check_time_order(guarded, &results[0])?;
+            self.guarded_written(open, &results[0]);
+            return Ok(());
         }
         let Asked::Write(writes) = &open.asked else { unreachable!("a write ended") };
         assert_eq!(writes.len(), results.len(), "each change has a result");
@@ -254,6 +263,7 @@ impl World {
                 self.schedule_within(50, Event::FollowUpRead(*key));
             }
         }
+        Ok(())
     }
 
     pub fn listed(&mut self, router: usize, ticket: Ticket, page: Option<Page>) -> Checked {

@@ -28,6 +28,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
 
 use crate::context::Context;
 use crate::fences::Fences;
+use crate::overtaking::Overtaking;
 use crate::screening::Screening;
 use crate::state::Applied;
 use backpressure::Backpressure;
@@ -49,6 +50,7 @@ pub(crate) struct Leader {
     pub term: u64,
     pub fences: Fences,
     pub screening: Screening,
+    pub overtaking: Overtaking,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
     /// The most items that one turn of spending may start for each purpose.
@@ -76,6 +78,7 @@ impl Leader {
             term,
             fences: Fences::default(),
             screening: Screening::default(),
+            overtaking: Overtaking::new(context.state.id, context.replica.last_index()),
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),
             turn_items_max: 0,

@@ -5,6 +5,7 @@ use huddle_item::{self as item, Question, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
+use huddle_wire::guard::Place;
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
@@ -87,6 +88,8 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
 /// A cell's state, as far as reads need it.
 pub(super) struct Holdings<'a> {
     pub id: CellId,
+    /// The last entry that the table shows.
+    pub applied: u64,
     /// Whether this replica's clock is the one that keys expire by.
     pub leads: bool,
     pub table: &'a dyn store::Lookup,
@@ -97,7 +100,7 @@ pub(super) struct Holdings<'a> {
 
 /// `is_pending` says whether another replica may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, leads, table, slots, staged }: Holdings,
+    Holdings { id, applied, leads, table, slots, staged }: Holdings,
     is_pending: impl Fn(KeyHash) -> bool,
     read: &Read,
     time: ReadTime,
@@ -151,7 +154,17 @@ pub(super) fn look_up(
         }
         answer
     });
-    ReadResults { answers: answers.collect(), served, due }
+    let mut answers: Vec<_> = answers.collect();
+    place_snapshots(read, &mut answers, Place { cell: id, index: applied });
+    ReadResults { answers, served, due }
+}
+
+fn place_snapshots(read: &Read, answers: &mut [Answer], here: Place) {
+    for (asked, answer) in read.projections.iter().zip(answers) {
+        let Answer::Projected(values) = answer else { continue };
+        let placed = asked.iter().zip(values).filter(|it| *it.0 == Projection::PlacedSnapshot);
+        placed.for_each(|(_, value)| value.place(here));
+    }
 }
 
 fn is_served(answer: &Answer) -> bool {

@@ -179,8 +179,9 @@ impl Reading<'_> {
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
         let staged = &|id, key: &[u8]| state.staged(id, key);
-        let (id, leads) = (state.id, replica.leads());
-        let holdings = Holdings { id, leads, table: replica.table(), slots: &state.slots, staged };
+        let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
+        let holdings =
+            Holdings { id, applied, leads, table: replica.table(), slots: &state.slots, staged };
         answers::look_up(holdings, is_pending, read, time)
     }
 

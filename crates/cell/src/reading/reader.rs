@@ -40,6 +40,7 @@ const READS_PER_ADVICE: u64 = 4;
 pub struct Reader {
     cell: CellId,
     authority: ReadAuthority,
+    applied: u64,
     table: FrozenTable,
     slots: Slots,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
@@ -81,6 +82,7 @@ impl Cell {
         Reader {
             cell: state.id,
             authority: ReadAuthority::of(replica),
+            applied: replica.applied(),
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
@@ -151,9 +153,15 @@ impl Reader {
             needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
             None
         };
-        let leads = self.authority.leads;
-        let holdings =
-            Holdings { id: self.cell, leads, table: &*self.table, slots: &self.slots, staged };
+        let (applied, leads) = (self.applied, self.authority.leads);
+        let holdings = Holdings {
+            id: self.cell,
+            applied,
+            leads,
+            table: &*self.table,
+            slots: &self.slots,
+            staged,
+        };
         let ReadResults { mut answers, served, due } =
             answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
         if needs_staged.get() || leads && !due.is_empty() {

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use huddle_item::{Draft, Stored, is_watched_placeholder, placeholder, watched_placeholder};
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
-use huddle_wire::guard::{Snapshot, Swap, Version};
+use huddle_wire::guard::{Basis, Place, PlacedSwap, Snapshot, Swap, Version};
 use huddle_wire::item::{Expiry, ItemError, Operation, Value};
 use huddle_wire::limits::{REPLY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::planted::{self, Bug};
@@ -88,6 +88,10 @@ impl Applier<'_> {
             Edit::Watched(watched, _) if !is_unchanged(*watched, version.map(versioned)) => {
                 return Outcome::ConditionFailed;
             }
+            Edit::PlacedSwap(placed) => {
+                let here = Place { cell: self.state.id, index: self.index };
+                (placed_swap(placed, stored, wall_time, here), self.index)
+            }
             edit => (evaluate(edit, stored, wall_time), self.index),
         };
         self.state.work_bytes += effect.work_bytes;
@@ -137,7 +141,7 @@ pub(crate) fn reads_value(edit: &Edit) -> bool {
     let is_blind = |condition: &Condition| !matches!(condition, Condition::Equals(_));
     match edit {
         Edit::Replace { condition, .. } => !is_blind(condition),
-        Edit::Swap(_) => true,
+        Edit::Swap(_) | Edit::PlacedSwap(_) => true,
         _ => !edit.operations().iter().all(|operation| match operation {
             Operation::Set { condition, expiry, get, .. } => {
                 is_blind(condition) && *expiry != Expiry::Keep && !get
@@ -163,18 +167,44 @@ fn is_unchanged(watched: Version, now: Option<Version>) -> bool {
     now == Some(watched)
 }
 
+/// The leader has judged its place already.
+fn placed_swap(
+    placed: &PlacedSwap,
+    stored: Option<&[u8]>,
+    wall_time: UnixMillis,
+    here: Place,
+) -> Effect {
+    let mut effect = match (placed.basis, &placed.swap) {
+        (Basis::Overtaken, _) => failed_swap(stored, wall_time),
+        (_, Some(changes)) => swap(changes, stored, wall_time),
+        (_, None) => {
+            let outcome = Outcome::Applied { existed: stored.is_some() };
+            Effect { outcome, new_value: None, work_bytes: stored.map_or(0, <[u8]>::len) }
+        }
+    };
+    if let Outcome::Ran(values) = &mut effect.outcome {
+        values.iter_mut().for_each(|value| value.place(here));
+    }
+    effect
+}
+
+/// It yields what the next try starts from.
+fn failed_swap(stored: Option<&[u8]>, wall_time: UnixMillis) -> Effect {
+    let snapshot = Snapshot { stored: stored.map(Bytes::copy_from_slice), wall_time };
+    let outcome = Outcome::Ran(vec![Value::Snapshot(snapshot.into())]);
+    Effect { outcome, new_value: None, work_bytes: stored.map_or(0, <[u8]>::len) }
+}
+
 fn swap(swap: &Swap, stored: Option<&[u8]>, wall_time: UnixMillis) -> Effect {
     let work_bytes = stored.map_or(0, <[u8]>::len);
-    let unchanged =
-        |value| Effect { outcome: Outcome::Ran(vec![value]), new_value: None, work_bytes };
     if swap.expected.as_deref() != stored && !planted::is_on(Bug::SwapChangedItem) {
         probe::hit("cell: a swap found its item changed");
-        let snapshot = Snapshot { stored: stored.map(Bytes::copy_from_slice), wall_time };
-        return unchanged(Value::Snapshot(snapshot.into()));
+        return failed_swap(stored, wall_time);
     }
     let replacement = swap.replacement.as_deref().map(Stored::parse);
     if replacement.is_some_and(|it| it.payload.len() > VALUE_BYTES_MAX) {
-        return unchanged(Value::Error(ItemError::ItemTooLarge));
+        let outcome = Outcome::Ran(vec![Value::Error(ItemError::ItemTooLarge)]);
+        return Effect { outcome, new_value: None, work_bytes };
     }
     let later = swap.lifetime_millis.map(|millis| wall_time.plus(millis));
     let encode =
@@ -197,7 +227,7 @@ fn evaluate(edit: &Edit, bytes: Option<&[u8]>, wall_time: UnixMillis) -> Effect 
             work_bytes: read_bytes,
         },
         Edit::Swap(edit) => swap(edit, bytes, wall_time),
-        Edit::Watch => unreachable!("it needs the item's version"),
+        Edit::Watch | Edit::PlacedSwap(_) => unreachable!("it needs its place in the log"),
         Edit::Run(operations) | Edit::Transaction(operations) | Edit::Watched(_, operations) => {
             let mut results: Vec<_> = operations.iter().map(|it| draft.run(it)).collect();
             let is_transaction = !matches!(edit, Edit::Run(_));

@@ -185,7 +185,6 @@ impl<'a> Calls<'a> {
 
     /// `TIME` by the clock that the item's expiry goes by.
     fn time(&self, item: &Item) -> Reply {
-        self.notes.borrow_mut().has_read_time = true;
         let UnixMillis(millis) =
             self.draft.borrow_mut().as_mut().expect("it has an item").show_time();
         let parts = [millis / 1000, millis % 1000 * 1000 + i64::from(item.micros)];

@@ -4,7 +4,8 @@
 //! the batch is neither saved nor answered until the millisecond is over on its leader's clock.
 //!
 //! Invariant: while one clock serves a key, a script sees a later time than one whose write it sees, or that
-//! ended before it began, through whichever gateway. Scripts on different keys seldom share a time.
+//! ended before it began, through whichever gateway. The cell sees to it that their writes are in that order.
+//! Scripts on different keys seldom share a time.
 
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 
 use bytes::{Buf, Bytes};
-use huddle_item::Scratch;
+use huddle_item::{Draft, Scratch, TimeUse};
 use mlua::chunk::ChunkMode;
 use mlua::{Error, Function, Lua, LuaOptions, MultiValue, StdLib, Table, Value};
 use typed_arena::Arena;
@@ -77,6 +77,7 @@ fn try_run(script: &Script, item: Option<&Item>, notes: &RefCell<Notes>) -> Resu
         _ => true,
     };
     let draft = calls.finish(has_failed)?;
+    notes.borrow_mut().time_use = draft.as_ref().map_or(TimeUse::None, Draft::time_use);
     let mut outbox = Outbox::default();
     outbox.protocol = script.protocol;
     match result.map_err(stopped)? {

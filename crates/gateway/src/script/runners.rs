@@ -15,7 +15,7 @@ use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use huddle_item::Scratch;
+use huddle_item::{Scratch, TimeUse};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -81,7 +81,8 @@ pub struct Ran {
 /// What a script asked for on its way, however it ended.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Notes {
-    pub has_read_time: bool,
+    /// Only of a script that has replied.
+    pub time_use: TimeUse,
     /// What Huddle lacks or refuses, by the names that are counted.
     pub lacks: BTreeSet<String>,
 }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use huddle_item::{Scratch, Stored};
 use huddle_wire::UnixMillis;
-use huddle_wire::data::Edit;
 use huddle_wire::guard::Snapshot;
 
 use super::lua;
@@ -56,7 +55,7 @@ fn a_time_to_live_runs_from_the_swap_and_a_time_of_day_stays() {
         else {
             panic!()
         };
-        let Some(Edit::Swap(swap)) = changed.unwrap().into_swap(&ABSENT) else { panic!() };
+        let swap = changed.unwrap().into_swap(&ABSENT).unwrap();
         swap.lifetime_millis
     };
     assert_eq!([lifetime("'PX', 70"), lifetime("'PXAT', 6000000")], [Some(70), None]);
@@ -161,7 +160,7 @@ fn lifetime_after(text: &str) -> Option<i64> {
     let stored = Some(Stored { expires_at, ..Stored::string(b"1") }.encode().into());
     let snapshot = Snapshot { stored, ..ABSENT };
     let Ending::Replied { changed, .. } = run_on(text, &snapshot) else { panic!() };
-    let Some(Edit::Swap(swap)) = changed.unwrap().into_swap(&snapshot) else { panic!() };
+    let swap = changed.unwrap().into_swap(&snapshot).unwrap();
     swap.lifetime_millis
 }
 
@@ -189,7 +188,7 @@ fn a_short_life_of_a_new_key_runs_from_the_swap_even_after_time_was_read() {
     let lifetime = |millis: i64| {
         let text = format!("redis.call('SET', 'k', redis.call('TIME')[1], 'NX', 'PX', {millis})");
         let Ending::Replied { changed, .. } = run(&text) else { panic!() };
-        let Some(Edit::Swap(swap)) = changed.unwrap().into_swap(&ABSENT) else { panic!() };
+        let swap = changed.unwrap().into_swap(&ABSENT).unwrap();
         swap.lifetime_millis
     };
     assert_eq!([100, 3000, 3_600_000].map(lifetime), [Some(100), Some(3000), None]);

@@ -4,7 +4,8 @@
 //! can make them start again. The cell then holds those back, so the second try succeeds. Scripts that
 //! have queued up form a *batch*: they run one after the other on one snapshot, and share one swap.
 //!
-//! Invariants: a batch is fixed before its snapshot is read, so one that changes nothing needs no write.
+//! Invariants: a batch is fixed before its snapshot is read, so one that changes nothing needs no write,
+//! unless it has read the time: no script that saw an earlier time may then write after it.
 //! Nobody is answered until the swap is saved. A swap is sent again only with a newer snapshot, which
 //! its cell gives only when it has changed nothing. Every script is answered by its own deadline,
 //! unless a script is running just then.
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_client::{Edit, Value, Written};
-use huddle_item::Scratch;
+use huddle_item::{Scratch, TimeUse};
 use huddle_wire::guard::Snapshot;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -137,18 +138,21 @@ impl Drain {
         let read = timeout_at(deadline, self.key.snapshot(&self.worker, patience));
         let unread = |job| self.fail(job, &Trouble(Failure::Unavailable, None));
         let read = answering_the_late(read, &mut batch, |job| job.deadline, unread).await;
-        let mut snapshot = match read.unwrap_or(Err(Trouble(Failure::Unavailable, None))) {
-            Ok(snapshot) => snapshot,
-            Err(trouble) => return self.fail_unread(batch, &trouble),
-        };
+        let (mut snapshot, mut place) =
+            match read.unwrap_or(Err(Trouble(Failure::Unavailable, None))) {
+                Ok(snapshot) => snapshot,
+                Err(trouble) => return self.fail_unread(batch, &trouble),
+            };
         let mut has_failed = false;
         loop {
             let room = &self.worker.gateway.scripts.room;
             if !snapshot.stored.as_mut().is_none_or(|item| room.admit(item)) {
                 return self.fail_unread(batch, &Trouble::unavailable(NO_ROOM));
             }
-            let (mut tentative, scratch) = self.run_all(batch, &snapshot).await;
-            let Some(swap) = scratch.into_swap(&snapshot) else {
+            let (mut tentative, scratch, time_use) = self.run_all(batch, &snapshot).await;
+            let last = tentative.iter().map(|it| it.job.deadline).max();
+            let Some((swap, deadline)) = scratch.into_edit(&snapshot, place, time_use).zip(last)
+            else {
                 tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
                 if has_failed {
                     // The cell is holding other writes back for the next try, and can stop.
@@ -156,8 +160,6 @@ impl Drain {
                 }
                 return;
             };
-            let last = tentative.iter().map(|it| it.job.deadline).max();
-            let deadline = last.expect("some script has written");
             let write = self.key.write(&self.worker, swap, Patience { deadline, ..patience });
             let mut unfinished = Vec::new();
             let unsaved = |late: Tentative| {
@@ -167,12 +169,14 @@ impl Drain {
             let written =
                 answering_the_late(write, &mut tentative, |it| it.job.deadline, unsaved).await;
             drop(unfinished);
-            snapshot = match &written {
+            (snapshot, place) = match &written {
                 Ok(Written::Applied { .. }) => {
                     return tentative.into_iter().for_each(|it| it.job.end(Ok(it.reply)));
                 }
-                Ok(Written::Ran(values)) if let [Value::Snapshot(newer)] = &values[..] => {
-                    Snapshot::clone(newer)
+                Ok(Written::Ran(values))
+                    if let Some(newer) = values.last().and_then(Value::to_snapshot) =>
+                {
+                    newer
                 }
                 Ok(_) => return self.fail_unsaved(tentative, &Trouble(Failure::Unknown, None)),
                 Err(trouble) => return self.fail_unsaved(tentative, trouble),
@@ -184,9 +188,13 @@ impl Drain {
     }
 
     /// A script that is late, or that passes a limit, is answered here and leaves no trace.
-    async fn run_all(&self, batch: Vec<Job>, snapshot: &Snapshot) -> (Vec<Tentative>, Scratch) {
+    async fn run_all(
+        &self,
+        batch: Vec<Job>,
+        snapshot: &Snapshot,
+    ) -> (Vec<Tentative>, Scratch, TimeUse) {
         let (mut tentative, mut scratch) = (Vec::new(), Scratch::of(snapshot));
-        let (read_at, mut has_read_time) = (Instant::now(), false);
+        let (read_at, mut time_use) = (Instant::now(), TimeUse::None);
         let mut micros = self.worker.gateway.scripts.clock.take_micros(batch.len());
         let (mut jobs, mut reply_bytes) = (batch.into_iter(), 0);
         let span = self.worker.gateway.deadline();
@@ -205,7 +213,7 @@ impl Drain {
             let item = Item { key: self.key.name.clone(), scratch: scratch.clone(), micros };
             let Ran { ending, notes } =
                 run(&self.worker, &job.script, Some(item), job.deadline).await;
-            has_read_time |= notes.has_read_time;
+            time_use = time_use.max(notes.time_use);
             match ending {
                 Ending::Replied { reply, changed } => {
                     reply_bytes += reply.len();
@@ -220,10 +228,10 @@ impl Drain {
             }
         }
         self.put_back(jobs);
-        if has_read_time {
+        if time_use == TimeUse::Clock {
             clock::outlast_millisecond(read_at).await;
         }
-        (tentative, scratch)
+        (tentative, scratch, time_use)
     }
 
     /// The scripts behind the batch whose time has gone meanwhile fail with it, or a long queue would
