@@ -9,19 +9,21 @@ With a lock whose token is its `TIME`, 146 of 871 holders got an earlier one tha
 expired, or a lock that was taken and freed, left the bytes as they were. As a sibling, a script that only read `TIME` and its key could miss a write that had an earlier `TIME`.
 
 **Fix.** A snapshot has a *place*: its cell, and the last entry applied. A batch that has used the time sends that back. It has used it by `TIME`, by reading an expiry,
-by giving an absolute one, or by `GT` or `LT`. The leader knows which entries dealt with which keys (`crates/cell/src/overtaking.rs`), and fails the swap if one came
-after the place. So does another cell, or a later leader. The verdict is in the entry, so replicas keep nothing. The next try has its turn, as before.
-A batch that reads `TIME` and changes nothing is logged too. It fails if a write came between, and fails the writers that began before it.
+by giving an absolute one, or by `GT` or `LT`. The swap fails if the item's version is after the place. An absent key has none, so the leader notes which entries dealt with
+which keys (`crates/cell/src/overtaking.rs`). Its verdict is in the entry, so replicas keep nothing. Another cell, or a later leader, fails the swap too. The next try has its turn, as before.
+A batch that reads `TIME` and changes nothing is logged as well. It fails if a write came between, and fails the writers that began before it.
+So that such readers starve no slow writer, its turn holds them back for up to a second.
 
-**Test.** `crates/node/tests/cluster/scripts.rs`, where `so_does_one_on_a_gateway_of_0_4` is expected to fail; `each_holder_of_a_lock_sees_a_later_time`, in
+**Test.** `crates/node/tests/cluster/scripts.rs`, where `so_does_one_on_a_gateway_of_0_4` is expected to fail; the tests in `crates/cell/src/turns.rs`; `each_holder_of_a_lock_sees_a_later_time`, in
 `huddle/tests/cluster/script_times.rs`; and the simulation's `--workload scripts`, which catches `--plant SwapOvertakenItem`.
 
 **Cost.** Version 7 has a new question, answer and write. A leader keeps 256 KiB, and hashes each written key once more.
 A script that reads `TIME` and changes nothing waits for the log, and takes a turn as one that writes does. So one of over 50 ms can starve on a busy key.
-For a script that uses the time, a key is also busy with writes that change nothing, such as a refused `SET NX`. If the script writes, it is also busy with scripts that read `TIME`.
+For a script that uses the time, an absent key is also busy with writes that change nothing, such as `DEL`.
 Keys share the leader's notes, so on a busy cell such a script may run once more for another key's write, but not twice. So it does after a move or an election.
 
-**Options that lost.** An item's version, as for `WATCH`: an absent key needs a placeholder first, which doubles the writes of every lock, and a script that only reads would end watches.
+**Options that lost.** A version alone, as for `WATCH`: an absent key needs a placeholder first, which doubles the writes of every lock, and a script that only reads would end watches.
+The leader's notes alone: clients that wait for a lock with `SET NX` would starve its holder's script.
 Refusing an item that is due already: it misses a lock that is freed, and a script that is slower than its lease would never end.
 
 **What is left.** A swap of 0.4 says neither when it read nor whether it used the time. A leader could fail every first try of such a gateway, and judge the second by that entry.

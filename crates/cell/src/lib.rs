@@ -68,7 +68,7 @@
 //! `pending`: a follower makes their readers wait. Before it enters the log, it waits for any script's
 //! turn on those keys (`turns`), and until routers and mirrors have given up their `copies` of them.
 //! It also waits while the log holds as much work as can be applied in a moment (`backlog`).
-//! A script that has used the time fails there if its key has been dealt with since it read (`overtaking`).
+//! A script that has used the time fails if its key has been dealt with since it read (`overtaking`).
 //! During an upgrade from 0.3, a transaction that might have to be undone is kept out of it (`screening`).
 //!
 //! # Using it

@@ -1,9 +1,9 @@
 //! Whether a script's snapshot has been overtaken, which the item's bytes can't show.
 //!
 //! A script that has used the time would not do the same again later. Its key may have changed and
-//! changed back, or come and expired, or been shown to a script at a later time. An absent key has no
-//! record to say so. So the leader remembers which entries of its own log dealt with which keys, and
-//! puts its verdict in the swap's entry.
+//! changed back, or come and expired, or been shown to a script at a later time. An item's version
+//! shows a change, but nothing in the table shows the rest. So the leader remembers which entries of its
+//! own log dealt with which keys, and puts its verdict in the swap's entry.
 //!
 //! Invariant: what it doesn't know counts as overtaken. That costs a script one more try.
 
@@ -81,12 +81,14 @@ impl Overtaking {
     /// Fails a swap that has been overtaken. It is to be the log's next entry.
     pub fn judge(&mut self, write: &mut Write) {
         let Edit::PlacedSwap(placed) = &mut write.edit else { return };
-        let Basis::Place(Place { cell, index }) = placed.basis else { return };
+        let Basis::Time { place: Place { cell, index }, existed } = placed.basis else { return };
         let item = KeyHash::of(&write.key);
         let marks = self.followed.get(&item).copied().unwrap_or(self.buckets[bucket_of(item)]);
         // Scripts that change nothing can be in any order among themselves.
         let shown = if placed.swap.is_some() { marks.shown } else { 0 };
-        let is_overtaken = cell != self.cell || index < self.floor.max(marks.changed).max(shown);
+        // An item's version is judged when the swap is applied, and ignores writes that did nothing.
+        let changed = if existed { 0 } else { marks.changed };
+        let is_overtaken = cell != self.cell || index < self.floor.max(changed).max(shown);
         if is_overtaken && !planted::is_on(Bug::SwapOvertakenItem) {
             probe::hit("cell: a script's snapshot had been overtaken");
             (placed.basis, placed.swap) = (Basis::Overtaken, None);

@@ -3,12 +3,14 @@
 //! A script's swap fails if the item has changed since it was read. On an item that is written
 //! without pause it would always fail. So a swap begins a *turn*: until it is applied, other writes
 //! to the item wait here. If it fails, its reply has the item as it now is, and the turn lasts until
-//! its router's next try.
+//! its router's next try. A script that reads the time and changes nothing fails such a try too, but
+//! isn't a write. So a turn that has run out *lingers*, and holds only those back, until a write comes.
 //!
 //! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
 //! waits at most [`WAIT_MAX`]. Nothing here has been proposed, so a write that waits can still be refused.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 use std::time::Duration;
 
 use huddle_wire::data::{Edit, Outcome, Refusal, Write};
@@ -42,6 +44,9 @@ pub(crate) struct Turns {
 struct Turn {
     holder: Requester,
     until: Time,
+    /// Whether its holder changes the item, and may still begin to linger.
+    may_linger: bool,
+    is_lingering: bool,
     /// Oldest first.
     waiting: VecDeque<Admitted>,
 }
@@ -67,6 +72,10 @@ impl Admitted {
 
     fn is_swap(&self) -> bool {
         matches!(self.writes[..], [Write { edit: Edit::Swap(_) | Edit::PlacedSwap(_), .. }])
+    }
+
+    fn only_shows_time(&self) -> bool {
+        matches!(&self.writes[..], [Write { edit: Edit::PlacedSwap(it), .. }] if it.swap.is_none())
     }
 
     /// A script that has nothing to write on its second try sends an empty run instead.
@@ -105,6 +114,7 @@ impl Turns {
         let item = self.by_request.get(&(requester.connection, requester.id));
         if let Some(turn) = item.and_then(|item| self.by_item.get_mut(item)) {
             let has_failed = matches!(outcomes, [Outcome::Ran(_)]);
+            turn.may_linger &= has_failed;
             turn.until = turn.until.min(if has_failed { now + RETRY_WAIT } else { now });
             self.due = self.due.min(turn.until);
         }
@@ -128,6 +138,9 @@ impl Turns {
         if request.ends(turn) {
             probe::hit("cell: a script used its turn");
             released.extend(self.end(item));
+        } else if turn.is_lingering && !request.only_shows_time() {
+            released.extend(self.end(item));
+            return self.enter(now, request, released);
         } else if now < request.waits_until && self.waiting_bytes < WAITING_BYTES_MAX {
             turn.until = turn.until.min(request.waits_until);
             self.due = self.due.min(turn.until);
@@ -140,7 +153,9 @@ impl Turns {
 
     fn begin(&mut self, now: Time, swap: &Admitted) {
         let (holder, until) = (swap.requester, now + WAIT_MAX);
-        self.by_item.insert(swap.items[0], Turn { holder, until, waiting: VecDeque::new() });
+        let (may_linger, waiting) = (!swap.only_shows_time(), VecDeque::new());
+        let turn = Turn { holder, until, may_linger, is_lingering: false, waiting };
+        self.by_item.insert(swap.items[0], turn);
         self.by_request.insert((holder.connection, holder.id), swap.items[0]);
         self.due = self.due.min(until);
     }
@@ -159,6 +174,12 @@ impl Turns {
         if now < self.due {
             return Vec::new();
         }
+        for turn in self.by_item.values_mut().filter(|turn| turn.until <= now) {
+            if take(&mut turn.may_linger) && turn.waiting.iter().all(Admitted::only_shows_time) {
+                let first = turn.waiting.iter().map(|it| it.waits_until).min();
+                (turn.until, turn.is_lingering) = (first.unwrap_or(now + WAIT_MAX), true);
+            }
+        }
         let over = self.by_item.iter().filter(|(_, turn)| turn.until <= now).map(|(&item, _)| item);
         let released = Vec::from_iter(over).into_iter().flat_map(|it| self.end(it)).collect();
         self.due = self.by_item.values().map(|turn| turn.until).min().unwrap_or(Time::NEVER);
@@ -167,9 +188,58 @@ impl Turns {
 
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(&mut self, context: &mut Context) {
-        let turns = std::mem::take(self).by_item.into_values();
+        let turns = take(self).by_item.into_values();
         for request in turns.flat_map(|turn| turn.waiting) {
             context.refuse(request.requester, Refusal::NotLeader);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::guard::{Basis, PlacedSwap, Swap};
+
+    use super::*;
+
+    fn requester(connection: u64) -> Requester {
+        Requester { connection: ConnectionId(connection), id: RequestId(1), writer: None }
+    }
+
+    /// Whether it goes on at once, and how many it releases.
+    fn enter(turns: &mut Turns, now: Time, connection: u64, edit: Edit) -> (bool, usize) {
+        let writes = vec![Write { key: "k".into(), proof: None, edit }];
+        let request = Admitted::new(now, requester(connection), writes, vec![KeyHash::of(b"k")]);
+        let mut released = VecDeque::new();
+        (turns.enter(now, request, &mut released).is_some(), released.len())
+    }
+
+    fn script(changes: bool) -> Edit {
+        let swap = Swap { expected: None, replacement: None, lifetime_millis: None };
+        Edit::PlacedSwap(PlacedSwap { swap: changes.then_some(swap), basis: Basis::Bytes }.into())
+    }
+
+    /// A slow script's turn has run out, and one that only reads the time waits for it.
+    fn lingering() -> (Turns, Time) {
+        let (mut turns, start) = (Turns::default(), Time::default());
+        assert_eq!(enter(&mut turns, start, 1, script(true)), (true, 0));
+        turns.handle_outcomes(start, requester(1), &[Outcome::Ran(Vec::new())]);
+        assert_eq!(enter(&mut turns, start, 2, script(false)), (false, 0));
+        let later = start + 4 * RETRY_WAIT;
+        assert!(turns.end_overdue(later).is_empty());
+        (turns, later)
+    }
+
+    #[test]
+    fn scripts_that_only_read_the_time_wait_for_a_slow_one_that_writes() {
+        let (mut turns, now) = lingering();
+        assert_eq!(enter(&mut turns, now, 3, script(false)), (false, 0));
+        assert_eq!(enter(&mut turns, now, 1, script(true)), (true, 2));
+    }
+
+    #[test]
+    fn but_not_for_ever_and_no_write_does() {
+        assert_eq!(lingering().0.end_overdue(Time::default() + WAIT_MAX).len(), 1);
+        let (mut turns, now) = lingering();
+        assert_eq!(enter(&mut turns, now, 3, Edit::Watch), (true, 1));
     }
 }

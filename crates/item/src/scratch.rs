@@ -86,7 +86,10 @@ impl Scratch {
     ) -> Option<Edit> {
         let swap = self.into_swap(snapshot);
         let Some(place) = place else { return swap.map(|swap| Edit::Swap(swap.into())) };
-        let basis = if time_use == TimeUse::None { Basis::Bytes } else { Basis::Place(place) };
+        let basis = match time_use {
+            TimeUse::None => Basis::Bytes,
+            _ => Basis::Time { place, existed: snapshot.stored.is_some() },
+        };
         (swap.is_some() || time_use == TimeUse::Clock)
             .then(|| Edit::PlacedSwap(PlacedSwap { swap, basis }.into()))
     }

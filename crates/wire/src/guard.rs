@@ -59,7 +59,12 @@ pub enum Basis {
     /// The item's bytes alone.
     Bytes,
     /// Also the time of its snapshot, so nothing may have happened to the key since then.
-    Place(Place),
+    Time {
+        /// The snapshot's.
+        place: Place,
+        /// Whether the key existed there.
+        existed: bool,
+    },
     /// The leader puts this in the log instead, if something may have. The swap fails.
     Overtaken,
 }

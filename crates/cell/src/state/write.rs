@@ -90,7 +90,10 @@ impl Applier<'_> {
             }
             Edit::PlacedSwap(placed) => {
                 let here = Place { cell: self.state.id, index: self.index };
-                (placed_swap(placed, stored, wall_time, here), self.index)
+                (
+                    placed_swap(placed, stored, version.filter(|_| exists), wall_time, here),
+                    self.index,
+                )
             }
             edit => (evaluate(edit, stored, wall_time), self.index),
         };
@@ -167,15 +170,19 @@ fn is_unchanged(watched: Version, now: Option<Version>) -> bool {
     now == Some(watched)
 }
 
-/// The leader has judged its place already.
+/// `version` is the item's. The leader has judged all else that may have overtaken it.
 fn placed_swap(
     placed: &PlacedSwap,
     stored: Option<&[u8]>,
+    version: Option<u64>,
     wall_time: UnixMillis,
     here: Place,
 ) -> Effect {
     let mut effect = match (placed.basis, &placed.swap) {
         (Basis::Overtaken, _) => failed_swap(stored, wall_time),
+        (Basis::Time { place, existed: true }, _) if version.is_none_or(|it| it > place.index) => {
+            failed_swap(stored, wall_time)
+        }
         (_, Some(changes)) => swap(changes, stored, wall_time),
         (_, None) => {
             let outcome = Outcome::Applied { existed: stored.is_some() };

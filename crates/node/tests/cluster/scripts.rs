@@ -5,7 +5,7 @@ use std::time::Duration;
 use huddle_item::{Draft, Scratch};
 use huddle_router::{Change, Found, Output, Want, Written};
 use huddle_wire::CellId;
-use huddle_wire::data::Edit;
+use huddle_wire::data::{Condition, Edit};
 use huddle_wire::guard::{Place, Snapshot};
 use huddle_wire::item::{Deadline, Expiry, Operation, Projection, Value};
 
@@ -143,6 +143,17 @@ fn a_script_that_ignores_the_time_needs_only_the_same_bytes() {
     let start = read(&mut shop);
     take_and_free(&mut shop);
     assert_eq!(run(&mut shop, &start, take), None);
+}
+
+#[test]
+fn a_write_that_is_refused_does_not_fail_a_script_on_an_item() {
+    let mut shop = Shop::open(3, 3);
+    let edit = Edit::Replace { value: Some("1".into()), condition: Condition::Absent };
+    let try_lock = vec![Change { key: key(LOCK), edit }];
+    shop.try_change(try_lock.clone());
+    let start = read(&mut shop);
+    assert_eq!(shop.try_change(try_lock), [Written::ConditionFailed]);
+    assert_eq!(run(&mut shop, &start, take_with_time), None);
 }
 
 #[test]
