@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use redis::cmd;
 
@@ -68,6 +68,22 @@ fn each_holder_of_a_lock_sees_a_later_time() {
         }
     });
     assert_eq!(times.into_inner().unwrap().windows(2).find(|pair| pair[0] >= pair[1]), None);
+}
+
+#[test]
+fn a_script_may_choose_its_one_key_by_chance_or_by_the_time() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let mut redis = cluster.redis();
+    let by_chance = "return redis.call('INCR', 'shard:' .. math.random(1e6))";
+    (0..10).for_each(|_| cmd("EVAL").arg(by_chance).arg(0).exec(&mut redis).unwrap());
+    // Its first run begins before that time, and ends after it.
+    let by_time = "local now = redis.call('TIME') local key = 'late' \
+        if now[1] * 1000 + now[2] / 1000 < tonumber(ARGV[1]) then \
+        key = 'early' for _ = 1, 3e7 do end end return redis.call('INCR', key)";
+    let soon = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 30;
+    assert_eq!(cmd("EVAL").arg(by_time).arg(0).arg(soon).query(&mut redis), Ok(1));
 }
 
 #[test]

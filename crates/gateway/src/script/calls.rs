@@ -193,6 +193,11 @@ impl<'a> Calls<'a> {
 
     fn access(&self, access: &Access, outbox: &mut Outbox) -> Result<(), Refusal> {
         command::check_limits(access).map_err(|error| self.stop(error))?;
+        if self.ending.borrow().is_none()
+            && self.item.is_some_and(|item| access.keys().any(|key| item.key == key))
+        {
+            self.notes.borrow_mut().has_touched_key = true;
+        }
         if let Some(key) = access.keys().find(|&key| self.item.is_none_or(|it| it.key != key)) {
             self.ending.borrow_mut().get_or_insert(Ending::Wants(key.clone()));
             return Err(STOPPED.into());

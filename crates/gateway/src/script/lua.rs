@@ -151,7 +151,7 @@ fn prepare(
     }
     globals.set("redis", redis)?;
     globals.set("cjson", cjson::table(lua)?)?;
-    random::install(lua, &globals.get("math")?)?;
+    random::install(lua, &globals.get("math")?, script.seed)?;
     let digest = script.digest.clone();
     let describe = lua.create_function(move |lua, error| describe(lua, &error, &digest))?;
     let (message_of, as_raised) =

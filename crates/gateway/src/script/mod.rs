@@ -30,6 +30,7 @@ mod side_by_side;
 mod tests;
 mod turns;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -51,10 +52,12 @@ use clock::Clock;
 use room::Room;
 pub use runner::serve_scripts;
 use runners::{Ending, Ran, Runners, Script, Work};
-use turns::Turns;
+use turns::{Turns, Unrun};
 
 /// So many consecutive scripts of one pipeline run side by side. Guessed.
 const PIPELINED_SCRIPTS_MAX: usize = 32;
+/// How often a script may choose its key. Guessed: only one that changes at every turn needs more.
+const KEYS_TRIED_MAX: usize = 16;
 /// The most that a script's text may take. Guessed.
 const TEXT_BYTES_MAX: usize = 1 << 20;
 /// The most that its keys and arguments may take. Guessed: a few of the largest values.
@@ -185,7 +188,8 @@ pub async fn run_pipeline(chunk: &Chunk<'_>, queue: &Queue, outbox: &mut Outbox)
     scripts.len().max(1)
 }
 
-/// Runs it once without any item, to see which key it touches first.
+/// Runs it once without any item, to see which key it touches first. If that is named after the
+/// time, it may want another by its turn.
 async fn run_alone(
     chunk: &Chunk<'_>,
     database: Database,
@@ -194,14 +198,23 @@ async fn run_alone(
     deadline: Instant,
 ) -> Result<Bytes, Refusal> {
     let (worker, script) = (chunk.worker, call.script(chunk.worker, protocol)?);
-    match run(worker, &script, None, deadline).await.ending {
-        Ending::Replied { reply, .. } => Ok(reply),
-        Ending::Invalid(error) | Ending::Stopped(error) => Err(error),
-        Ending::Wants(name) if call.may_choose_key || call.keys.contains(&name) => {
-            Turns::join(chunk, Key { database, name }, script, deadline).await
+    let mut name = match run(worker, &script, None, deadline).await.ending {
+        Ending::Replied { reply, .. } => return Ok(reply),
+        Ending::Invalid(error) | Ending::Stopped(error) => return Err(error),
+        Ending::Wants(name) => name,
+    };
+    for _ in 0..KEYS_TRIED_MAX {
+        if !call.may_choose_key && !call.keys.contains(&name) {
+            return Err(refuse_key(worker, &script, &name));
         }
-        Ending::Wants(name) => Err(refuse_key(worker, &script, &name)),
+        name = match Turns::join(chunk, Key { database, name }, script.clone(), deadline).await {
+            Ok(reply) => return Ok(reply),
+            Err(Unrun::Refused(error)) => return Err(error),
+            Err(Unrun::Wants(other)) => other,
+        };
     }
+    count_lack(worker, &script, "eval|limit");
+    Err("ERR this script chose another key each time that it ran, and changed nothing".into())
 }
 
 async fn run(
@@ -295,8 +308,8 @@ impl Call {
             Source::Text(text) => lock(cache).add(text, Origin::Evaluated),
         };
         let (keys, arguments, may_write) = (keys.clone(), arguments.clone(), *may_write);
-        let counted = Mutex::default();
-        Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol, counted }))
+        let (seed, counted) = (RandomState::new().hash_one(0), Mutex::default());
+        Ok(Arc::new(Script { digest, text, keys, arguments, may_write, protocol, seed, counted }))
     }
 }
 

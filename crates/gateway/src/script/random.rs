@@ -1,8 +1,7 @@
 //! `math.random` and `math.randomseed` with Redis's generator, `lrand48`, so that a seed gives the same
-//! numbers here. Each run begins with a seed of its own.
+//! numbers here. Each call begins with a seed of its own.
 
 use std::cell::Cell;
-use std::hash::{BuildHasher, RandomState};
 use std::rc::Rc;
 
 use mlua::{Lua, Table, Value, Variadic};
@@ -16,8 +15,8 @@ const SEED_LOW_BITS: u64 = 0x330E;
 const STATE_MASK: u64 = (1 << 48) - 1;
 const OUTPUT_MAX: u64 = i32::MAX as u64;
 
-pub fn install(lua: &Lua, math: &Table) -> mlua::Result<()> {
-    let state = Rc::new(Cell::new(RandomState::new().hash_one(0)));
+pub fn install(lua: &Lua, math: &Table, seed: u64) -> mlua::Result<()> {
+    let state = Rc::new(Cell::new(seed));
     let seeded = state.clone();
     let seed = move |lua: &Lua, seed: Value| {
         let seed = integer(lua, &seed, 1, "randomseed")?.cast_unsigned();

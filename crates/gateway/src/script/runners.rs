@@ -50,6 +50,8 @@ pub struct Script {
     pub may_write: bool,
     /// The client's, in which the reply is encoded.
     pub protocol: Protocol,
+    /// Every run draws the same random numbers, or it might choose another key each time.
+    pub seed: u64,
     /// What it lacks, as far as that has been counted: it may run several times.
     #[serde(skip)]
     pub counted: Mutex<BTreeSet<String>>,
@@ -81,6 +83,7 @@ pub struct Ran {
 /// What a script asked for on its way, however it ended.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Notes {
+    pub has_touched_key: bool,
     /// Only of a script that has replied.
     pub time_use: TimeUse,
     /// What Huddle lacks or refuses, by the names that are counted.

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::Instant;
 
+use super::refuse_key;
 use super::runners::Script;
-use super::turns::Turns;
+use super::turns::{Turns, Unrun};
 use crate::chunk::Chunk;
 use crate::command::Refusal;
 use crate::one_key::Key;
@@ -28,7 +29,14 @@ pub async fn run(chunk: &Chunk<'_>, scripts: &[Prepared]) -> Vec<Result<Bytes, R
         let began = Instant::now();
         let join = |&position: &usize| {
             let (key, script) = scripts[position].clone();
-            script.map(|script| Turns::join(chunk, key, script, began + span))
+            let script = script?;
+            let ended = Turns::join(chunk, key, script.clone(), began + span);
+            Ok::<_, Refusal>(async move {
+                ended.await.map_err(|unrun| match unrun {
+                    Unrun::Refused(error) => error,
+                    Unrun::Wants(other) => refuse_key(chunk.worker, &script, &other),
+                })
+            })
         };
         let waiting: Vec<_> = round.iter().map(join).collect();
         for (&position, waiting) in round.iter().zip(waiting) {

@@ -23,6 +23,7 @@ fn run_on(text: &str, snapshot: &Snapshot) -> Ending {
         arguments: vec![Bytes::from_static(b"\xff")],
         may_write: true,
         protocol: Protocol::Resp2,
+        seed: 0,
         counted: Default::default(),
     };
     lua::run(&script, Some(&Item { key: "k".into(), scratch: Scratch::of(snapshot), micros: 0 }))

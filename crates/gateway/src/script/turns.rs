@@ -47,10 +47,18 @@ const LAST_START_DIVISOR: u32 = 10;
 #[derive(Default)]
 pub struct Turns(Mutex<HashMap<Key, VecDeque<Job>>>);
 
+/// Why a script has no reply.
+#[derive(Debug)]
+pub enum Unrun {
+    Refused(Refusal),
+    /// The first key that it touched was this other one.
+    Wants(Bytes),
+}
+
 struct Job {
     script: Arc<Script>,
     deadline: Instant,
-    answer: oneshot::Sender<Result<Bytes, Refusal>>,
+    answer: oneshot::Sender<Result<Bytes, Unrun>>,
     /// Whether it must have a batch to itself.
     is_alone: bool,
     /// Those of its connection.
@@ -79,7 +87,7 @@ impl Turns {
         key: Key,
         script: Arc<Script>,
         deadline: Instant,
-    ) -> impl Future<Output = Result<Bytes, Refusal>> + use<> {
+    ) -> impl Future<Output = Result<Bytes, Unrun>> + use<> {
         let (answer, answered) = oneshot::channel();
         let job = Job { script, deadline, answer, is_alone: false, setbacks: setbacks.clone() };
         match lock(&worker.gateway.scripts.turns.0).entry(key) {
@@ -90,7 +98,8 @@ impl Turns {
                 place.insert([job].into());
             }
         }
-        async { answered.await.unwrap_or_else(|_| Err("UNKNOWN (the gateway is stopping)".into())) }
+        let stopping = |_| Err(Unrun::Refused("UNKNOWN (the gateway is stopping)".into()));
+        async move { answered.await.unwrap_or_else(stopping) }
     }
 }
 
@@ -220,11 +229,14 @@ impl Drain {
                     tentative.push(Tentative { job, reply, has_written: changed.is_some() });
                     scratch = changed.unwrap_or(scratch);
                 }
+                Ending::Wants(other) if !notes.has_touched_key => job.end(Err(Unrun::Wants(other))),
                 Ending::Wants(other) => {
                     let refusal = refuse_key(&self.worker, &job.script, &other);
-                    job.end(Err(refusal));
+                    job.end(Err(Unrun::Refused(refusal)));
                 }
-                Ending::Invalid(error) | Ending::Stopped(error) => job.end(Err(error)),
+                Ending::Invalid(error) | Ending::Stopped(error) => {
+                    job.end(Err(Unrun::Refused(error)))
+                }
             }
         }
         self.put_back(jobs);
@@ -258,7 +270,7 @@ impl Drain {
 
     fn fail(&self, job: Job, trouble: &Trouble) {
         self.key.note_trouble(&job.setbacks, trouble);
-        job.end(Err(self.key.report(&self.worker, trouble)));
+        job.end(Err(Unrun::Refused(self.key.report(&self.worker, trouble))));
     }
 }
 
@@ -281,7 +293,7 @@ async fn answering_the_late<T, Waiting>(
 }
 
 impl Job {
-    fn end(self, reply: Result<Bytes, Refusal>) {
+    fn end(self, reply: Result<Bytes, Unrun>) {
         // Its connection may have closed.
         drop(self.answer.send(reply));
     }
@@ -315,9 +327,10 @@ mod tests {
             waited: Duration::ZERO,
         };
         let join = || {
-            let (digest, text, keys, arguments, counted) = Default::default();
+            let (digest, text, keys, arguments, seed, counted) = Default::default();
             let (may_write, protocol) = (true, Protocol::Resp2);
-            let script = Script { digest, text, keys, arguments, may_write, protocol, counted };
+            let script =
+                Script { digest, text, keys, arguments, may_write, protocol, seed, counted };
             let key = Key { database: Default::default(), name: "k".into() };
             let deadline = Instant::now() + worker.gateway.deadline();
             (Turns::join(&chunk, key, script.into(), deadline), deadline)
@@ -329,7 +342,7 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(2)).await;
             drop(join());
         }
-        assert!(second.await.unwrap_err().starts_with("UNAVAILABLE k"));
+        assert!(matches!(second.await, Err(Unrun::Refused(it)) if it.starts_with("UNAVAILABLE k")));
         assert!(deadline.elapsed() < Duration::from_millis(10), "{:?} late", deadline.elapsed());
     }
 }
