@@ -19,6 +19,7 @@ So that such readers starve no slow writer, its turn holds them back for up to a
 
 **Cost.** Version 7 has a new question, answer and write. A leader keeps 256 KiB, and hashes each written key once more.
 A script that reads `TIME` and changes nothing waits for the log, and takes a turn as one that writes does. So one of over 50 ms can starve on a busy key.
+Four clients of such scripts, on one key and four gateways, got 260 replies a second, and 1,170 before (one run each, on a busy machine; the first figure is of a test build).
 For a script that uses the time, an absent key is also busy with writes that change nothing, such as `DEL`.
 Keys share the leader's notes, so on a busy cell such a script may run once more for another key's write, but not twice. So it does after a move or an election.
 
