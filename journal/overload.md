@@ -30,7 +30,7 @@ pipeline or 1,500 waiting clients also make a long queue, and Redis answers thos
 | never refuse; only stop reading | the backlog moves into the clients, and is as long |
 | **refuse what its own sender has left far behind** | a few endless streams look like one bulk job, so they are only slowed |
 
-Only the last was built. A client that waits for replies never gets ahead, whatever the wait. A spell of shedding ends after 5 s by itself, because
+Only the last was built. A client that waits for replies never gets ahead, whatever the wait, unless [a slow link](bugs/154-slow-pipeline-is-shed.md) spreads its pipeline out. A spell of shedding ends after 5 s by itself, because
 users who share one connection and retry at once would otherwise keep it going. Writes are never shed: a refused write in the middle of a bulk load is worse than a
 slow one, and a writer that waits for each reply can't be told from one that doesn't. The figures show what that costs.
 

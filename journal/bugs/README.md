@@ -151,3 +151,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
 | [149](149-waiting-reads-take-gigabytes.md) | A burst of large reads beside a write takes gigabytes of a server's memory | fixed |
 | [150](150-repeated-write-off-does-not-warn.md) | A repeated `write-off` drops its warning, while the cut-off cell goes on serving | fixed |
+| [151](151-stopping-drops-replies.md) | A gateway that is stopped drops the replies of writes that it has applied | fixed |
+| [152](152-oversized-command-closes.md) | One oversized command makes a client repeat the writes before it | fixed |
+| [153](153-pipelined-replies-share-a-limit.md) | Pipelined commands on one hash share the limit on replies | fixed |
+| [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | fixed |

@@ -60,7 +60,7 @@ pub struct Worker {
     pub index: usize,
 }
 
-/// Keeps the process from exiting until a chunk has been answered.
+/// Counts a chunk as running, until it is dropped.
 pub struct Running<'a>(&'a AtomicUsize);
 
 impl Gateway {
@@ -109,7 +109,11 @@ impl Gateway {
 
     /// Whether every thread has reached the cluster, and the gateway isn't stopping.
     pub fn is_ready(&self) -> bool {
-        !self.is_stopping.load(SeqCst) && self.clients.iter().all(SetOnce::initialized)
+        !self.is_stopping() && self.clients.iter().all(SetOnce::initialized)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(SeqCst)
     }
 
     /// The sum of one count over all threads.
@@ -132,16 +136,16 @@ impl Gateway {
         whole / (self.chunks_running.load(Relaxed) / self.clients.len()).max(1)
     }
 
-    /// Permission to run a chunk, unless the gateway is stopping.
-    pub fn begin_chunk(&self) -> Option<Running<'_>> {
-        self.chunks_running.fetch_add(1, SeqCst);
-        Some(Running(&self.chunks_running)).filter(|_| !self.is_stopping.load(SeqCst))
+    pub fn begin_chunk(&self) -> Running<'_> {
+        self.chunks_running.fetch_add(1, Relaxed);
+        Running(&self.chunks_running)
     }
 
-    /// Begins no more chunks, and waits for those that have begun.
-    pub async fn finish_chunks(&self) {
+    /// Begins no more commands, and waits until each connection has answered those that have begun.
+    pub async fn finish_connections(&self) {
         self.is_stopping.store(true, SeqCst);
-        while self.chunks_running.load(SeqCst) > 0 {
+        self.connections.all().iter().for_each(|record| record.wake());
+        while !self.connections.is_empty() {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
@@ -149,7 +153,7 @@ impl Gateway {
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, SeqCst);
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 

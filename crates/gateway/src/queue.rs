@@ -24,6 +24,8 @@ pub struct Queue {
     steps: VecDeque<Entry>,
     /// Where, in all the connection's input, the command that is being parsed begins.
     position: u64,
+    /// And where that of the last answered step began.
+    answered_position: Option<u64>,
     held_bytes: usize,
     read_keys: usize,
     /// What they will take while they run.
@@ -74,9 +76,15 @@ impl Queue {
         self.steps.front().map_or(self.position, |entry| entry.position)
     }
 
+    /// Whether some steps of the oldest command have been answered. Only `EXEC` has several.
+    pub fn is_inside_command(&self) -> bool {
+        self.steps.front().is_some_and(|entry| Some(entry.position) == self.answered_position)
+    }
+
     /// Forgets the `count` oldest steps.
     pub fn remove(&mut self, count: usize) {
-        for Entry { step, held_bytes, work_bytes, .. } in self.steps.drain(..count) {
+        for Entry { step, position, held_bytes, work_bytes, .. } in self.steps.drain(..count) {
+            self.answered_position = Some(position);
             self.held_bytes -= held_bytes;
             self.read_keys -= step.read_keys();
             self.work_bytes -= work_bytes;

@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::connection::{LOGIN_TIMEOUT, Login};
+use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Record;
 use crate::session::Passwords;
@@ -97,7 +97,8 @@ async fn serve(
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
     }
-    if timeout(gateway.deadline() * 2, gateway.finish_chunks()).await.is_err() {
+    let patience = gateway.deadline() * 2 + LAST_REPLIES_TIMEOUT;
+    if timeout(patience, gateway.finish_connections()).await.is_err() {
         tracing::warn!("stopping with commands unanswered");
     }
     Ok(())

@@ -140,6 +140,26 @@ fn a_write_that_does_not_fit_fails_no_other_in_its_pipeline() {
 }
 
 #[test]
+fn pipelined_commands_on_one_hash_get_no_error_for_each_others_replies() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("HSET h n 0 -> :1 \n HGET h n -> $1 0");
+    redis::cmd("HSET").arg(("h", "big", "x".repeat(900_000))).exec(&mut cluster.redis()).unwrap();
+    // `DBSIZE` takes a while, so the rest have all come when they are planned.
+    let reads: String = (0..12).map(|number| format!("HMGET h big {number}\r\n")).collect();
+    talk.send(format!("DBSIZE\r\nSET other 1\r\n{reads}"));
+    assert_eq!([(); 2].map(|()| talk.reply()), [":1", "+OK"]);
+    for reply in [(); 12].map(|()| talk.reply()) {
+        assert!(reply.starts_with("*2 $900000") || reply.starts_with("-UNAVAILABLE h"), "{reply}");
+    }
+
+    let transaction = "MULTI\r\nHINCRBY h n 1\r\nHMGET h big big big\r\nEXEC\r\n";
+    talk.send(format!("DBSIZE\r\n{}", transaction.repeat(4)));
+    let replies = [(); 17].map(|()| talk.reply());
+    assert_eq!(replies.iter().filter(|it| it.matches("$900000").count() == 3).count(), 4);
+}
+
+#[test]
 fn a_key_that_a_command_repeats_has_one_outcome() {
     let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
     let large = "v".repeat(60_000);

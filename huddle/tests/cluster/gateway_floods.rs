@@ -341,3 +341,51 @@ fn the_items_that_scripts_read_and_make_stay_within_the_budget() {
     assert!(peak_bytes(&cluster) < 200 * MEBIBYTE, "{} MiB", peak_bytes(&cluster) / MEBIBYTE);
     talk.script(&format!("EVAL \"{script}\" 1 later -> :1"));
 }
+
+#[test]
+fn an_oversized_command_gets_an_error_and_its_connection_goes_on() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    let wide = |name: &str| {
+        format!("*140001\r\n${}\r\n{name}\r\n{}", name.len(), "$1\r\nn\r\n".repeat(140_000))
+    };
+    let too_wide = "-ERR a command may have at most 131073 arguments";
+    talk.send(format!("INCR n\r\n{}INCR n\r\n", wide("DEL")));
+    assert_eq!([(); 3].map(|()| talk.reply()), [":1", too_wide, ":2"]);
+
+    talk.script("MULTI -> +OK \n INCR n -> +QUEUED");
+    let piece = "DEL n\r\n".repeat(150_000);
+    talk.send(format!("*3\r\n$3\r\nSET\r\n$1\r\nn\r\n${}\r\n", 200 * piece.len()));
+    (0..200).for_each(|_| talk.send(&piece));
+    assert_eq!(talk.ask(""), "-ERR a command may take at most 33554432 bytes");
+    talk.script("EXEC -> -EXECABORT... \n GET n -> $1 2");
+    assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
+
+    // A transaction must not run without its watch.
+    talk.send(wide("WATCH") + "MULTI\r\nINCR n\r\nEXEC\r\n");
+    assert_eq!([(); 2].map(|()| talk.reply()), [too_wide, ""]);
+}
+
+#[test]
+fn pipelines_that_a_slow_link_brings_are_not_refused() {
+    let cluster = TestCluster::start(3);
+    let value = "x".repeat(50_000);
+    Talk::open(cluster.address()).script(&format!("SET page {value} -> +OK"));
+    let expected = format!("$50000 {value}");
+    let client = || {
+        let mut talk = Talk::open(cluster.address());
+        talk.send(format!("MGET{}\r\n", " page".repeat(350)));
+        // However slow the gateway is, nothing lags until it has filled the socket.
+        talk.0.get_ref().peek(&mut [0]).unwrap();
+        for _ in 0..100 {
+            std::thread::sleep(std::time::Duration::from_millis(30));
+            talk.send("GET page\r\n");
+        }
+        assert!(talk.reply().starts_with("*350 "));
+        (0..100).filter(|_| talk.reply() != expected).count()
+    };
+    let refused = std::thread::scope(|scope| {
+        [(); 5].map(|()| scope.spawn(client)).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(refused, [0; 5]);
+}

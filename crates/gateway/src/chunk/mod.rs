@@ -192,6 +192,7 @@ impl Chunk<'_> {
         let database = plan.database.unwrap_or_default();
         let parts = |phase: &Phase| phase.queries.len() + usize::from(!phase.runs.is_empty());
         let has_parts = plan.phases.iter().map(parts).sum::<usize>() > 1;
+        let has_several_reads = plan.has_several_reads();
         for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
             let mut spent = began.elapsed();
             if !results.phases.is_empty() {
@@ -202,6 +203,9 @@ impl Chunk<'_> {
             let read = async |query| {
                 let mut answers =
                     read::send(self, &reader, database, query, bytes_max, value_bytes).await;
+                if has_several_reads && answers.overflow.is_some() {
+                    answers.withhold_crowded_out();
+                }
                 if has_parts {
                     answers.unshare();
                 }

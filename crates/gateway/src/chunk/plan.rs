@@ -24,9 +24,11 @@ pub const KEYS_MAX: usize = 4096;
 const PHASES_MAX: usize = 16;
 /// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.
 const YIELDING_WRITES_MAX: usize = 32;
-/// The most such writes that are joined into one run. Derived: so that their results always fit.
-const YIELDING_WRITES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX / 2;
-/// What its floats and padding may count as. Derived: most of the allowance that those results leave.
+/// The most items' worth that joined runs may yield. Derived: so that their results always fit.
+const YIELDED_ITEMS_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / VALUE_BYTES_MAX / 2;
+/// What a list of all of an item's fields or members counts as. Derived: short ones count over twice their size.
+const YIELDED_ITEMS_PER_LIST: usize = 3;
+/// What their floats and padding may count as. Derived: most of the allowance that those results leave.
 const WORK_BYTES_PER_RUN_MAX: usize = RESULTS_BYTES_MAX / 8 * 3;
 
 /// One chunk.
@@ -78,7 +80,7 @@ pub struct Run {
 #[derive(Clone, Copy, Debug)]
 pub struct RunSize {
     bytes: usize,
-    yielding_writes: usize,
+    yielded_items: usize,
     work_bytes: usize,
 }
 
@@ -132,7 +134,11 @@ impl Plan {
 
     /// Whether it could be dropped after it was sent, and planned again with fewer reads.
     pub fn can_be_cut(&self) -> bool {
-        !self.has_writes && self.read_steps > 1
+        !self.has_writes && self.has_several_reads()
+    }
+
+    pub fn has_several_reads(&self) -> bool {
+        self.read_steps > 1
     }
 }
 
@@ -384,7 +390,7 @@ impl RunSize {
     fn of(operations: &[Operation]) -> Self {
         Self {
             bytes: operations.iter().map(Operation::size_bytes).sum(),
-            yielding_writes: operations.iter().filter(|it| yields_string(it)).count(),
+            yielded_items: operations.iter().map(yielded_items_max).sum(),
             work_bytes: operations.iter().map(work_bytes_max).sum(),
         }
     }
@@ -392,12 +398,12 @@ impl RunSize {
     /// The size of both together, if one write may be that large.
     pub fn joined(self, other: Self) -> Option<Self> {
         let bytes = self.bytes + other.bytes;
-        let yielding_writes = self.yielding_writes + other.yielding_writes;
+        let yielded_items = self.yielded_items + other.yielded_items;
         let work_bytes = self.work_bytes + other.work_bytes;
         let fits = bytes <= WRITE_BYTES_MAX
-            && yielding_writes <= YIELDING_WRITES_PER_RUN_MAX
+            && yielded_items <= YIELDED_ITEMS_PER_RUN_MAX
             && work_bytes <= WORK_BYTES_PER_RUN_MAX;
-        fits.then_some(Self { bytes, yielding_writes, work_bytes })
+        fits.then_some(Self { bytes, yielded_items, work_bytes })
     }
 }
 
@@ -418,6 +424,20 @@ impl Query {
                 asked.extend(more.iter().map(|key| (key.clone(), projection.clone())));
             }
         }
+    }
+}
+
+/// How many times the largest item its result may count as.
+fn yielded_items_max(operation: &Operation) -> usize {
+    use Projection::{
+        AllFields, AreMembers, FieldNames, FieldValues, Fields, Item, ItemBefore0_4, Members,
+    };
+    match operation {
+        // Each may name the same field.
+        Operation::Read(Fields(names) | AreMembers(names)) => names.len(),
+        Operation::Read(AllFields | FieldNames | FieldValues | Members | Item | ItemBefore0_4)
+        | Operation::PopMembers { count: 2.., .. } => YIELDED_ITEMS_PER_LIST,
+        other => usize::from(yields_string(other)),
     }
 }
 

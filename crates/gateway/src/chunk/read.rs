@@ -35,6 +35,16 @@ pub enum Overflow {
 }
 
 impl Answers {
+    /// A query's reads of one key share a limit. Those that passed it might fit alone, so they count as
+    /// unavailable, which a client may try again.
+    pub fn withhold_crowded_out(&mut self) {
+        for value in self.values.as_mut_slice() {
+            if value.take_if(|it| *it == Value::Error(ItemError::ResultsTooLarge)).is_some() {
+                self.error = Some(Error::TooLarge { fanout: self.servers.len() as u32 });
+            }
+        }
+    }
+
     /// For values that wait for another part of their chunk, which may take a deadline.
     pub fn unshare(&mut self) {
         self.values.as_mut_slice().iter_mut().flatten().for_each(Value::unshare);

@@ -6,6 +6,8 @@
 //! turn. But when several lag badly, the gateway is offered more than it can do, and their backlog
 //! would outlast the surge many times over. So their old reads are refused.
 //!
+//! A slow link spreads a pipeline's arrivals out. Then it is known by its client reading nothing.
+//!
 //! Invariants: a write is never refused here, and nothing is while few connections lag. This module
 //! does no I/O.
 
@@ -32,6 +34,11 @@ const ARRIVALS_MAX: usize = 256;
 /// of separate requests. Guessed: 10,000 queries a second on one connection are less.
 const BULK_BYTES: u64 = 1 << 20;
 const BULK_WITHIN: Duration = Duration::from_millis(50);
+/// A client that goes on sending for this long while it takes no reply has a pipeline too. Derived: the
+/// shortest lag that matters.
+const UNREAD_FOR: Duration = Duration::from_millis(100);
+/// This much of that may still be on its way when the client begins to read. Guessed: two sockets' buffers.
+const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
 
 /// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
@@ -46,6 +53,10 @@ pub struct Backlog {
     /// Since when the socket has not been emptied. What is left in it may be that old.
     held_back_since: Option<Time>,
     is_bulk: bool,
+    /// Since when the socket has taken none of the replies that wait.
+    unread_since: Option<Time>,
+    /// Until `received_bytes` reaches this, what comes may be the rest of a pipeline.
+    pipeline_bytes_max: u64,
     /// What [`Overload`] has said since the latest arrival.
     is_shedding: Option<bool>,
     /// Whether a read has been refused since the client last had every reply.
@@ -88,10 +99,26 @@ impl Backlog {
         self.held_back_since = is_held_back.then(|| self.held_back_since.unwrap_or(self.latest_at));
     }
 
+    /// The socket takes no more replies.
+    pub fn note_unread(&mut self, now: Time) {
+        let since = *self.unread_since.get_or_insert(now);
+        if !self.was_refused && self.latest_at >= since + UNREAD_FOR {
+            self.pipeline_bytes_max = self.received_bytes + IN_FLIGHT_BYTES_MAX;
+        }
+    }
+
+    /// It has taken some.
+    pub fn note_written(&mut self) {
+        self.unread_since = None;
+    }
+
     /// False if the next read will certainly not be refused.
     #[inline]
     pub fn may_refuse(&self) -> bool {
-        !self.is_bulk && self.is_shedding != Some(false) && Shedding::is_too_old(self.lag())
+        !self.is_bulk
+            && self.received_bytes >= self.pipeline_bytes_max
+            && self.is_shedding != Some(false)
+            && Shedding::is_too_old(self.lag())
     }
 
     /// Says whether to refuse a read, which `unparsed_bytes` follow, and counts that.
@@ -115,7 +142,7 @@ impl Backlog {
     pub fn note_caught_up(&mut self) {
         self.arrivals.clear();
         self.arrivals.shrink_to(4);
-        (self.received_bytes, self.held_back_since) = (0, None);
+        (self.received_bytes, self.pipeline_bytes_max, self.held_back_since) = (0, 0, None);
         (self.is_bulk, self.was_refused) = (false, false);
     }
 
@@ -197,6 +224,30 @@ mod tests {
     #[test]
     fn what_was_left_in_the_socket_is_as_old_as_the_read_that_left_it() {
         assert_eq!(refused(&[(0, 9, true), (850, 9, false), (900, 9, false)]), [true, true, false]);
+    }
+
+    /// Whether the first read of a slow sender is refused, while the gateway sheds. Its socket is full
+    /// each 50 ms for a second, and then `later_bytes` come.
+    fn is_refused_behind_replies(reads_replies: bool, later_bytes: usize) -> bool {
+        let (mut backlog, overload) = (Backlog::new(9), Overload::default());
+        (0..4).for_each(|other| _ = overload.should_shed(at(0), other, Duration::from_secs(1)));
+        for turn in 0..20 {
+            backlog.note_read(at(turn * 50), 9);
+            if reads_replies {
+                backlog.note_written();
+            }
+            backlog.note_unread(at(turn * 50));
+        }
+        backlog.note_written();
+        backlog.note_read(at(2000), later_bytes);
+        backlog.refuse(&overload, 19 * 9 + later_bytes)
+    }
+
+    #[test]
+    fn a_slow_sender_has_a_pipeline_only_if_it_reads_nothing_until_near_the_end() {
+        assert!(!is_refused_behind_replies(false, 4 << 20));
+        assert!(is_refused_behind_replies(true, 4 << 20));
+        assert!(is_refused_behind_replies(false, 20 << 20));
     }
 
     #[test]

@@ -49,8 +49,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     pub(super) async fn find_horizon(&mut self) -> io::Result<()> {
         let (began, has_doubts) = (Instant::now(), self.setbacks.has_doubts());
         // A lone command that has run out of time must not be answered later still.
-        let is_lone =
-            self.queue.is_empty() && self.deferred.is_none() && self.input.bytes.is_empty();
+        let is_lone = self.queue.is_empty() && self.deferred.is_none() && self.input.is_empty();
         let (mut ends, mut cut_for) = (CommandEnds::default(), Duration::ZERO);
         let mut was_cut = self.held_back_since.is_some();
         while (has_doubts || !is_lone) && !self.input.has_ended && !self.session.has_ended() {
@@ -65,7 +64,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 }
                 break;
             }
-            let is_cut = has_doubts && ends.is_cut(&self.input.bytes, self.session.limits());
+            let is_cut = has_doubts
+                && (self.input.is_dropping()
+                    || ends.is_cut(&self.input.bytes, self.session.limits()));
             was_cut |= is_cut;
             let is_bulk = was_cut || self.input.bytes.len() >= BULK_BYTES_MIN;
             let (quiet, since) = (if is_bulk { QUIET_IN_BULK } else { QUIET }, Instant::now());

@@ -9,12 +9,19 @@ use huddle_net::clock;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::backlog::Backlog;
-use crate::resp::{Command, Limits, Parser, ProtocolError};
+use crate::resp::{Command, Limits, Oversized, Parser, ProtocolError};
 
 /// The buffer's size for ordinary commands. Guessed.
 pub const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a chunk of small commands. Guessed.
 pub const READ_BYTES_MAX: usize = 2 << 20;
+
+/// What comes next in the input.
+pub enum Parsed {
+    Command(Command),
+    /// All of it has been dropped.
+    Oversized(Oversized),
+}
 
 #[derive(Default)]
 pub struct Input {
@@ -28,6 +35,8 @@ pub struct Input {
     allocated_bytes: usize,
     /// How much had come of the next command, if the parser found that it wasn't whole.
     unfinished_bytes: usize,
+    /// The command that is being dropped. `bytes` begins somewhere inside it.
+    oversized: Option<Oversized>,
 }
 
 impl Input {
@@ -78,11 +87,44 @@ impl Input {
         }
     }
 
-    /// Takes the next whole command.
-    pub fn parse(&mut self, limits: Limits) -> Result<Option<Command>, ProtocolError> {
-        let parsed = self.parser.next(&mut self.bytes, limits);
-        self.unfinished_bytes = if parsed == Ok(None) { self.bytes.len() } else { 0 };
-        parsed
+    /// Takes the next whole command. One that passes `limits` is an error, unless it `may_drop` it.
+    pub fn parse(
+        &mut self,
+        limits: Limits,
+        may_drop: bool,
+    ) -> Result<Option<Parsed>, ProtocolError> {
+        let mut oversized = match self.oversized.take() {
+            Some(oversized) => oversized,
+            None => {
+                let parsed = self.parser.next(&mut self.bytes, limits);
+                self.unfinished_bytes = if parsed == Ok(None) { self.bytes.len() } else { 0 };
+                match parsed {
+                    Err(error) if may_drop => {
+                        self.parser = Parser::default();
+                        Oversized::begin(error, &mut self.bytes).ok_or(error)?
+                    }
+                    parsed => return parsed.map(|command| command.map(Parsed::Command)),
+                }
+            }
+        };
+        if oversized.drop_from(&mut self.bytes)? {
+            Ok(Some(Parsed::Oversized(oversized)))
+        } else if self.has_ended {
+            Err(oversized.limit)
+        } else {
+            self.oversized = Some(oversized);
+            Ok(None)
+        }
+    }
+
+    /// Whether it stands inside an oversized command.
+    pub fn is_dropping(&self) -> bool {
+        self.oversized.is_some()
+    }
+
+    /// Whether nothing has come of a next command.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty() && !self.is_dropping()
     }
 
     /// Where the next command begins, in all that the connection has read.

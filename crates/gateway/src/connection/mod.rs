@@ -11,6 +11,7 @@ mod horizon;
 mod input;
 mod parsing;
 mod running;
+mod stopping;
 mod turnstile;
 
 use std::future::poll_fn;
@@ -40,6 +41,7 @@ use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use running::Greedy;
+pub use stopping::LAST_REPLIES_TIMEOUT;
 pub use turnstile::Turnstile;
 
 /// How long a client has to log in. Guessed.
@@ -114,6 +116,8 @@ struct Connection<'a, S> {
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
+    /// When the socket last took a part of a reply.
+    written_at: Instant,
     history: ChunkHistory,
     setbacks: Arc<Setbacks>,
     /// Since when a doubt has been left open, because the network was holding the input back.
@@ -143,6 +147,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             awaits_django_increment: false,
             outbox: Outbox::default(),
             is_flushed: true,
+            written_at: Instant::now(),
             history: ChunkHistory::default(),
             login,
             setbacks: Arc::default(),
@@ -152,12 +157,18 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     }
 
     async fn run(&mut self) -> io::Result<()> {
+        let record = self.session.record().clone();
         loop {
             let is_drained = self.run_chunks().await?;
+            if self.must_stop() {
+                return Box::pin(self.send_last_replies()).await;
+            }
             let is_done = is_drained && (self.input.has_ended || self.session.has_ended());
             if is_done && self.is_written() {
                 if let Some(monitor) = self.session.take_monitor() {
-                    Box::pin(monitor.serve(&mut self.stream, self.input.bytes.split())).await?;
+                    let serving =
+                        Box::pin(monitor.serve(&mut self.stream, self.input.bytes.split()));
+                    record.unless_woken(serving).await?;
                 }
                 return self.close().await;
             }
@@ -165,7 +176,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             if !self.reservation.set(self.held_bytes()) {
                 return self.close_for_memory().await;
             }
-            self.transfer().await?;
+            if self.input.is_dropping() {
+                // A fast sender would otherwise keep the thread to itself.
+                tokio::task::yield_now().await;
+            }
+            record.unless_woken(self.transfer()).await?;
         }
     }
 
@@ -218,11 +233,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 return Ok(true);
             }
             self.await_rest_of_pipeline().await?;
-            let Some(_running) = self.worker.gateway.begin_chunk() else {
-                self.session.end();
-                self.queue = Queue::default();
-                return Ok(true);
-            };
+            if self.must_stop() {
+                break;
+            }
+            let _running = self.worker.gateway.begin_chunk();
             match self.run_chunk().await {
                 Ok(())
                     if self.awaits_django_increment
@@ -293,7 +307,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
 
     /// Unless a command is still arriving, the client could now have every reply before it sends more.
     fn note_caught_up(&mut self) {
-        if self.input.bytes.is_empty() {
+        if self.input.is_empty() {
             self.pacing.end_burst();
             self.history.end_query();
             self.input.backlog.note_caught_up();
@@ -332,7 +346,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         if self.session.is_unauthenticated() {
             return Some(self.login.deadline);
         }
-        let is_idle = self.input.bytes.is_empty()
+        let is_idle = self.input.is_empty()
             && self.is_written()
             && self.session.held_bytes() <= IDLE_TRANSACTION_BYTES_MAX;
         (!is_idle).then(|| Instant::now() + STALL_TIMEOUT)
@@ -350,7 +364,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         while self.outbox.has_remaining() {
             let stream = Pin::new(&mut self.stream);
-            match ready!(huddle_net::poll_write_pieces(stream, context, &self.outbox))? {
+            let Poll::Ready(written) = huddle_net::poll_write_pieces(stream, context, &self.outbox)
+            else {
+                self.input.backlog.note_unread(huddle_net::clock::now());
+                return Poll::Pending;
+            };
+            match written? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => {
                     self.outbox.advance(written);
@@ -358,10 +377,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 }
             }
             (self.is_flushed, self.reads_only_after_sending) = (false, false);
+            self.written_at = Instant::now();
+            self.input.backlog.note_written();
         }
         if !self.is_flushed {
             ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            self.is_flushed = true;
+            (self.is_flushed, self.written_at) = (true, Instant::now());
         }
         Poll::Ready(Ok(()))
     }

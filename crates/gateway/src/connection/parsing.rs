@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::{Buf, Bytes};
 use tokio::time::Instant;
 
+use super::input::Parsed;
 use super::{Connection, Login, django_redis, join_budget};
 use crate::command::words::is;
 use crate::failure::name_refused;
@@ -54,19 +55,24 @@ impl<S> Connection<'_, S> {
             && !self.queue.is_full(room)
         {
             let parsed = if let Some(command) = self.deferred.take() {
-                Ok(Some(command))
+                Ok(Some(Parsed::Command(command)))
             } else {
                 self.queue.set_position(self.input.position());
                 if self.refuse_unparsed() {
                     commands += 1;
                     continue;
                 }
-                self.input.parse(self.session.limits())
+                self.input.parse(self.session.limits(), !self.session.is_unauthenticated())
             };
             match parsed {
                 Ok(None) => break,
-                Ok(Some(Command { name: None, .. })) => {}
-                Ok(Some(Command { name: Some(name), arguments })) => {
+                Ok(Some(Parsed::Oversized(oversized))) => {
+                    commands += 1;
+                    self.awaits_django_increment = false;
+                    self.queue.push(self.session.refuse_oversized(&oversized), Bytes::new(), 0);
+                }
+                Ok(Some(Parsed::Command(Command { name: None, .. }))) => {}
+                Ok(Some(Parsed::Command(Command { name: Some(name), arguments }))) => {
                     if self.session.answers_at_length(&name, &arguments)
                         && !std::mem::take(&mut has_turn)
                     {
@@ -117,7 +123,7 @@ impl<S> Connection<'_, S> {
     /// Making a step of it first cost three times as much (`journal/overload.md`).
     fn refuse_unparsed(&mut self) -> bool {
         let (input, overload) = (&mut self.input, &self.worker.gateway.overload);
-        if !input.backlog.may_refuse() || !self.session.reads_at_once() {
+        if !input.backlog.may_refuse() || !self.session.reads_at_once() || input.is_dropping() {
             return false;
         }
         let Some((length, mut words)) = input.parser.peek(&input.bytes, self.session.limits())

@@ -1,4 +1,5 @@
-use tokio::io::BufWriter;
+use tokio::io::{AsyncReadExt, BufWriter, DuplexStream};
+use tokio::time::sleep;
 
 use super::*;
 use crate::gateway::Gateway;
@@ -22,4 +23,64 @@ async fn charge_for_an_unread_reply(has_tls: bool) -> usize {
 async fn what_tls_keeps_of_a_reply_counts() {
     let plain_bytes = charge_for_an_unread_reply(false).await;
     assert_eq!(charge_for_an_unread_reply(true).await, plain_bytes + TLS_UNSENT_BYTES_MAX);
+}
+
+/// Stops a gateway a second after `input` was sent. Gives how long that took, and the outcome of `client`.
+async fn stop_beside<T>(
+    input: &str,
+    client: impl AsyncFnOnce(&mut DuplexStream) -> T,
+) -> (Duration, T) {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let (near, mut far) = tokio::io::duplex(1024);
+    let stopping = async {
+        sleep(Duration::from_secs(1)).await;
+        let began = Instant::now();
+        worker.gateway.finish_connections().await;
+        began.elapsed()
+    };
+    let process = async {
+        let serving = async {
+            serve(near, Record::without_socket(), Login::from_now(), &worker).await;
+            std::future::pending().await
+        };
+        tokio::select! { took = stopping => took, never = serving => never }
+    };
+    let client = async {
+        far.write_all(input.as_bytes()).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        client(&mut far).await
+    };
+    tokio::join!(process, client)
+}
+
+async fn read_all(stream: &mut DuplexStream) -> String {
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.unwrap();
+    replies
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_sends_the_replies_that_it_owes() {
+    let pings = "PING\r\n".repeat(1000);
+    let send_and_read = async |far: &mut DuplexStream| {
+        far.write_all(pings.as_bytes()).await.unwrap();
+        read_all(far).await
+    };
+    assert_eq!(stop_beside(&pings, send_and_read).await.1, "+PONG\r\n".repeat(1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun() {
+    let input = "MULTI\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\nSELECT 2\r\nSET c 1\r\n";
+    let (_, replies) = stop_beside(input, read_all).await;
+    let has = |key| replies.contains(&format!("-UNAVAILABLE {key}"));
+    assert_eq!(["a", "b", "c"].map(has), [true, true, false], "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_client_keeps_a_gateway_from_stopping() {
+    for input in ["", "MONITOR\r\n", "GET", &"PING\r\n".repeat(1000)] {
+        let (took, ()) = stop_beside(input, async |_| ()).await;
+        assert!(took < LAST_REPLIES_TIMEOUT + Duration::from_millis(100));
+    }
 }

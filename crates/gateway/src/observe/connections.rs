@@ -3,6 +3,7 @@
 //! A connection updates its own record after each chunk, so a listing never waits for one.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -26,6 +27,7 @@ pub struct Record {
     pub opened_at: Instant,
     state: Mutex<State>,
     killed: Notify,
+    woken: Notify,
 }
 
 /// The part of a record that changes.
@@ -68,6 +70,10 @@ impl Connections {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.records().is_empty()
+    }
+
     /// The oldest first.
     pub fn all(&self) -> Vec<Arc<Record>> {
         self.records().values().cloned().collect()
@@ -94,7 +100,7 @@ impl Record {
     pub fn new(id: u64, remote: SocketAddr, local: SocketAddr) -> Arc<Self> {
         let state = Mutex::new(State { database: Some(0), flag: 'N', ..State::default() });
         let (opened_at, killed) = (Instant::now(), Notify::new());
-        Arc::new(Self { id, remote, local, opened_at, state, killed })
+        Arc::new(Self { id, remote, local, opened_at, state, killed, woken: Notify::new() })
     }
 
     /// For a connection that has no socket.
@@ -102,6 +108,23 @@ impl Record {
     pub fn without_socket() -> Arc<Self> {
         let address = SocketAddr::from(([127, 0, 0, 1], 6379));
         Self::new(1, address, address)
+    }
+
+    /// Ends the connection's present or next wait for its client.
+    pub fn wake(&self) {
+        self.woken.notify_one();
+    }
+
+    /// Drops `waiting` if the connection is woken.
+    pub async fn unless_woken(
+        &self,
+        waiting: impl Future<Output = io::Result<()>>,
+    ) -> io::Result<()> {
+        tokio::select! {
+            biased;
+            result = waiting => result,
+            () = self.woken.notified() => Ok(()),
+        }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

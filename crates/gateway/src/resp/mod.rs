@@ -5,6 +5,7 @@
 
 mod inline;
 mod outbox;
+mod oversized;
 mod parser;
 mod reply;
 
@@ -12,6 +13,7 @@ use bytes::{Bytes, BytesMut};
 
 pub use inline::{push_word, split_words};
 pub use outbox::{Outbox, Protocol};
+pub use oversized::Oversized;
 pub use parser::{Command, Limits, Parser, ProtocolError, Words};
 pub use reply::Reply;
 

@@ -215,7 +215,7 @@ fn read_bulk(
 
 /// Reads a marker, a number and a line ending. Returns the number and the bytes read.
 #[inline]
-fn read_length(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
+pub(super) fn read_length(input: &[u8]) -> Result<Option<(usize, usize)>, ProtocolError> {
     let mut length: usize = 0;
     for (offset, &byte) in input.iter().enumerate().skip(1) {
         match byte {

@@ -27,7 +27,7 @@ enum Filter {
 }
 
 impl<'a> Session<'a> {
-    pub fn record(&self) -> &Record {
+    pub fn record(&self) -> &Arc<Record> {
         &self.record
     }
 

@@ -20,7 +20,7 @@ use crate::command::{self, Action, KEYS_MAX, KeyPlaces, Refusal, Right, SessionC
 use crate::gateway::Gateway;
 use crate::observe::{Library, Monitor, Record};
 use crate::queue::held_bytes_of;
-use crate::resp::{Limits, Protocol, Reply, Words};
+use crate::resp::{Limits, Oversized, Protocol, Reply, Words};
 use crate::step::{Step, Task};
 use crate::{cluster_mode, config};
 pub use login::Passwords;
@@ -160,6 +160,14 @@ impl<'a> Session<'a> {
         let (step, held_bytes) = step.unwrap_or_else(|refusal| (self.refuse(refusal), 0));
         let reply_bytes = step.reply_bytes();
         emit(step, held_bytes + reply_bytes);
+    }
+
+    /// The step for a command that was dropped for its size. If that was meant to change the session, as
+    /// `WATCH` is, the session ends: later commands would rely on it.
+    pub fn refuse_oversized(&mut self, Oversized { name, limit, .. }: &Oversized) -> Step {
+        let spec = name.as_deref().and_then(Spec::find);
+        self.ended |= spec.is_some_and(|spec| matches!(spec.action, Action::Session(_)));
+        Step::Reply(Reply::Error(self.abort_transaction(format!("ERR {limit}"))))
     }
 
     fn refuse(&self, refusal: Refusal) -> Step {

@@ -1,0 +1,54 @@
+//! How a connection ends when its gateway stops.
+//!
+//! Invariant: a client that reads in time gets the reply of every command that has begun, so that it
+//! need not send one again. The process can't leave those to the kernel, which drops them as soon as
+//! anything more comes from the client.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
+use tokio::time::timeout;
+
+use super::{Connection, INPUT_BYTES_USUAL, LINGER_TIMEOUT};
+
+/// How long a client has to read its last replies. Guessed: well within what a supervisor allows.
+pub const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
+    /// A transaction that has begun is finished first, even if that takes several chunks.
+    pub(super) fn must_stop(&self) -> bool {
+        self.worker.gateway.is_stopping() && !self.queue.is_inside_command()
+    }
+
+    /// Writes what is owed, and waits until the client has closed or gone quiet. Input is dropped
+    /// all along, since a client may read only once it has sent everything.
+    pub(super) async fn send_last_replies(&mut self) -> io::Result<()> {
+        (self.input, self.deferred, self.queue) = Default::default();
+        self.session.forget_transaction();
+        // An idle connection is not waited for: a pool may not notice for long that it was closed.
+        let is_idle = self.is_written() && self.written_at.elapsed() >= LINGER_TIMEOUT;
+        let Self { stream, outbox, .. } = self;
+        let ((mut reader, mut writer), mut dropped) = (split(stream), vec![0; INPUT_BYTES_USUAL]);
+        let sending = async {
+            let write = async {
+                writer.write_all_buf(outbox).await?;
+                writer.shutdown().await
+            };
+            let drop_input = async {
+                while reader.read(&mut dropped).await? > 0 {}
+                std::future::pending().await
+            };
+            tokio::select! {
+                result = write => result?,
+                failure = drop_input => return failure,
+            }
+            while !is_idle
+                && let Ok(read) = timeout(LINGER_TIMEOUT, reader.read(&mut dropped)).await
+                && read? > 0
+            {}
+            Ok(())
+        };
+        timeout(LAST_REPLIES_TIMEOUT, sending).await?
+    }
+}

@@ -1,0 +1,16 @@
+# 154. Clients that each wait for one deep pipeline over a slow link are refused as overloaded
+
+**Fixed.** Found by a tester of the clients.
+
+**How it showed.** Six redis-py clients each sent 200,000 `GET`s at 16 Mbit/s to an idle cluster, and 15% were refused.
+
+**Cause.** A pipeline was known only by 1 MiB coming within 50 ms. This client reads nothing until it has sent everything, so its replies backed up, its commands waited for it, and that counted as lag.
+
+**Fix.** A client that goes on sending for 0.1 s while its socket takes no reply has a pipeline (`connection/backlog.rs`). It isn't shed, and begins no spell, until it has caught up or sent 16 MiB more.
+Leaving the wait out of the lag would not be enough: the end of the pipeline is still on its way when the client begins to read. A client that has already been refused gets no such benefit.
+
+**Test.** `gateway_floods::pipelines_that_a_slow_link_brings_are_not_refused` and `a_slow_sender_has_a_pipeline_only_if_it_reads_nothing_until_near_the_end`.
+
+**Cost.** A stream whose own downlink is so full that its socket stalls is slowed, where it was shed.
+
+**What can't be told apart.** Until its replies have filled the socket, a slow pipeline looks just like a stream. If four of them are by then 0.6 s ahead of a gateway that is really behind, they are shed.
