@@ -250,6 +250,13 @@ mod tests {
         assert!(is_refused_behind_replies(false, 20 << 20));
     }
 
+    /// Bug 154 is open this far: nothing shows that this sender reads only at the end.
+    #[test]
+    #[should_panic(expected = "a slow pipeline is shed")]
+    fn a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused() {
+        assert!(!refused(&[(0, 1448, false), (700, 1448, false)])[0], "a slow pipeline is shed");
+    }
+
     #[test]
     fn some_reads_are_answered_however_many_are_old() {
         let arrivals = [[(0, 9, false); 16].as_slice(), &[(900, 9, false)]].concat();
