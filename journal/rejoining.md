@@ -24,7 +24,7 @@ Once its answers suffice, a replica claims a number above all that its seat has 
 So both peers, or the one partner beside an exclusion, have saved the claim before it joins, and no earlier process can save anything that those answers lack.
 It saves its claim first. Lives travel with every welcome and every exclusion record. A process that sees a later life of its own seat rejoins, as the old disk that it is.
 A rebuilt coordinator's lives begin at its seats' generation, far above those on the old one's disks.
-No life is claimed in a history that, by the map, an override has left behind.
+No life is claimed in a history that, by the map, an override has left behind. An override's [exclusion records](bugs/142-trusted-disk-adopts-an-exclusion.md) outrank that history's.
 
 That needs it to see a welcome. In 0.4 a peer's *hello* also gave it a token. Now votes, entries and pings are sent and taken only over a token that came in a welcome.
 

@@ -14,9 +14,9 @@ Two overrides that know nothing of each other can have one number. So the map al
 **Still open.** Two servers that keep running, and hear from nobody who has the map, go on in a cluster of one or two cells, or beside half of the cells, for routers that lack the map ([one that has it](118-copies-of-a-history-left-behind.md) uses none of their copies). [No rule can stop them](../recovery.md#what-no-rule-can-do).
 So do two that [still run an earlier program](../recovery.md#during-an-upgrade).
 And if both wake beside a new machine that has one of their ids, the overridden cell can stop, until the first machine with that id is stopped.
-That is left only if no map reaches the first machine, or the new one restarts. See the review.
+Since [bug 142](142-trusted-disk-adopts-an-exclusion.md) that is left only if the new one restarts, and the old pair has more entries than the new history. See the review.
 
-**Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` and the two `so_it_does_if_…` are expected to fail.
+**Test.** `crates/node/tests/cluster/left_behind.rs`. `two_servers_that_hear_from_nobody_…` and `so_it_does_if_the_old_pair_has_later_entries_too` are expected to fail.
 
 **Cost.** An overridden cell serves 10 s later, unless it is the only one. From then on every recovery takes at least that long. In format 7 the map's losses have an entry for each history that was given up, and three for its successor's name, which earlier gateways
 show as a lost cell. Cells' numbers end at 16,382. An override that got the number of an earlier one must be given again.

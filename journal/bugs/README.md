@@ -147,6 +147,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [139](139-backup-hears-a-second-machine.md) | A restored server hears a second machine in place of the first, and a write is lost | fixed |
 | [140](140-third-ignores-two-old-disks.md) | The third ignores two old disks at new addresses, and they go on though it is back in time | fixed |
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |
+| [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | **fixed in part** |
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
 | [149](149-waiting-reads-take-gigabytes.md) | A burst of large reads beside a write takes gigabytes of a server's memory | fixed |

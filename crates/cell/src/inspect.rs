@@ -5,6 +5,7 @@
 use huddle_item::Stored;
 use huddle_wire::control::CellStatus;
 use huddle_wire::coordination::Report;
+use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::recovery::Override;
 use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
 
@@ -78,10 +79,10 @@ impl Cell {
     }
 
     /// Whether its cell has reported an override whose mark this replica has yet to apply, though it
-    /// has a leader. Without one, the trusted disk itself may be so after a restart.
+    /// has a leader, or no entry since. Otherwise the trusted disk itself may be so after a restart.
     pub fn is_behind_override(&self) -> bool {
-        let count = self.context.replica.override_count();
-        self.context.replica.leader().is_some()
+        let (replica, count) = (&self.context.replica, self.context.replica.override_count());
+        (replica.leader().is_some() || replica.last().term / OVERRIDE_TERM_GAP < count)
             && self.context.state.reconciling.override_count < count
             && count <= self.context.map.losses.override_count(self.id())
     }

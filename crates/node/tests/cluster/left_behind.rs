@@ -14,9 +14,15 @@ use crate::write_offs::{assert_serve_nothing, cut_off};
 
 /// Overrides cell 1 beside servers 4 and 5, which are only cut off. A new machine stands in for 4.
 fn override_beside_two_that_run() -> Shop {
+    override_beside_two_that_are_ahead(0)
+}
+
+/// The same, once they have saved so many writes without server 3.
+fn override_beside_two_that_are_ahead(writes: usize) -> Shop {
     let mut shop = Shop::open(10, 9);
     shop.wipe(9);
     kill_one_of_cell_1(&mut shop);
+    (0..writes).for_each(|_| shop.write(ITEMS));
     cut_off(&mut shop, 4..6);
     shop.run(seconds(11));
     shop.servers[3].trusts_own_disk = true;
@@ -303,9 +309,7 @@ fn an_overridden_cell_goes_on_when_the_old_pair_wakes_beside_a_new_machine_with_
     assert!(serves(&wake_the_old_pair(|_| false)), "the overridden cell has stopped");
 }
 
-// Expected to fail: bug 97. The old machine claims a later life, which supersedes the new one.
 #[test]
-#[should_panic(expected = "the overridden cell has stopped")]
 fn so_it_does_if_no_map_reaches_the_old_machine_with_that_id() {
     let shop = wake_the_old_pair(|it| {
         matches!(it, Packet::Peer { to: ServerId(4), message: PeerMessage::Map(_), .. })
@@ -313,9 +317,7 @@ fn so_it_does_if_no_map_reaches_the_old_machine_with_that_id() {
     assert!(serves(&shop), "the overridden cell has stopped");
 }
 
-// Expected to fail: bug 97. It needs an answer from server 5, which hears the old machine.
 #[test]
-#[should_panic(expected = "the overridden cell has stopped")]
 fn so_it_does_if_the_new_machine_then_restarts() {
     let mut shop = wake_the_old_pair(|_| false);
     shop.kill(9);
@@ -324,9 +326,34 @@ fn so_it_does_if_the_new_machine_then_restarts() {
     assert!(serves(&shop), "the overridden cell has stopped");
 }
 
+// Expected to fail: bug 97. It needs an answer from server 5, which hears the old machine, and
+// whose later entries keep it from serving beside server 3.
+#[test]
+#[should_panic(expected = "the overridden cell has stopped")]
+fn so_it_does_if_the_old_pair_has_later_entries_too() {
+    let mut shop = override_beside_two_that_are_ahead(40);
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(20));
+    assert!(serves(&shop), "set-up");
+    shop.kill(9);
+    shop.start(9);
+    shop.run(seconds(30));
+    assert!(serves(&shop), "the overridden cell has stopped");
+}
+
+#[test]
+fn a_server_that_was_left_behind_with_few_entries_catches_up() {
+    let mut shop = override_beside_two_that_run();
+    shop.kill(4);
+    shop.loses = Box::new(|_| false);
+    shop.wait_until_ready();
+    shop.kill(9);
+    shop.read(ITEMS);
+}
+
 #[test]
 fn a_server_that_was_left_behind_with_later_entries_says_so() {
-    let mut shop = override_beside_two_that_run();
+    let mut shop = override_beside_two_that_are_ahead(40);
     shop.kill(4);
     shop.loses = Box::new(|_| false);
     shop.run(seconds(20));

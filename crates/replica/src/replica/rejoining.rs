@@ -207,15 +207,11 @@ impl Replica {
             self.note_plan_without_life(&answers, own);
             return self.follow_plan(plan, self.seat_change_entry());
         }
-        // The override also does without the missing replica's consent to a readmission.
-        for seat in 0..3 {
-            let is_present = seat == self.seat || answers.has_answered(seat);
-            if is_present && self.exclusions.stage(seat) != Stage::Included {
-                self.set_exclusion_stage(seat, Stage::Included);
-            }
-        }
         let plan = answers.plan(own.term);
         let term = plan.term.max(floor) + OVERRIDE_TERM_GAP;
+        for seat in 0..3 {
+            self.renew_record(seat, term, seat == self.seat || answers.has_answered(seat));
+        }
         self.follow_plan(Plan { term, ..plan }, Position::default());
     }
 
