@@ -129,8 +129,8 @@ Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no m
 ### Beside two old programs
 
 Two backups that run 0.4 or 0.3 go on at once. The proof is their record that C is excluded, which C knows to have ended. They destroy it if they see C's record, or hear C and readmit it.
-So C sends such a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
-One that shows the old record is *suspect*, and C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
+So during an upgrade C sends a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
+One that shows the old record is *suspect* if it runs such a program, or has just started with a later log than C's. C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
 
 One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log.
 Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.
@@ -159,6 +159,20 @@ The same holds if the map lists others, and only one with an old map is up. A ce
 2. C came back, all three saved a write, C went away, and A and B were restored.
 
 In both, the old group serves old values until a sound disk returns, and then stops. What it confirmed meanwhile stays on its disks, and the operator chooses a history.
+
+**Bug 9, after an upgrade.** A and B start on 0.5 beside C, with disks that an old program wrote, and logs that end before C's.
+
+1. They are backups, and we promise that they catch up.
+2. They are backups that have served since, in terms and at indexes that C's history has too. C has trimmed those entries.
+
+C keeps its log in both. In the second, what the pair confirmed is lost, or stays in their tables only.
+
+**Bugs 3, 4 and 99, with old programs.** Each needs a quorum, or a leader and its witness, of which no server has code of ours that could act.
+
+- *4.* The superseded machine and one peer both run an old program, and are cut off from the rest. They get the same messages as when the third is dead, and they go on then.
+  To stop that peer beforehand, an upgraded server would have to tell it something as the stand-in joins. But it takes any later hello of that id, and readmits by itself. Only keeping the stand-in out would do, and an emptied server sends the same.
+- *99.* The witness is an old program, or has just woken, and the leader makes no check. An old router asks only those two. A witness that has just woken from a freeze of its clock has the same state as before it.
+- *3.* The backup runs an old program, so it saved no era. Once it is upgraded, its disk and that of a backup which never served differ only as in the case above.
 
 **Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have
 finished the exclusion as leader, or not saved the readmission. If A, C and N went on, and A were restored, A and B would be a group by their disks, with one old disk. So they wait for B.

@@ -87,10 +87,11 @@ impl Replica {
         // The other replica may have heard the missing one, so that exclusion must be finished anew.
         let counts = is_present || self.exclusions.stage(seat) == Stage::Included;
         let stage = if counts { Stage::Included } else { Stage::Excluding };
-        self.adopt_exclusion(
-            seat,
-            Exclusion { readmissions: term - term % OVERRIDE_TERM_GAP, stage },
-        );
+        // During an upgrade a peer would doubt its token, and wait for the missing one to vouch for it.
+        if self.format_version.is_at_least_0_5() {
+            let readmissions = term - term % OVERRIDE_TERM_GAP;
+            self.adopt_exclusion(seat, Exclusion { readmissions, stage });
+        }
         if is_present && self.exclusions.stage(seat) != Stage::Included {
             self.set_exclusion_stage(seat, Stage::Included);
         }

@@ -83,3 +83,42 @@ fn one_such_backup_catches_up_also_beside_a_dead_partner() {
         group.write(1);
     }
 }
+
+/// The pair has gone on, and its disks have no mark of that. All three then start on 0.5.
+fn upgrade_pair_before_it_meets_the_third(later_writes: usize) -> (Group, u64) {
+    let mut group = Group::started_in(FORMAT);
+    group.crash(2);
+    group.run(10_000);
+    group.start(2);
+    group.write(later_writes);
+    group.settle();
+    group.run(1000);
+    (0..3).for_each(|server| group.crash(server));
+    let (sound, sound_last) =
+        (group.servers[2].disk.image(), group.servers[2].disk.last_synced_index());
+
+    // The same seed gives the same backups. This pair goes on without a restart, which leaves no mark.
+    let mut group = Group::started_in(FORMAT);
+    group.crash(2);
+    group.run(10_000);
+    go_on_apart(&mut group, &[0, 1]);
+    group.servers[2].disk.restore(sound);
+    group.servers[2].is_unchecked = true;
+    (0..3).for_each(|server| group.start(server));
+    group.run(20_000);
+    (group, sound_last)
+}
+
+#[test]
+fn the_third_stops_a_pair_that_was_upgraded_first_and_has_the_later_log() {
+    let (group, sound_last) = upgrade_pair_before_it_meets_the_third(5);
+    assert_eq!((group.leader(), group.servers[2].disk.last_synced_index()), (None, sound_last));
+}
+
+// Expected to fail: bug 9. Mere backups look the same.
+#[test]
+#[should_panic(expected = "two histories serve as one")]
+fn so_it_does_if_the_third_has_the_later_log() {
+    let (group, _) = upgrade_pair_before_it_meets_the_third(50);
+    assert_eq!(group.leader(), None, "two histories serve as one");
+}
