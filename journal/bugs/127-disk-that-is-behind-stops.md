@@ -27,7 +27,7 @@ The status used to name no such wait during an upgrade. It now asks each server 
 **What is left.** A peer that ran 0.5 at that restart has saved the era's name, but no message below format 7 carries it. The stopped disk could ask, or compare again once the upgrade has ended.
 Either needs a stop that can be taken back, and a mistake there erases the only copy of a write.
 
-**Test.** `doubted_disks`, in `crates/replica/tests/group`. Two tests are expected to fail. Two play the twins, and one the way out.
+**Test.** `doubted_disks`, in `crates/replica/tests/group`. Three tests are expected to fail, one of them for the whole group's wait. Two play the twins, and one the way out.
 `fixtures::the_status_says_why_a_server_waits_during_an_upgrade`, in `huddle/tests/cluster`.
 
 **Cost.** The wait. During an upgrade, a status makes one more connection to each host of the coordinator, and to each server that isn't ready.

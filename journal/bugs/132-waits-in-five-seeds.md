@@ -11,7 +11,7 @@
 | 4049481 | A successor in the coordinator waited for its former holder, which had been emptied. That one called only former hosts, which may invite nobody without a leader. The successor sent it only hellos, which an empty server ignores. |
 | 4014805, 4070159 | A disk that [misses two changes of seats](../rejoining.md#during-an-upgrade) stops, since seats move only beside ready holders. A new cell's seats move regardless, so sound disks stopped. |
 | 4039994 | [Bug 130](130-upgrade-ends-as-a-successor-arrives.md). Its fix covered only peers that had joined: two that restarted just then still stopped. |
-| 4073218 | The wait of [bug 127](127-disk-that-is-behind-stops.md), which stays open. The simulation's operator didn't end it, because the stopped folder had been backed up and restored once more. |
+| 4073218 | The wait of [bug 127](127-disk-that-is-behind-stops.md), which stays open. The simulation's operator didn't end it, because the stopped folder had been backed up and restored once more. It now empties that folder, which is no fix. |
 
 **Fix.**
 - A replica that waits has its server greet the former holders that it waits for. An emptied one is then invited, and answers that it has no disk.

@@ -173,7 +173,7 @@ impl Storage for Disks {
         let path = self.folder.disk_path(group);
         match huddle_store::delete(&path, self.folder.disk_owner(group)) {
             Ok(()) => {
-                tracing::info!(?group, "deleted the disk of a seat that this server no longer has");
+                tracing::info!(?group, "deleted a disk that holds nothing that its group needs");
                 self.deleted.insert(group);
             }
             // The coordinator knows only that this cluster has no need of it.

@@ -41,10 +41,6 @@ impl Durability {
             .extend(Vec::from_iter(own.map(|(&(group, _), &index)| ((group, second), index))));
     }
 
-    pub(super) fn forget_applied(&mut self, server: usize, group: Group) {
-        self.applied.remove(&(group, server));
-    }
-
     pub(super) fn check_applied(&mut self, server: usize, group: Group, index: u64) -> Checked {
         let highest = self.applied.entry((group, server)).or_default();
         *highest = index.max(*highest);

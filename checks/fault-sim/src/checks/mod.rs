@@ -158,11 +158,6 @@ impl World {
         if cell.replica().joined() {
             checks.current_disks.insert((server, group));
         }
-        // A server may empty a stopped disk, if the cell's entries have all been leaders' empty ones.
-        let has_no_command = self.wide.as_ref().is_some_and(|it| it.entries.count(group) == 0);
-        if has_no_command && cell.replica().last_index() == 0 {
-            checks.durability.forget_applied(server, group);
-        }
         checks.durability.check_return(
             server,
             group,

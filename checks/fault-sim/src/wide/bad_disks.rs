@@ -86,7 +86,7 @@ impl World {
 
     /// Replaces a server's folder, if no other disk of its groups is bad.
     pub fn spoil(&mut self, server: usize, backup: Backup, down_for: Micros) -> Option<Folder> {
-        let was_bad = self.wide().bad_disks.spoilt.iter().any(|it| it.0 == server);
+        let has_same_bad_disks = self.has_same_bad_disks(server, &backup);
         if server >= self.scenario.servers()
             || self.shares_id(server)
             || !self.claim_bad_disk(server, &backup)
@@ -116,7 +116,7 @@ impl World {
         ));
         let restored_early = &mut self.wide_mut().bad_disks.restored_early;
         // A later backup of a folder that has never caught up has the same disks.
-        let is_copy = was_bad && !is_empty && restored_early.contains(&server);
+        let is_copy = has_same_bad_disks && restored_early.contains(&server);
         match is_copy || backup.format_version.is_some_and(|it| !it.is_at_least_0_5()) {
             true => restored_early.insert(server),
             false => restored_early.remove(&server),
@@ -124,6 +124,17 @@ impl World {
         self.wide_mut().bad_disks.lose_claims(server, server);
         self.crash_server(server, down_for);
         Some(self.servers[server].folder.replace(backup.restore()))
+    }
+
+    /// Whether some of the server's disks are bad, and the backup has the very logs of those.
+    fn has_same_bad_disks(&self, server: usize, backup: &Backup) -> bool {
+        let folder = self.servers[server].folder.borrow();
+        let mut bad = folder.disks.iter().filter(|it| self.went_bad(server, *it.0)).peekable();
+        bad.peek().is_some()
+            && bad.all(|(group, disk)| {
+                let copy = backup.images.get(group);
+                copy.is_some_and(|it| it.log().entries == disk.image().log().entries)
+            })
     }
 
     /// Counts a server's disks as bad from now on, unless one would be its group's second.

@@ -46,6 +46,8 @@ struct Revival {
     sound_copies: Vec<(usize, Group, LogEntry)>,
     /// The replicas that have taken an entry from a leader of an older group, and its term.
     forked: BTreeMap<(usize, Group), u64>,
+    /// Those that have ever had such an entry on disk.
+    saved_forks: BTreeSet<(usize, Group)>,
     /// The groups whose older self lacked an applied command. Another has lost nothing.
     lacking: BTreeSet<Group>,
 }
@@ -66,14 +68,23 @@ impl World {
 
     /// A crash has taken all that the machine had from an older group, so its disk is merely old.
     fn forget_unsaved_forks(&mut self, machine: usize) {
+        self.note_saved_forks(machine);
+        if let Some(revival) = self.wide.as_mut().and_then(|it| it.revivals.happened.as_mut()) {
+            revival.forked.retain(|key, _| key.0 != machine || revival.saved_forks.contains(key));
+        }
+    }
+
+    fn note_saved_forks(&mut self, machine: usize) {
         let Some(revival) = self.wide.as_mut().and_then(|it| it.revivals.happened.as_mut()) else {
             return;
         };
         let folder = self.servers[machine].folder.borrow();
         let last_term = |group| Some(folder.disks.get(&group)?.image().log().entries.last()?.term);
-        revival.forked.retain(|&(server, group), &mut term| {
-            server != machine || last_term(group).is_none_or(|it| it >= term)
-        });
+        for (&key, &term) in revival.forked.iter().filter(|it| it.0.0 == machine) {
+            if !revival.saved_forks.contains(&key) && last_term(key.1).is_none_or(|it| it >= term) {
+                revival.saved_forks.insert(key);
+            }
+        }
     }
 
     /// Notes a message that is about to reach a machine.
@@ -122,6 +133,7 @@ impl World {
             }
             revival.lacking.extend(lacking);
         }
+        self.note_saved_forks(machine);
     }
 
     /// Whether these seats of the coordinator are outlived, and none of their holders can tell.
@@ -176,6 +188,7 @@ impl World {
             sound_copies: sound_copies.collect(),
             map,
             forked: BTreeMap::new(),
+            saved_forks: BTreeSet::new(),
             lacking: BTreeSet::new(),
         };
         self.wide_mut().revivals.happened = Some(revival);

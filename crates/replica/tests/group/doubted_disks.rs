@@ -85,6 +85,26 @@ fn a_backup_from_a_pairs_restart_catches_up_before_the_upgrade_ends() {
     group.settle();
 }
 
+// Expected to fail: bug 127.
+#[test]
+#[should_panic(expected = "the whole group has stopped")]
+fn a_group_goes_on_with_such_a_backup_when_its_excluded_partner_returns() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(10_000);
+    (0..2).for_each(|server| group.start(server));
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    group.start(2);
+    group.settle();
+    group.crash(1);
+    group.run(10_000);
+    restore(&mut group, 0, backup);
+    group.start(1);
+    group.run(20_000);
+    assert!(group.leader().is_some(), "the whole group has stopped");
+}
+
 #[test]
 fn the_other_two_go_on_and_either_server_catches_up_once_it_is_emptied() {
     for (mut group, server) in
