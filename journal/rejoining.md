@@ -94,7 +94,7 @@ A pair that has gone on stops when a witness tells it of a readmission that it h
 A former holder deletes its disk when the coordinator says so *and* all three present holders have released it. It tells them its seat's readmissions, and the era in which it last took entries.
 
 A successor records a *departure* if its former holder has been excluded since a pair's start. Should that server then show a later readmission, the pair was old: all three holders stop, and the disk stays.
-If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
+Until a successor has come, the pair compares that with its own record. If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
 A removed cell has no holders to ask. Its disk stays if it was ever readmitted, unless its server saw the drain end.
 
 The operator [chooses a history](../docs/operating.md#when-things-break): by the override on a stopped holder, with its own disk or with the kept one.

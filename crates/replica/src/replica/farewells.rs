@@ -98,12 +98,24 @@ impl Replica {
         }
     }
 
+    /// Whether it has joined by a pair's start, in an exclusion that this disk shows to have ended
+    /// before. No successor has recorded a departure yet, and none may ever come.
+    fn went_on_without(&self, standing: Standing) -> bool {
+        let seat = usize::from(standing.seat);
+        let Some(&record) = self.exclusions.records().get(seat) else { return false };
+        let start = self.state.lineage.pair_starts[seat];
+        self.joined()
+            && record.stage == Stage::Excluded
+            && record.readmissions < standing.readmissions
+            && start.is_some_and(|it| it.readmissions == record.readmissions)
+    }
+
     pub(super) fn handle_farewell(&mut self, from: ServerId, standing: Standing) {
         if !self.is_seated() || self.state.is_forked {
             return;
         }
         let known = &self.state.lineage;
-        if lineage::is_disproved(known, from, standing) {
+        if lineage::is_disproved(known, from, standing) || self.went_on_without(standing) {
             // An override readmits without asking, and is the operator's choice of a history.
             if standing.overrides == self.override_count() && !self.config.trust_own_disk {
                 probe::hit("replica: a former holder shows that it has forked");

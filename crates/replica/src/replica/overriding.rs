@@ -12,11 +12,13 @@ use crate::{Seat, third_seat};
 impl Replica {
     /// A peer that has the present seats has greeted, and is about to be answered.
     pub(super) fn offer_override(&mut self, peer: Seat, incarnation: Incarnation) {
-        if peer == self.seat || !self.config.trust_own_disk || !self.status().overrides {
+        if peer == self.seat || !self.config.trust_own_disk {
             return;
         }
         let offers = &mut self.override_offers;
-        if offers[peer].is_none() || offers[third_seat(self.seat, peer)].is_none() {
+        // While it is held back, the upgrade may yet restart both. They may also join without it.
+        let is_open = offers[peer].is_none() || offers[third_seat(self.seat, peer)].is_none();
+        if is_open || self.is_override_held {
             offers[peer] = Some(incarnation);
         } else if offers[peer] != Some(incarnation) {
             probe::hit("replica: the override isn't offered again");

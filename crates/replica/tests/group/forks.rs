@@ -295,3 +295,18 @@ fn two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined(
         assert_eq!(group.seated().map(|it| group.replica(it).wait()), [Some(Wait::Forked); 3]);
     }
 }
+
+#[test]
+fn two_old_disks_that_gave_the_thirds_seat_away_stop_though_its_successor_never_came() {
+    let mut group = with_two_old_disks(WIRE_VERSION);
+    group.crash(2);
+    group.heal();
+    go_on_apart(&mut group, &[0, 1]);
+    let (successor, seats) = (group.hand_over_by(2, Position::default()), group.seats);
+    group.crash(successor);
+    (0..2).for_each(|server| group.replica_mut(server).set_seats(seats));
+    group.start(2);
+    group.run(5000);
+    assert!(!group.replica(2).is_released(), "the last sound disk is released");
+    assert_eq!([0, 1].map(|it| group.replica(it).wait()), [Some(Wait::Forked); 2]);
+}

@@ -1,4 +1,4 @@
-//! The two servers that an override has left behind go on, and are then heard again.
+//! What an override must not take from, or give to, the servers that it did without.
 
 use crate::forks::go_on_apart;
 use crate::group::Group;
@@ -28,4 +28,29 @@ fn the_trusted_disk_takes_no_exclusion_from_the_history_that_it_gave_up() {
         assert_eq!(Vec::from_iter(excluded.filter(|it| it.0.0 != 2)), []);
     }
     group.write(1);
+}
+
+#[test]
+fn an_override_that_was_held_back_is_not_offered_to_a_later_process_of_a_peer_that_has_served() {
+    let mut group = Group::started();
+    group.write(5);
+    group.settle();
+    let backup = group.servers[1].disk.image();
+    group.servers[0].config.trust_own_disk = true;
+    (0..3).for_each(|server| group.start(server));
+    group.replica_mut(0).hold_override(true);
+    group.wait_until("all have joined", |group| (0..3).all(|it| group.joined(it)));
+    group.isolate(0);
+    group.replica_mut(0).hold_override(false);
+    group.write(5);
+
+    group.crash(1);
+    group.servers[1].disk.restore(backup);
+    group.heal();
+    group.isolate(2);
+    group.start(1);
+    group.run(5000);
+    assert!(!group.joined(1), "an old disk has used the override");
+    group.heal();
+    group.settle();
 }

@@ -1,0 +1,14 @@
+# 145. An override that waited for the upgrade is offered to a peer that has since served, and writes are lost
+
+**Fixed.** Found by the simulation: seed 6504160 with `--wide --repairs`.
+
+**How it showed.** The override on A waits for the upgrade's end. B and C then join by their own answers, and save writes while A is cut off, so that its override hasn't lapsed.
+B is restored from a backup. It went on with A alone, by the override, and without those writes.
+
+**Cause.** The override is offered only to the first process of each peer, once both have had it. But no process was noted while it was held back, so B's later one counted as its first.
+
+**Fix.** Each peer's latest process is noted during that time too.
+
+**Test.** `overrides::an_override_that_was_held_back_…`, in `crates/replica/tests/group`.
+
+**Cost.** If both peers had greeted it, and one restarts after the upgrade's end and before the cell serves, the override must be given again.
