@@ -12,3 +12,5 @@ B is restored from a backup. It went on with A alone, by the override, and witho
 **Test.** `overrides::an_override_that_was_held_back_…`, in `crates/replica/tests/group`.
 
 **Cost.** If both peers had greeted it, and one restarts after the upgrade's end and before the cell serves, the override must be given again.
+
+**What is left.** A peer that is restored while the override is still held back counts as the latest. The trusted server must then have been cut off from its peers for all the time that they served.
