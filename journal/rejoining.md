@@ -129,8 +129,8 @@ Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no m
 ### Beside two old programs
 
 Two backups that run 0.4 or 0.3 go on at once. The proof is their record that C is excluded, which C knows to have ended. They destroy it if they see C's record, or hear C and readmit it.
-So during an upgrade C sends a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
-One that shows the old record is *suspect* if it runs such a program, or has just started with a later log than C's. C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
+So C sends such a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
+One that shows the old record is *suspect*, and C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
 
 One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log.
 Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.

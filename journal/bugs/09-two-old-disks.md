@@ -15,7 +15,9 @@ A pair that runs 0.4 or 0.3 does none of this. So an upgraded third [hides its r
 Still open:
 - With no witness up, they serve old values until the third returns: [none can know](../rejoining.md#what-no-running-server-can-know). Witnesses also lack an exclusion's last second of writes.
 - Programs of 0.4 and 0.3 don't wait for the third, and are no witnesses. If the third runs one too, no code of ours takes part.
-- A pair that went on under such a program, and is then upgraded and started together with the third, passes for two mere backups if its logs end before the third's. The third keeps its writes, and [the pair's are lost](../rejoining.md#what-no-running-server-can-know). `old_programs::so_it_does_if_the_third_has_the_later_log` is expected to fail.
+- A pair that went on under such a program, and is then upgraded and started together with the third, passes for two mere backups. The later log wins, and the other history's writes are lost. The last two tests of `old_programs::` are expected to fail.
+  If the third's is the later, [none can know](../rejoining.md#what-no-running-server-can-know). For the other half we let the third suspect any such peer that had just started with a later log. That kept its log.
+  But a pair of 0.5 that would have stopped as a fork was then never told, and stayed joined (seeds 647 and 712 with `--wide`), so we undid it. Left to try: tell such a peer, and keep the suspicion until it has stopped.
 
 **Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
 Beside old programs, `old_programs::` and the case `two_old_disks_of_0_3_meet_the_third`.
@@ -27,7 +29,7 @@ After a fork, or two disks that a witness shows to be old, the cell waits for th
 A group that ever had an exclusion sends eight small messages every 10 s, and every second while one holds. Witnesses sync a new file, `milestones`, in the background.
 A former holder's disk is deleted a second later, and not during an upgrade. A server that was once readmitted, and missed the end of its cell's drain, keeps that disk. It is no spare until the operator has moved it.
 One sound backup may be taken for a fork: if it was made after a pair's start during an upgrade and is restored before that ends, or after a pair's start that another such start and ten of the whole group have followed.
-Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to a peer during an upgrade.
+Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to an old program.
 During an upgrade each milestone takes a greeting and its answer first.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended

@@ -200,7 +200,7 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
-        if peer != self.seat && self.suspect_old_disk(peer, answer, exclusions) {
+        if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
             return;
         }
         if (peer != self.seat && self.guards.shows_stand_in(peer, token))

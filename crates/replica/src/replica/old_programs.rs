@@ -4,18 +4,17 @@
 //! proof is their record of that exclusion, which this disk knows to have ended. They would take over
 //! the later record if they saw it, and readmit this replica if they heard it.
 //!
-//! So during an upgrade a peer gets only hellos, and welcomes without that record, until it has shown its own.
-//! If that is the old one, and it runs such a program or has the later log, it is *suspect*, and stays
-//! so once it is upgraded. One old disk learns better from its partner.
-//! Two never do, and this replica stops them: it says that both are being excluded.
+//! So such a peer gets only hellos, and welcomes without that record, until it has shown its own.
+//! If that is the old one, it stays *suspect*, also once it is upgraded. One old disk learns better
+//! from its partner. Two never do, and this replica stops them: it says that both are being excluded.
 //!
-//! It leaves out a pair that is upgraded before it meets the third, and has the earlier log.
+//! It leaves out a pair that is upgraded before it meets the third.
 
-use huddle_wire::replica::{Exclusion, ExclusionStage as Stage};
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus};
 use huddle_wire::{ServerId, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::{Answer, OVERRIDE_TERM_GAP};
+use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::exclusion::Records;
 use crate::{Seat, third_seat};
 
@@ -44,7 +43,7 @@ impl Replica {
     /// Whether the peer must neither hear this replica, nor learn that it was readmitted.
     pub(super) fn hides_return_from(&self, peer: Seat) -> bool {
         let is_unknown =
-            !self.old_programs.has_shown[peer] && !self.format_version.is_at_least_0_5();
+            !self.old_programs.has_shown[peer] && self.runs_old_program(self.server(peer));
         self.has_return_to_prove(peer) && (is_unknown || self.state.suspects[peer])
     }
 
@@ -62,7 +61,7 @@ impl Replica {
     pub(super) fn suspect_old_disk(
         &mut self,
         peer: Seat,
-        Answer { status, has_joined }: Answer,
+        status: ReplicaStatus,
         records: Records,
     ) -> bool {
         let (third, server) = (third_seat(self.seat, peer), self.server(peer));
@@ -74,14 +73,11 @@ impl Replica {
         let is_only_behind = self.exclusions.stage(third) == Stage::Excluded
             && !status.leads
             && status.last <= self.last();
-        // A mere backup has no later log, unless this replica is behind too. One that has joined on 0.5 stops by itself.
-        let is_ahead =
-            !self.format_version.is_at_least_0_5() && !has_joined && status.last > self.last();
         self.old_programs.has_shown[peer] = true;
         self.state.suspects[peer] = has_missed_return
             && !is_only_behind
             && self.has_return_to_prove(peer)
-            && (self.state.suspects[peer] || self.runs_old_program(server) || is_ahead);
+            && (self.state.suspects[peer] || self.runs_old_program(server));
         if self.is_suspect(peer) && self.is_suspect(third) {
             probe::hit("replica: it stops two old disks that run old programs");
             // If either turns out to be sound, both are heard again, and so readmitted.

@@ -109,10 +109,13 @@ fn upgrade_pair_before_it_meets_the_third(later_writes: usize) -> (Group, u64) {
     (group, sound_last)
 }
 
+// Expected to fail: bug 9.
 #[test]
+#[should_panic(expected = "the third has given up its log")]
 fn the_third_stops_a_pair_that_was_upgraded_first_and_has_the_later_log() {
     let (group, sound_last) = upgrade_pair_before_it_meets_the_third(5);
-    assert_eq!((group.leader(), group.servers[2].disk.last_synced_index()), (None, sound_last));
+    let found = (group.leader(), group.servers[2].disk.last_synced_index());
+    assert_eq!(found, (None, sound_last), "the third has given up its log");
 }
 
 // Expected to fail: bug 9. Mere backups look the same.
