@@ -44,8 +44,8 @@ We assumed that `HUDDLE.STATUS` knew of a write-off once it was confirmed. [It d
 ## Writing twice
 
 A gateway never resends a write whose outcome is unknown. A restore does, or any election would end it.
-Both tries store the same item, so the only risk is that the first is applied late, over an application's
-newer write. The report counts them.
+Both tries store the same item, so the risk is that either is applied over an application's newer write:
+[the first](bugs/90-late-write-of-a-restore.md), or [the second](bugs/155-restore-writes-a-key-twice.md). The report counts them.
 
 An expired item is left out, not written. Writing it would delete the key, and with it a newer value.
 

@@ -4,13 +4,14 @@
 //! move. A page may end among keys that share a cursor, and then marks the last of them. Ranges of
 //! cursors that don't overlap can be read side by side. None of this is evidence for placement.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use huddle_net::clock;
 use huddle_router::Want;
 use huddle_wire::KeyHash;
-use huddle_wire::dump::{Entry, IfExists, Loaded};
+use huddle_wire::dump::{ABSENT, Digest, Entry, IfExists, Loaded};
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, List, is_within_limit, unqualified};
 use huddle_wire::limits::KEY_BYTES_MAX;
@@ -144,6 +145,25 @@ impl Client {
             _ => Err(Loaded::Unavailable),
         };
         Ok(self.write_entries(changes).await?.into_iter().map(version).collect())
+    }
+
+    /// The digests of what the first entries' keys hold now: at least one, and no more than of about
+    /// `value_bytes_max`.
+    pub async fn digests(
+        &self,
+        entries: &[Entry],
+        value_bytes_max: usize,
+    ) -> Result<Vec<Digest>, Error> {
+        let place = |entry: &Entry| {
+            let mut key = entry.key.clone();
+            entry.database.qualify(&mut key);
+            (Cursor::of(KeyHash::of(&key)), key)
+        };
+        let listed: Vec<_> = entries.iter().map(place).collect();
+        let (taken, found) = self.first_entries(&listed, value_bytes_max).await?;
+        let found: BTreeMap<_, _> =
+            found.into_iter().map(|it| (place(&it).1, it.into_digest())).collect();
+        Ok(listed[..taken].iter().map(|(_, key)| *found.get(key).unwrap_or(&ABSENT)).collect())
     }
 
     /// Sends the changes, and passes the others' outcomes on.

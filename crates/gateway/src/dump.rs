@@ -48,6 +48,15 @@ pub async fn prepare_load(
     Ok(Reply::Array(vec![Reply::Bulk(outcomes), Reply::Bulk(versions.into())]))
 }
 
+/// Replies with the digests of what the first entries' keys hold.
+pub async fn digests(chunk: &Chunk<'_>, client: &Client, encoded: Bytes) -> Result<Reply, Error> {
+    let mut entries = decode(encoded)?;
+    if !chunk.reservation.try_raise_to(chunk.other_bytes + PAGE_BYTES_MAX) {
+        entries.truncate(1);
+    }
+    Ok(Reply::Bulk(client.digests(&entries, PAGE_BYTES_MAX).await?.concat().into()))
+}
+
 /// Replies with one byte for each entry.
 pub async fn load(
     chunk: &Chunk<'_>,

@@ -89,6 +89,8 @@ pub enum Task {
     Load(Bytes, Option<Bytes>, IfExists),
     /// Such entries, whose keys' versions are wanted.
     PrepareLoad(Bytes),
+    /// Such entries, whose keys' present items are to be summed up.
+    Digests(Bytes),
     Script(Box<script::Call>),
     ScriptCache(script::CacheRequest),
     Watch(Arc<Watch>),

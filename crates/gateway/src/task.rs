@@ -100,6 +100,7 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             dump::load(chunk, client, entries.clone(), versions.as_deref(), *if_exists).await?
         }
         Task::PrepareLoad(entries) => dump::prepare_load(chunk, client, entries.clone()).await?,
+        Task::Digests(entries) => dump::digests(chunk, client, entries.clone()).await?,
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

@@ -32,6 +32,11 @@ pub struct Entry {
     pub item: Item,
 }
 
+/// Stands for an item's type, contents and expiry, so that items can be compared without sending them.
+pub type Digest = [u8; 16];
+/// The digest of a key that doesn't exist.
+pub const ABSENT: Digest = [0; 16];
+
 /// Bytes that aren't entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an entry is malformed")]
@@ -134,6 +139,18 @@ impl Entry {
             _ => return Err(Malformed),
         };
         Ok(Self { database, key, item: Item { contents, expires_at } })
+    }
+
+    /// The same for any order of its fields or members.
+    pub fn into_digest(mut self) -> Digest {
+        match &mut self.item.contents {
+            Contents::String(_) => {}
+            Contents::Hash(pairs) => pairs.sort_unstable(),
+            Contents::Set(members) => members.sort_unstable(),
+        }
+        let mut encoded = Vec::new();
+        self.encode(&mut encoded);
+        xxhash_rust::xxh3::xxh3_128(&encoded).to_le_bytes()
     }
 
     /// Whether a cluster can hold its key and its value.

@@ -34,10 +34,11 @@ pub fn dump(arguments: Words) -> Result<Task, Refusal> {
     Ok(Task::Dump(from..to, arguments.get(3).cloned(), number(&arguments[2])?))
 }
 
-/// `HUDDLE.LOAD WATCH entries`, or `HUDDLE.LOAD REPLACE|KEEP entries [versions]`
+/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD REPLACE|KEEP entries [versions]`
 pub fn load(arguments: Words) -> Result<Task, Refusal> {
     match &arguments[..] {
         [mode, entries] if is(mode, "watch") => Ok(Task::PrepareLoad(entries.clone())),
+        [mode, entries] if is(mode, "digest") => Ok(Task::Digests(entries.clone())),
         [mode, entries, versions @ ..] if versions.len() <= 1 => {
             let modes = [IfExists::Replace, IfExists::Keep];
             let if_exists = modes.into_iter().find(|it| is(mode, it.word()));

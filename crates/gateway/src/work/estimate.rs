@@ -39,6 +39,9 @@ pub fn work_bytes(step: &Step) -> usize {
         Step::Task(_, Task::Load(entries, ..) | Task::PrepareLoad(entries)) => {
             DECODED_FACTOR * entries.len()
         }
+        Step::Task(_, Task::Digests(entries)) => {
+            DECODED_FACTOR * entries.len() + 3 * REPLY_BYTES_MAX
+        }
         Step::Task(..) => 0,
     }
 }

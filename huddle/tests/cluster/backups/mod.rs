@@ -4,6 +4,7 @@ mod colliding_keys;
 mod faults;
 mod late_writes;
 mod losing_a_cell;
+mod lost_replies;
 mod unseen_losses;
 
 use std::collections::BTreeMap;

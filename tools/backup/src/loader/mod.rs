@@ -6,31 +6,31 @@
 //! An entry whose outcome is unknown is sent again, and the first try may still arrive at any time. So
 //! each try first asks for the key's version, as `WATCH` does, and applies only to that. A late one
 //! then undoes nothing. If one that had to go without a version is left in doubt, the load fails.
+//! Nor is an entry sent with a second version, unless `doubt` finds that the first did nothing.
 //!
 //! An absent key's version is kept in a placeholder, which may be larger than its item. So a batch that
 //! finds no room is tried again alone, and at last without the versions that don't fit.
+
+mod doubt;
+mod sending;
 
 use std::fmt::{self, Display};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Mutex, RwLock};
 use std::time::Instant;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use huddle_wire::dump::{
-    Entry, IfExists, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
-};
-use huddle_wire::guard::Version;
+use anyhow::{Context, bail, ensure};
+use huddle_wire::dump::{Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
 use huddle_wire::item::{Contents, Item};
 
-use crate::link::{Cluster, Link, Tried};
+use self::doubt::{Before, Named};
+use self::sending::{Outcome, send};
+use crate::link::{Cluster, Link};
 
 /// A batch is sent once it has this many bytes. Derived: one write request.
 const BATCH_BYTES: usize = huddle_wire::limits::WRITE_BYTES_MAX;
 /// Batches that wait for a connection. Guessed.
 const BATCHES_QUEUED_MAX: usize = 4;
-/// A key that has changed under this many tries is written without a version, since its writers
-/// might never pause. Guessed.
-const RACES_LOST_MAX: u8 = 4;
 
 /// The option that `restore` and `import` share.
 #[derive(clap::Args)]
@@ -53,6 +53,11 @@ pub struct Totals {
     expired: u64,
     /// Sendings whose outcome was unknown.
     sent_again: u64,
+    /// Keys that moved after such a sending, still held what they had before, and were sent anew.
+    moved_in_doubt: Named,
+    /// Keys that changed after such a sending, and were left as they are.
+    #[serde(skip)]
+    unsettled: Named,
 }
 
 /// Each entry is encoded apart, so that any of them can be sent again.
@@ -61,6 +66,17 @@ struct Unsaved {
     /// The same without its value.
     stub: Vec<u8>,
     races_lost: u8,
+    /// What its key was before the latest try that had a version.
+    before: Option<Before>,
+    /// Whether a try with that version has had an unknown outcome.
+    is_in_doubt: bool,
+    has_moved_in_doubt: bool,
+}
+
+impl Unsaved {
+    fn entry(&self) -> Entry {
+        Entry::decode(&mut self.encoded.clone().into()).expect("it was encoded here")
+    }
 }
 
 type Batch = Vec<Unsaved>;
@@ -93,7 +109,14 @@ impl Sink {
             self.flush()?;
         }
         self.batch_bytes += encoded.len();
-        self.batch.push(Unsaved { encoded, stub, races_lost: 0 });
+        self.batch.push(Unsaved {
+            encoded,
+            stub,
+            races_lost: 0,
+            before: None,
+            is_in_doubt: false,
+            has_moved_in_doubt: false,
+        });
         Ok(())
     }
 
@@ -118,7 +141,14 @@ pub fn load<T>(
         let produced = produce(&mut sink).and_then(|result| sink.flush().map(|()| result));
         drop(sink);
         let totals = writers.join().expect("no thread panics")?;
-        Ok((produced?, totals))
+        let produced = produced?;
+        ensure!(
+            totals.unsettled.count == 0,
+            "{} changed while the outcome of their writes was unknown. They may or may not have \
+             been written first, and were left as they are. Of the others it {totals}",
+            totals.unsettled
+        );
+        Ok((produced, totals))
     })
 }
 
@@ -148,13 +178,13 @@ fn write(
     while !batch.is_empty() {
         let (outcomes, error) = if effort == Effort::Usual {
             let _turn = turns.read().expect("no thread panics");
-            send(link, &batch, if_exists, effort)?
+            send(link, &mut batch, if_exists, effort)?
         } else {
             let _turn = turns.write().expect("no thread panics");
-            send(link, &batch, if_exists, effort)?
+            send(link, &mut batch, if_exists, effort)?
         };
-        let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Loaded::Changed));
-        let is_full = outcomes.contains(&Loaded::Full);
+        let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Some(Loaded::Changed)));
+        let is_full = outcomes.contains(&Some(Loaded::Full));
         batch = totals.lock().expect("no thread panics").settle(batch, outcomes)?;
         if batch.len() < sent || lost_a_race {
             last_progress = Instant::now();
@@ -174,86 +204,18 @@ fn write(
     Ok(())
 }
 
-/// One try. It gives each entry's outcome, and the reason to report if some can never be written.
-fn send(
-    link: &mut Link,
-    batch: &Batch,
-    if_exists: IfExists,
-    effort: Effort,
-) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
-    let (mut plans, reason) = prepare(link, batch, if_exists)?;
-    if effort == Effort::WithoutVersions {
-        plans.iter_mut().filter(|plan| **plan == Err(Loaded::Full)).for_each(|it| *it = Ok(None));
-    }
-    let planned = || batch.iter().zip(&plans).filter_map(|(it, plan)| Some((it, plan.ok()?)));
-    let count = planned().count();
-    let mut command = redis::cmd("HUDDLE.LOAD");
-    let entries: Vec<_> = planned().map(|(it, _)| &it.encoded[..]).collect();
-    command.arg(if_exists.word()).arg(entries.concat());
-    if planned().any(|(_, version)| version.is_some()) {
-        command.arg(encode_versions(planned().map(|(_, version)| version)));
-    }
-    let tried = if count > 0 { link.try_once(&command)? } else { Tried::Done(Vec::new()) };
-    let (outcomes, reason) = match tried {
-        Tried::Done(bytes) => (decode_outcomes(bytes, count)?, reason),
-        Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
-        Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
-    };
-    for (plan, outcome) in plans.iter_mut().filter(|plan| plan.is_ok()).zip(outcomes) {
-        ensure!(
-            *plan != Ok(None) || outcome != Loaded::Unknown,
-            "a write may yet be applied, over a later one: its outcome is unknown, and its key is \
-             written very often, or its cell is nearly full, or the gateway or the cluster is of \
-             an earlier release"
-        );
-        *plan = Err(outcome);
-    }
-    Ok((plans.into_iter().filter_map(Result::err).collect(), reason))
-}
-
-/// The version to send an entry with, if any. Or else the outcome of this try, without sending it.
-type Plan = Result<Option<Version>, Loaded>;
-
-/// The first half of a try, which asks for the keys' versions.
-fn prepare(
-    link: &mut Link,
-    batch: &Batch,
-    if_exists: IfExists,
-) -> anyhow::Result<(Vec<Plan>, anyhow::Error)> {
-    let mut command = redis::cmd("HUDDLE.LOAD");
-    command.arg("watch").arg(batch.iter().map(|it| &it.stub[..]).collect::<Vec<_>>().concat());
-    let (count, reason) = (batch.len(), anyhow!("a cell doesn't take writes"));
-    let (outcomes, versions): (Vec<u8>, Vec<u8>) = match link.try_once(&command) {
-        Ok(Tried::Done(reply)) => reply,
-        Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
-            return Ok((vec![Err(Loaded::Unavailable); count], error));
-        }
-        // A gateway before 0.5 gives no versions, and a cluster before 0.4 has none.
-        Err(error) if error.to_string().starts_with("ERR ") => {
-            return Ok((vec![Ok(None); count], reason));
-        }
-        Err(error) => return Err(error),
-    };
-    let found =
-        decode_versions(&versions, count)?.into_iter().zip(decode_outcomes(outcomes, count)?);
-    let plans = found.zip(batch).map(|((version, outcome), entry)| match version {
-        None => Err(outcome),
-        Some(version) if version.exists && if_exists == IfExists::Keep => Err(Loaded::Kept),
-        Some(_) => Ok(version.filter(|_| entry.races_lost < RACES_LOST_MAX)),
-    });
-    Ok((plans.collect(), reason))
-}
-
-fn decode_outcomes(bytes: Vec<u8>, count: usize) -> anyhow::Result<Vec<Loaded>> {
-    ensure!(bytes.len() == count, "the gateway answered for other entries");
-    bytes.into_iter().map(Loaded::from_byte).collect::<Option<_>>().context("an unknown outcome")
-}
-
 impl Totals {
     /// Counts the outcomes, and returns the entries to send again.
-    fn settle(&mut self, batch: Batch, outcomes: Vec<Loaded>) -> anyhow::Result<Batch> {
+    fn settle(&mut self, batch: Batch, outcomes: Vec<Outcome>) -> anyhow::Result<Batch> {
         let mut left = Batch::new();
-        for (entry, outcome) in batch.into_iter().zip(outcomes) {
+        for (mut entry, outcome) in batch.into_iter().zip(outcomes) {
+            if std::mem::take(&mut entry.has_moved_in_doubt) {
+                self.moved_in_doubt.add(&entry.entry());
+            }
+            let Some(outcome) = outcome else {
+                self.unsettled.add(&entry.entry());
+                continue;
+            };
             match outcome {
                 Loaded::Written => self.written += 1,
                 Loaded::Kept => self.kept += 1,
@@ -262,6 +224,7 @@ impl Totals {
                 Loaded::Changed => left.push(Unsaved { races_lost: entry.races_lost + 1, ..entry }),
                 Loaded::Full | Loaded::Unavailable | Loaded::Unknown => {
                     self.sent_again += u64::from(outcome == Loaded::Unknown);
+                    entry.is_in_doubt |= outcome == Loaded::Unknown;
                     left.push(entry);
                 }
             }
@@ -279,6 +242,10 @@ impl Display for Totals {
             (self.sent_again, "were sent again after a failure"),
         ];
         let mut others = others.into_iter().filter(|(count, _)| *count > 0);
-        others.try_for_each(|(count, what)| write!(output, "; {count} {what}"))
+        others.try_for_each(|(count, what)| write!(output, "; {count} {what}"))?;
+        if self.moved_in_doubt.count > 0 {
+            write!(output, "; {} had moved meanwhile, and seemed unwritten", self.moved_in_doubt)?;
+        }
+        Ok(())
     }
 }

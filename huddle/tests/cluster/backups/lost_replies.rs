@@ -1,0 +1,137 @@
+//! Restores that lose their gateway after sending a write, and can't know whether it was applied.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Output;
+use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex};
+
+use super::*;
+
+const REPLACE: &str = "restore --from";
+const ONLY_MISSING: &str = "restore --only-missing --from";
+
+/// Backs up "k" as 100, and restores it over `earlier`. The first write is lost on its way, or if it
+/// `is_applied` its reply is. The restore notices only after `meanwhile`.
+fn restore(
+    cluster: &TestCluster,
+    words: &str,
+    earlier: Option<i64>,
+    is_applied: bool,
+    meanwhile: impl FnOnce(&mut Connection),
+) -> (Output, Option<i64>) {
+    let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("shop"));
+    let () = redis.set("k", 100).unwrap();
+    report(cluster, "backup --to", &path);
+    delete(&mut redis);
+    earlier.into_iter().for_each(|value| redis.set("k", value).unwrap());
+    let (proxy, gateway) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.address().to_owned());
+    let restore = begin(&proxy.local_addr().unwrap().to_string(), words, &path);
+    let (sender, first_write) = channel();
+    let sender = Arc::new(Mutex::new(Some(sender)));
+    std::thread::spawn(move || {
+        for mut near in proxy.incoming().flatten() {
+            let (mut far, sender) = (TcpStream::connect(&gateway).unwrap(), sender.clone());
+            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut replies, &mut back));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(count @ 1..) = near.read(&mut buffer) {
+                    let bytes = &buffer[..count];
+                    let has = |word: &[u8]| bytes.windows(word.len()).any(|it| it == word);
+                    if (has(b"\nreplace\r") || has(b"\nkeep\r"))
+                        && let Some(sender) = sender.lock().unwrap().take()
+                    {
+                        return sender.send((near, bytes.to_vec())).unwrap();
+                    }
+                    far.write_all(bytes).unwrap();
+                }
+            });
+        }
+    });
+    let (near, write) = first_write.recv().unwrap();
+    if is_applied {
+        let mut gateway = TcpStream::connect(cluster.address()).unwrap();
+        gateway.write_all(&write).and_then(|()| gateway.read_exact(&mut [0])).unwrap();
+        assert_eq!(redis.get::<_, i64>("k").unwrap(), 100);
+    }
+    meanwhile(&mut redis);
+    near.shutdown(std::net::Shutdown::Both).unwrap();
+    (restore.wait_with_output().unwrap(), redis.get("k").unwrap())
+}
+
+fn increment(redis: &mut Connection) {
+    redis.incr("k", 1).unwrap()
+}
+
+fn delete(redis: &mut Connection) {
+    redis.del("k").unwrap()
+}
+
+/// Drains the cell that has "k".
+fn move_away(cluster: &TestCluster, redis: &mut Connection) {
+    let mut locate = || cmd("HUDDLE.LOCATE").arg("k").query::<[u16; 1]>(redis).map(|it| it[0]);
+    let cell = locate().unwrap();
+    wait_until("a drain begins", || {
+        cluster.command(&format!("admin drain {cell}")).status.success()
+    });
+    wait_until("it has moved", || locate().is_ok_and(|it| it != cell));
+}
+
+#[test]
+fn a_write_in_doubt_is_settled_if_nobody_else_wrote() {
+    let cluster = TestCluster::start(3);
+    for (words, earlier) in [(REPLACE, None), (REPLACE, Some(5)), (ONLY_MISSING, None)] {
+        for is_applied in [false, true] {
+            let (output, value) = restore(&cluster, words, earlier, is_applied, |_| {});
+            assert!(succeeds(output).contains("wrote 1 items"));
+            assert_eq!(value, Some(100));
+        }
+    }
+}
+
+#[test]
+fn a_write_in_doubt_undoes_nothing_that_followed_it() {
+    let cluster = TestCluster::start(3);
+    for (words, earlier) in [(REPLACE, None), (REPLACE, Some(5)), (ONLY_MISSING, None)] {
+        assert_eq!(restore(&cluster, words, earlier, true, increment).1, Some(101));
+        assert_eq!(restore(&cluster, words, earlier, true, delete).1, None);
+    }
+}
+
+#[test]
+fn a_write_that_may_have_lost_to_another_is_no_success() {
+    let cluster = TestCluster::start(3);
+    let (output, value) = restore(&cluster, REPLACE, Some(5), false, increment);
+    fails_saying(output, "\"k\" in database 0");
+    assert_eq!(value, Some(6));
+}
+
+#[test]
+fn a_move_beside_a_write_in_doubt_neither_loses_it_nor_repeats_it() {
+    let cluster = TestCluster::start(12);
+    for earlier in [None, Some(5)] {
+        let (output, value) =
+            restore(&cluster, REPLACE, earlier, false, |it| move_away(&cluster, it));
+        assert!(succeeds(output).contains("had moved"));
+        assert_eq!(value, Some(100));
+    }
+    let (_, value) = restore(&cluster, REPLACE, Some(5), true, |redis| {
+        increment(redis);
+        move_away(&cluster, redis);
+    });
+    assert_eq!(value, Some(101));
+}
+
+// Expected to fail: bug 155. This looks just like a move of a key that the write never reached.
+#[test]
+#[should_panic(expected = "the delete was undone")]
+fn nor_if_the_key_was_put_back_as_it_had_been() {
+    let cluster = TestCluster::start(6);
+    let (_, value) = restore(&cluster, REPLACE, None, true, |redis| {
+        delete(redis);
+        move_away(&cluster, redis);
+    });
+    assert_eq!(value, None, "the delete was undone");
+}
