@@ -127,6 +127,9 @@ A higher bar would only move the line, since any number of cells may be lost. We
 
 **Stop two servers that an override left behind,** in the same places. They hear nothing of their third, nor of the cells that know. Either those are down, and the two must go on, or there was an override.
 
+**Stop a cell whose override still stands in for its pass.** It has heard too few other cells since that start. Either they are down, and the operator has told it to serve without them, or it is cut off and written off.
+So the stand-in begins late, and [ends at the first true pass](bugs/147-override-outlives-its-need.md).
+
 **Know what an overridden disk never saw.** Its map has one cell, and nobody else answers. Either there is one cell, and the override must bring it back, or a second was added later, and is down.
 Or its key `k` is in no other cell. Either `k` never moved, and must be kept, or it moved and was deleted, while another key did so in the first history. The other cells end the same in both, unless they
 keep every deleted key for ever, and then a delete would free no room.

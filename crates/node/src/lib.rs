@@ -12,7 +12,7 @@
 //! - `rebuilding` checks an order to host a new coordinator.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `roll_call` keeps a written-off cell from serving after a cold start. In a very large cluster
-//!   a `collector` makes the calls for all.
+//!   a `collector` makes the calls for all. `stand_in` says when the override does without them.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
 //!
@@ -44,6 +44,7 @@ mod relay;
 mod replicas;
 mod roll_call;
 mod signers;
+mod stand_in;
 mod stopping;
 mod wide_calls;
 mod witnesses;

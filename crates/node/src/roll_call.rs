@@ -26,6 +26,7 @@ use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
 use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe, shrunk};
 
 use crate::collector_calls::{self, CollectorCalls};
+use crate::stand_in::StandIn;
 use crate::wide_calls::{self, Reach, WideCalls};
 
 /// A pass is renewed once it is this old. Guessed: the rest of it outlasts several elections.
@@ -63,8 +64,7 @@ pub(crate) struct RollCall {
     /// The cell that the rest is about.
     cell: Option<CellId>,
     pass_until: Time,
-    /// The operator's override stands in for other cells, until enough of them have vouched once.
-    is_overridden: bool,
+    pub stand_in: StandIn,
     /// The latest answer of each server of the map, while it can count.
     answers: BTreeMap<ServerId, Answer>,
     /// The last question that each server of the map has ever answered as a leader.
@@ -84,7 +84,7 @@ pub(crate) struct RollCall {
 
 impl RollCall {
     pub fn new(is_overridden: bool) -> Self {
-        Self { is_overridden, ..Self::default() }
+        Self { stand_in: StandIn::new(is_overridden), ..Self::default() }
     }
 
     /// Says which cell the server has a seat in. A pass is good for one cell only.
@@ -94,25 +94,21 @@ impl RollCall {
         }
     }
 
-    /// Whether the operator's override still stands in for other cells.
-    pub fn is_overridden(&self) -> bool {
-        self.is_overridden
-    }
-
     /// Whether it is asking for a pass, or for a later one.
     pub fn is_asking(&self) -> bool {
         self.rounds > 0
     }
 
-    /// Does without the override, and without any pass that it gave.
-    pub fn withdraw_override(&mut self) {
-        if std::mem::take(&mut self.is_overridden) {
-            self.pass_until = Time::ZERO;
+    pub fn advance_stand_in(&mut self, now: Time, map: &Map, has_joined: bool) {
+        if self.stand_in.advance(now, &map.losses, has_joined) {
+            // Its tries may have grown seldom while it waited for its peers.
+            self.wide_calls = WideCalls::default();
         }
     }
 
+    /// Whether it has one, or the override stands in for one.
     pub fn has_pass(&self, now: Time) -> bool {
-        now < self.pass_until
+        now < self.pass_until || self.stand_in.holds(now)
     }
 
     /// What is left of its pass, on any other server's clock.
@@ -151,12 +147,12 @@ impl RollCall {
         let is_due = now >= self.next_round;
         let has_answers = !self.answers.is_empty() || self.peer_asked_at.is_some();
         // Counting hundreds of cells at every advance would slow a cold start down.
-        let is_eager = has_answers && !self.has_pass(now) && !collector_calls::is_used(map);
+        let is_eager = has_answers && now >= self.pass_until && !collector_calls::is_used(map);
         let has_news = std::mem::take(&mut self.has_tally) || is_eager;
         let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Asked::default() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
         self.count_answers(now, &others);
-        if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.is_overridden {
+        if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.stand_in.is_armed() {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
             (self.rounds, self.next_round, self.wide_calls) = (0, renew_at, WideCalls::default());
@@ -173,9 +169,10 @@ impl RollCall {
         }
         let own = others.partition_point(|&(id, _)| id < cell);
         let mut collectors = Vec::new();
-        let mut servers = if collector_calls::is_used(map) {
-            // The override's pass is made anew all the time.
-            let left = if self.is_overridden { Duration::ZERO } else { self.pass_until - now };
+        // A server with the override relies on no leader or collector, so that it soon does without.
+        let is_urgent = self.stand_in.is_armed();
+        let mut servers = if collector_calls::is_used(map) && !is_urgent {
+            let left = self.pass_until - now;
             collectors = self.collector_calls.take_due(now, map, leads, left);
             let reach = self.collector_calls.take_direct(now, (own, others.len()), leads, left);
             reach.map_or_else(Vec::new, |reach| self.servers_within(now, reach, own, &others))
@@ -183,7 +180,12 @@ impl RollCall {
             // After a cold start only the first cell asks all others. They ask it, and hear that it serves.
             let has_hope =
                 self.has_pass(now) || own == 0 || self.answers.values().any(|it| it.is_serving);
-            match self.wide_calls.take_due(now, others.len(), leads, has_hope) {
+            match self.wide_calls.take_due(
+                now,
+                others.len(),
+                leads || is_urgent,
+                has_hope || is_urgent,
+            ) {
                 None => Vec::new(),
                 Some(Reach::Probe) => self.servers_in_window(now, own, &others),
                 Some(reach) => self.servers_within(now, reach, own, &others),
@@ -218,10 +220,10 @@ impl RollCall {
         if since.is_some() && !self.has_pass(now) {
             probe::hit("node: passed its roll call without a serving peer");
         }
-        if let Some(since) = since.max(self.is_overridden.then_some(now)) {
+        if let Some(since) = since {
             self.extend_pass(since + PASS_SPAN);
+            self.stand_in.end();
         }
-        self.is_overridden &= renewed.is_none();
     }
 
     /// The server of a cell that has last answered as its leader, and when it was asked.

@@ -50,9 +50,9 @@ pub enum PeerMessage {
     Mirror(MirrorMessage),
     /// Between a relay and a cell. From 0.4.
     Feed(FeedMessage),
-    /// The answer to a roll call within one cell: the sender may serve for so long. From 0.5,
-    /// in any format, to a server whose handshake shows that program.
-    SharedPass { cell: CellId, nonce: u64, left: Duration },
+    /// The answer to a roll call within one cell: what is left of the sender's pass, and whether its
+    /// override stands in for one. From 0.5, in any format, to a server whose handshake shows that program.
+    SharedPass { cell: CellId, nonce: u64, left: Duration, stands_in: bool },
     /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
     ReportWithGrants { report: Report, granted_total: u64 },
     /// To the coordinator: `cell` was overridden, and needs a recovery. From 0.5.

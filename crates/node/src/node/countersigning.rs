@@ -182,7 +182,7 @@ impl Node {
         }
         let round = rounds.begin();
         state.note_asked(now, round);
-        if self.roll_call.is_overridden() {
+        if self.roll_call.stand_in.is_acting() {
             rounds.sign(round);
             return self.advance_cell(now);
         }

@@ -111,7 +111,7 @@ impl Node {
             probe::hit("node: a witness knows that the override was given before");
             starts.is_refused = true;
             self.replicas.withdraw_override();
-            self.roll_call.withdraw_override();
+            self.roll_call.stand_in.end();
         }
     }
 }

@@ -189,8 +189,8 @@ impl Node {
                 self.countersign(now, from, (cell, overrides), round);
             }
             PeerMessage::Countersign { cell, round } => self.handle_countersign(from, cell, round),
-            PeerMessage::SharedPass { cell, nonce, left } => {
-                self.handle_shared_pass(now, (cell, nonce), left);
+            PeerMessage::SharedPass { cell, nonce, left, stands_in } => {
+                self.handle_shared_pass(now, (cell, nonce), left, stands_in);
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::RollCall { .. }

@@ -53,6 +53,8 @@ impl Node {
         }
         let me = self.id();
         let leads = self.cell().is_some_and(|it| it.replica().leads());
+        let has_joined = self.cell().is_some_and(|it| it.replica().joined());
+        self.roll_call.advance_stand_in(now, map, has_joined);
         let asked = self.roll_call.advance(now, map, leads);
         asked.collectors.into_iter().for_each(|to| self.call_collector(now, cell, to));
         for to in asked.servers.into_iter().filter(|&to| to != me) {
@@ -96,8 +98,10 @@ impl Node {
         let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
         let Some(own) = self.cell().filter(|it| is_listed && !it.is_left_behind()) else { return };
         if own.id() == cell && is_new {
-            let left = self.roll_call.pass_left(now);
-            return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
+            let (left, stands_in) =
+                (self.roll_call.pass_left(now), self.roll_call.stand_in.is_acting());
+            return self
+                .send(asker.server, PeerMessage::SharedPass { cell, nonce, left, stands_in });
         }
         let caller = Caller { cell, map_version };
         let may_vouch = own.replica().may_read(now) && self.may_vouch(caller);
@@ -238,11 +242,24 @@ impl Node {
         now: Time,
         question: (CellId, u64),
         left: Duration,
+        stands_in: bool,
     ) {
-        if let Some(asked_at) = self.asked_at(now, question) {
-            self.roll_call.extend_pass(asked_at + left.min(PASS_SPAN));
-            self.note_peers_answer(now, asked_at);
+        let Some(asked_at) = self.asked_at(now, question) else { return };
+        let until = asked_at + left.min(PASS_SPAN);
+        self.roll_call.extend_pass(until);
+        if stands_in {
+            self.roll_call.stand_in.borrow(asked_at);
+        } else if now < until && !self.has_old_peer() {
+            self.roll_call.stand_in.end();
         }
+        self.note_peers_answer(now, asked_at);
+    }
+
+    /// Such a peer gives passes that no other cell has vouched for.
+    fn has_old_peer(&self) -> bool {
+        self.cell().map(|it| it.replica()).is_some_and(|replica| {
+            replica.seats().servers.into_iter().any(|it| replica.runs_old_program(it))
+        })
     }
 
     /// Until it has rejoined, it may have heard only from an empty disk, which has its own old map.

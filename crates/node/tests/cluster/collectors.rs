@@ -16,7 +16,7 @@ use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
 
 const SERVERS: u32 = 72;
 /// In the order in which they are tried.
-const COLLECTORS: [u32; 6] = [66, 31, 14, 48, 22, 59];
+pub const COLLECTORS: [u32; 6] = [66, 31, 14, 48, 22, 59];
 
 fn open() -> Shop {
     let mut shop = Shop::open(SERVERS, SERVERS);

@@ -1,0 +1,125 @@
+//! The override stands in for a pass only while that is needed, so a write-off still stops its cell.
+
+use std::ops::Range;
+
+use huddle_wire::CellId;
+use huddle_wire::peer::PeerMessage;
+
+use crate::collectors::COLLECTORS;
+use crate::harness::Packet;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
+
+const CELL: Range<u32> = 3..6;
+
+fn open(servers: u32) -> Shop {
+    let mut shop = Shop::open(servers, servers);
+    shop.run(seconds(3));
+    shop
+}
+
+fn start_with_override(shop: &mut Shop, server: u32) {
+    shop.servers[server as usize].trusts_own_disk = true;
+    shop.start(server);
+}
+
+fn override_follower(shop: &mut Shop) -> u32 {
+    let follower = CELL.into_iter().find(|&it| Some(it) != shop.leader_of(CellId(1))).unwrap();
+    shop.kill(follower);
+    start_with_override(shop, follower);
+    follower
+}
+
+fn wait_until_it_serves(shop: &mut Shop, server: u32) {
+    shop.wait_until("it serves", |it| it.node(server).reader().is_some());
+}
+
+fn assert_a_write_off_stops_the_cell(shop: &mut Shop) {
+    cut_off(shop, CELL);
+    write_off(shop, &[1]);
+    assert_serve_nothing(shop, CELL);
+}
+
+#[test]
+fn a_sound_cell_is_cut_off_as_soon_as_its_overridden_follower_serves() {
+    for servers in [9, 30, 72] {
+        let mut shop = open(servers);
+        let follower = override_follower(&mut shop);
+        wait_until_it_serves(&mut shop, follower);
+        assert_a_write_off_stops_the_cell(&mut shop);
+    }
+}
+
+#[test]
+fn a_restarted_cell_is_cut_off_as_soon_as_it_serves_while_no_collector_runs() {
+    for loses_disks in [false, true] {
+        let mut shop = open(72);
+        COLLECTORS.into_iter().chain(CELL).for_each(|server| shop.kill(server));
+        (4..6).filter(|_| loses_disks).for_each(|server| shop.wipe(server));
+        start_with_override(&mut shop, 3);
+        (4..6).for_each(|server| shop.start(server));
+        wait_until_it_serves(&mut shop, 3);
+        assert_a_write_off_stops_the_cell(&mut shop);
+    }
+}
+
+/// Cell 1 of three serves by the override of this follower, while the others are down.
+fn serve_alone() -> (Shop, u32) {
+    let mut shop = open(9);
+    let item = shop.native_of(CellId(1));
+    (0..9).for_each(|server| shop.kill(server));
+    CELL.for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    let follower = override_follower(&mut shop);
+    shop.run(seconds(30));
+    assert!(CELL.into_iter().all(|it| shop.node(it).reader().is_some()));
+    shop.write(item..item + 1);
+    (shop, follower)
+}
+
+#[test]
+fn it_ends_when_the_other_cells_return_though_only_its_peers_reach_them() {
+    let (mut shop, follower) = serve_alone();
+    shop.loses = Box::new(move |packet| match packet {
+        Packet::Peer { from, to, .. } => {
+            [from.0, to.0].contains(&follower) && from.0 / 3 != to.0 / 3
+        }
+        _ => false,
+    });
+    (0..3).chain(6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    shop.read(ITEMS);
+    assert_a_write_off_stops_the_cell(&mut shop);
+}
+
+#[test]
+fn it_ends_with_its_recovery_though_nobody_has_vouched() {
+    let mut shop = open(9);
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { to, message: PeerMessage::RollCallAnswer { .. }, .. } => {
+            CELL.contains(&to.0)
+        }
+        _ => false,
+    });
+    shop.kill(3);
+    (4..6).for_each(|server| shop.wipe(server));
+    start_with_override(&mut shop, 3);
+    (4..6).for_each(|server| shop.start(server));
+    shop.wait_until("a recovery begins", |it| it.node(3).map().unwrap().losses.step.is_some());
+    shop.wait_until("it ends", |it| it.node(3).map().unwrap().losses.step.is_none());
+    shop.run(seconds(1));
+    assert_a_write_off_stops_the_cell(&mut shop);
+}
+
+// Expected to fail: bug 147. It can't tell this from the others' death, for which the override is meant.
+#[test]
+#[should_panic(expected = "written-off server 3 serves")]
+fn a_cell_that_has_reached_no_other_since_its_override_stops_too() {
+    let (mut shop, _) = serve_alone();
+    cut_off(&mut shop, CELL);
+    (0..3).for_each(|server| shop.start(server));
+    start_with_override(&mut shop, 6);
+    (7..9).for_each(|server| shop.start(server));
+    assert_a_write_off_stops_the_cell(&mut shop);
+}
