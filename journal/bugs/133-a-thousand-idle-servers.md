@@ -25,3 +25,15 @@ No real cluster of that size has run with the fix, so its CPU is unknown, and so
 
 **Cost.** Format 7 adds `Collect`, `JointRollCall`, `JointAnswer` and `Collected`. A pass takes up to 0.5 s longer to come. While all six collectors are out of reach, a follower can't keep the pass
 for a leader that is cut off, and a cell without a pass waits 6 s and up to 0.25 s for each cell. A cell that reaches half of the others loses its pass if two collectors answer it, and none of the six reaches that many.
+
+**Review.** A tester ran 72 real servers, once each with the fix and before it.
+
+| | before | after |
+|---|---|---|
+| a cell restarts while three collectors are dead | 1.0 s | 3.3 s |
+| the same while all six are | 0.9 s | 11.4 s |
+| the collectors reach under half of the cells for 15 s | no stall | several cells stop for 9.7 s |
+| cores that 150 idle servers use (0.30 in 0.4) | 0.56 | 0.42 |
+
+Those waits were kept: to ask all cells sooner brings back the calls that grow with the square, just when the cluster is slow or half down.
+The tester found [bug 147](147-override-outlives-its-need.md). About 300,000 checked operations had no other wrong answer.

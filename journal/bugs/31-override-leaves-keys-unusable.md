@@ -18,8 +18,8 @@ A server that still runs 0.4 overrides as 0.4 did.
 
 **Test.** `crates/node/tests/cluster/overrides.rs`. `a_key_that_was_deleted_elsewhere_…` and `a_disk_from_when_there_was_one_cell_…` are expected to fail.
 
-**Cost.** A new wait: an overridden cell needs the coordinator and every other cell, or a rebuild and write-offs. No item moves meanwhile. A cell that was overridden under an earlier release waits so once, for about 12 s,
-when the format becomes 7. Each later recovery passes over the keys twice. Format 7 adds five log entries, a record, and the messages `Overridden`, `Reconcile`, `Clear`, `Verify` and `Verified`.
+**Cost.** A new wait: an overridden cell needs the coordinator and every other cell, or a rebuild and write-offs. No item moves meanwhile. A cell that was overridden under an earlier release has that recovery
+when the format becomes 7, and [serves meanwhile](148-upgrade-stops-a-cell-overridden-long-ago.md). Each later recovery passes over the keys twice. Format 7 adds five log entries, a record, and the messages `Overridden`, `Reconcile`, `Clear`, `Verify` and `Verified`.
 The map lists an override as the loss of cell 65535, which earlier gateways show.
 
 **What failed.** The first version kept the old disk's epochs. The random test then lost an item: its home kept a later pointer, of a forgotten move. The second waited for 8 s at most, and then gave old values.

@@ -152,6 +152,8 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
 | [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
+| [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | **fixed in part** |
+| [148](148-upgrade-stops-a-cell-overridden-long-ago.md) | An upgrade stops a cell for 12 s, if it ever had the override under 0.4 or 0.3 | fixed |
 | [149](149-waiting-reads-take-gigabytes.md) | A burst of large reads beside a write takes gigabytes of a server's memory | fixed |
 | [150](150-repeated-write-off-does-not-warn.md) | A repeated `write-off` drops its warning, while the cut-off cell goes on serving | fixed |
 | [151](151-stopping-drops-replies.md) | A gateway that is stopped drops the replies of writes that it has applied | fixed |

@@ -40,6 +40,8 @@ pub(crate) struct Context {
     pub countersigns: Countersigns,
     /// How many overrides its history had had when its map was last known to be the latest.
     pub overrides_compared: u64,
+    /// The same when the format became 7. The cell was serving that history then.
+    pub overrides_inherited: u64,
     /// The same when it last led. Its term may have risen since it put something in the outbox.
     pub overrides_as_leader: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
@@ -65,6 +67,7 @@ impl Context {
             space: Space::default(),
             countersigns: Countersigns::new(config.seed),
             overrides_compared: 0,
+            overrides_inherited: 0,
             overrides_as_leader: 0,
             proposals: VecDeque::new(),
             has_proposed: false,

@@ -73,9 +73,7 @@ impl Cell {
 
     /// Whether the cell was overridden, and may still hold items or slots that it had given away.
     pub fn may_hold_given_keys(&self) -> bool {
-        let reconciling = self.context.state.reconciling;
-        let is_latest = self.context.replica.override_count() <= reconciling.override_count;
-        self.context.is_reconciling() && !(is_latest && reconciling.is_cleared)
+        self.context.is_reconciling() && !self.context.is_cleared()
     }
 
     /// Whether its cell has reported an override whose mark this replica has yet to apply, though it

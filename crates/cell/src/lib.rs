@@ -221,6 +221,7 @@ impl Cell {
         let has_others = map.live_cells().nth(1).is_some();
         self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
         self.context.countersigns.set_needed(map.signers_needed() > 0);
+        self.context.note_inherited_overrides(&map);
         self.context.map = map;
         let floor = overrides + u64::from(self.context.is_override_number_taken());
         self.context.replica.set_override_floor(floor);

@@ -31,7 +31,8 @@ pub(crate) struct Reconciling {
     pub mark: Option<u64>,
     /// That recovery's serial, until it or a later one has ended.
     pub serial: Option<u32>,
-    /// Whether the coordinator has shown that it holds nothing that it had given away.
+    /// Whether the coordinator has shown that it holds nothing that it had given away, or the
+    /// override was an earlier release's.
     pub is_cleared: bool,
     /// How many overrides its term showed when it last named its history, and that random name.
     pub history: (u64, u64),
@@ -47,7 +48,7 @@ impl Reconciling {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReconcileCommand {
     /// Begins what follows an override.
-    Mark { override_count: u64, mark: u64 },
+    Mark { override_count: u64, mark: u64, is_cleared: bool },
     /// Takes the coordinator's answer. Moves from the cells that are `gone` ended long ago.
     Begin { answer: Reconciliation, gone: Vec<CellId> },
     /// Stops being home to slots that it had handed over.
@@ -78,7 +79,7 @@ impl Applier<'_> {
     pub(super) fn reconcile(&mut self, command: ReconcileCommand) {
         let before = self.state.reconciling;
         match command {
-            ReconcileCommand::Mark { override_count, mark }
+            ReconcileCommand::Mark { override_count, mark, is_cleared }
                 if override_count > before.override_count =>
             {
                 probe::hit("cell: marked itself as overridden");
@@ -87,7 +88,7 @@ impl Applier<'_> {
                     override_count,
                     mark: Some(mark),
                     serial: None,
-                    is_cleared: false,
+                    is_cleared,
                     ..before
                 });
             }

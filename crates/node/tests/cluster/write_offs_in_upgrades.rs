@@ -74,6 +74,41 @@ fn an_upgraded_cell_serves_while_only_the_leaders_of_the_others_are_not_upgraded
 }
 
 #[test]
+fn a_cell_that_was_overridden_in_an_earlier_format_serves_throughout_the_upgrade() {
+    for format in [5, 6] {
+        // In these formats this program overrides only a lone cell.
+        rehearsal::support_at_most(Some(FormatVersion(format)));
+        let mut shop = Shop::open(6, 3);
+        shop.run(seconds(1));
+        shop.kill(0);
+        (1..3).for_each(|server| shop.wipe(server));
+        shop.servers[0].trusts_own_disk = true;
+        (0..3).for_each(|server| shop.start(server));
+        shop.servers[0].trusts_own_disk = false;
+        shop.wait_until_ready();
+        shop.run(seconds(5));
+        shop.order(Order::AddCell).unwrap();
+        shop.trade_for(seconds(10));
+        assert!(shop.node(0).cell().unwrap().replica().override_count() > 0, "set-up");
+
+        rehearsal::support_at_most(None);
+        for server in (0..6).rev() {
+            shop.wait_until_ready();
+            shop.kill(server);
+            shop.start(server);
+        }
+        shop.wait_until("its recovery has ended", |shop| {
+            for server in 0..3 {
+                let waits = shop.nodes().nth(server).unwrap().1.waits(shop.now);
+                assert!(!waits.iter().any(|it| it.contains("overrid")), "{waits:?}");
+            }
+            shop.map().losses.override_count(CellId(0)) > 0 && shop.map().losses.step.is_none()
+        });
+        shop.read(ITEMS);
+    }
+}
+
+#[test]
 fn an_upgraded_cell_that_is_only_cut_off_stops_in_either_earlier_format() {
     for format in [5, 6] {
         let mut shop = open(format, 9, 6..9);

@@ -162,7 +162,7 @@ fn an_overridden_source_cancels_so_that_parts_of_two_histories_are_never_joined(
     source.apply(Command::Round(vec![Step::ReleasePart { id: ID, part: 0 }]));
     let (number, pointers) = (ID.number, State::released_part(&source.table, ID, 0).unwrap());
     target.apply(Command::Round(vec![Step::KeepPart { number, part: 0, pointers }]));
-    let mark = ReconcileCommand::Mark { override_count: 1, mark: 1 };
+    let mark = ReconcileCommand::Mark { override_count: 1, mark: 1, is_cleared: false };
     source.apply(Command::Recover(RecoveryCommand::Reconcile(mark)));
     let decision = source.state.decision(ID).unwrap();
     source.sweep();
