@@ -117,7 +117,12 @@ impl Admin<'_> {
 
     /// Like [`Client::flush_database`], for every database.
     pub async fn flush_all(&self) -> Result<(), Error> {
-        self.client.flush(None).await
+        self.begin_flush_all().finish().await
+    }
+
+    /// Like [`Client::begin_flush`], for every database.
+    pub fn begin_flush_all(&self) -> crate::Flush<'_> {
+        crate::Flush::new(self.client, None)
     }
 }
 

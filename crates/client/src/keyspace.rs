@@ -70,6 +70,64 @@ impl WholeScan<'_> {
     }
 }
 
+/// A flush that its caller can give up between steps. Its errors are those of [`Client::flush_database`].
+pub struct Flush<'a> {
+    client: &'a Client,
+    next: List,
+    /// Qualified keys that have been listed, and not yet deleted.
+    keys: Vec<Bytes>,
+    has_begun: bool,
+}
+
+impl<'a> Flush<'a> {
+    pub(crate) fn new(client: &'a Client, database: Option<Database>) -> Self {
+        let next = list_from(Cursor(0), database, PAGE_KEYS);
+        Self { client, next, keys: Vec::new(), has_begun: false }
+    }
+
+    /// Looks for keys to delete, unless it has some. False once the flush is complete.
+    pub async fn find_keys(&mut self) -> Result<bool, Error> {
+        while self.keys.is_empty() && self.next.from < Cursor::END {
+            let page = self.client.list(&self.next).await.map_err(|error| self.explain(error))?;
+            self.next = self.next.following(&page);
+            self.keys = page.keys;
+        }
+        Ok(!self.keys.is_empty())
+    }
+
+    /// Sends one batch of deletes for the keys that were found. Those that were certainly not applied are
+    /// kept, for as long as each batch deletes some: large items may take longer than one deadline.
+    pub async fn delete_some(&mut self) -> Result<(), Error> {
+        self.has_begun = true;
+        let deletes = self.keys.iter().take(CALL_KEYS_MAX).cloned().map(Change::delete).collect();
+        let written = self.client.call(|caller| Call::Write(deletes, caller)).await;
+        let written = written.map_err(|error| self.explain(error))?;
+        let is_applied = |written: &Written| matches!(written, Written::Applied { .. });
+        if written.contains(&Written::Unknown) || !written.iter().any(is_applied) {
+            let error = Error::Unavailable("a cell didn't confirm its deletes".into());
+            return Err(self.explain(error));
+        }
+        let mut written = written.iter();
+        self.keys.retain(|_| !written.next().is_some_and(is_applied));
+        Ok(())
+    }
+
+    pub(crate) async fn finish(mut self) -> Result<(), Error> {
+        while self.find_keys().await? {
+            self.delete_some().await?;
+        }
+        Ok(())
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        if self.has_begun {
+            Error::Unknown(format!("some keys may be left: {error}"))
+        } else {
+            error
+        }
+    }
+}
+
 impl ScanOptions {
     /// Those of a page's keys that match the pattern, as their user wrote them.
     pub(crate) fn matching(&self, page: &Page) -> Vec<Bytes> {
@@ -172,7 +230,12 @@ impl Client {
     /// written meanwhile may stay. After [`Error::Unknown`] some keys may be left, and a delete may
     /// yet be applied; after any other error nothing was deleted.
     pub async fn flush_database(&self) -> Result<(), Error> {
-        self.flush(Some(self.database)).await
+        self.begin_flush().finish().await
+    }
+
+    /// The same, step by step.
+    pub fn begin_flush(&self) -> Flush<'_> {
+        Flush::new(self, Some(self.database))
     }
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
@@ -207,36 +270,5 @@ impl Client {
             existing.extend(found.filter(|(_, it)| passes(it)).map(|(key, _)| key.clone()));
         }
         Ok(existing)
-    }
-
-    pub(crate) async fn flush(&self, database: Option<Database>) -> Result<(), Error> {
-        let (mut list, mut has_begun) = (list_from(Cursor(0), database, PAGE_KEYS), false);
-        let unfinished = |error| Error::Unknown(format!("some keys may be left: {error}"));
-        while list.from < Cursor::END {
-            let page = self.list(&list).await;
-            let page = page.map_err(|error| if has_begun { unfinished(error) } else { error })?;
-            has_begun |= !page.keys.is_empty();
-            for listed in page.keys.chunks(CALL_KEYS_MAX) {
-                self.delete_all(listed.to_vec()).await.map_err(unfinished)?;
-            }
-            list = list.following(&page);
-        }
-        Ok(())
-    }
-
-    /// Deletes qualified keys. Those that were certainly not applied are sent again, for as long as
-    /// each try deletes some: large items may take longer than one deadline.
-    async fn delete_all(&self, mut keys: Vec<Bytes>) -> Result<(), Error> {
-        while !keys.is_empty() {
-            let deletes = keys.iter().cloned().map(Change::delete).collect();
-            let written = self.call(|caller| Call::Write(deletes, caller)).await?;
-            let is_applied = |written: &Written| matches!(written, Written::Applied { .. });
-            if written.contains(&Written::Unknown) || !written.iter().any(is_applied) {
-                return Err(Error::Unavailable("a cell didn't confirm its deletes".into()));
-            }
-            let mut written = written.iter();
-            keys.retain(|_| !written.next().is_some_and(is_applied));
-        }
-        Ok(())
     }
 }

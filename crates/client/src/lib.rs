@@ -47,7 +47,7 @@ pub use huddle_wire::item::{
 };
 pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
-pub use keyspace::{ScanOptions, ScanPage, WholeScan};
+pub use keyspace::{Flush, ScanOptions, ScanPage, WholeScan};
 pub use per_key::{Asked, Each};
 pub use types::*;
 pub use unsaved::Unsaved;

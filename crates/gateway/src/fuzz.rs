@@ -67,6 +67,7 @@ fn fuzz_connections() {
             let _clock = runtime.enter();
             runtime.block_on(connection::serve(
                 tokio::io::join(stream, &mut output),
+                |_| None,
                 Record::without_socket(),
                 connection::Login::from_now(),
                 &worker,

@@ -25,6 +25,7 @@ mod config;
 mod connection;
 mod dump;
 mod failure;
+mod flush;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
@@ -33,6 +34,7 @@ mod info;
 mod memory_budget;
 mod observe;
 mod one_key;
+mod outlet;
 mod pacing;
 mod queue;
 mod reply_format;

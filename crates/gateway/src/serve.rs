@@ -6,6 +6,7 @@
 //! given, so a query never changes threads. With TLS, each port has one more, for its handshakes.
 
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -195,9 +196,13 @@ async fn serve_client(call: Call, id: u64, worker: Arc<Worker>) -> std::io::Resu
     let login = Login { deadline, stranger };
     match stream {
         Stream::Plain(socket) => {
-            connection::serve(TcpStream::from_std(socket)?, record, login, &worker).await;
+            let socket = TcpStream::from_std(socket)?;
+            connection::serve(socket, |it| Some(it.as_fd()), record, login, &worker).await;
         }
-        Stream::Tls(stream) => connection::serve(stream, record, login, &worker).await,
+        Stream::Tls(stream) => {
+            connection::serve(stream, |it| it.get_ref().0.descriptor(), record, login, &worker)
+                .await;
+        }
     }
     Ok(())
 }

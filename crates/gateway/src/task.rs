@@ -12,11 +12,12 @@ use crate::failure::{Failure, name_all, name_keys};
 use crate::gateway::{Gateway, Worker};
 use crate::memory_budget::Reservation;
 use crate::observe::Status;
+use crate::outlet::{Link, Outlet};
 use crate::queue::Queue;
-use crate::resp::{Outbox, Reply};
+use crate::resp::Reply;
 use crate::setbacks::IN_DOUBT;
 use crate::step::Task;
-use crate::{dump, info, scan_cursor, script};
+use crate::{dump, flush, info, scan_cursor, script};
 
 /// `HUDDLE.CLUSTER` lists every server's peer address only up to this many. Guessed.
 const SEEDS_MAX: usize = 32;
@@ -32,35 +33,55 @@ pub async fn run(
     database: Database,
     task: &Task,
     queue: &Queue,
-    outbox: &mut Outbox,
+    outlet: &mut Outlet<'_, impl Link>,
 ) -> usize {
+    let outbox = &mut *outlet.outbox;
     match task {
-        Task::Script(_) => return script::run_pipeline(chunk, queue, outbox).await,
+        Task::Script(_) => return script::run_pipeline(chunk, queue, outlet).await,
         Task::ScriptCache(request) => script::manage(chunk.worker, request).await.write(outbox),
         Task::Watch(watch) => watch.begin(chunk).await.write(outbox),
         Task::Watched(watch, transaction) => watch.execute(chunk, transaction, outbox).await,
-        _ => reply_to(chunk, database, task).await.write(outbox),
+        Task::Info(sections) => info::run(chunk.worker, sections).await.write(outbox),
+        Task::SlowLog(request) => chunk.worker.gateway.slow_log.answer(*request).write(outbox),
+        Task::FlushDatabase | Task::FlushAll => {
+            if let Some(result) = attempt_flush(chunk, database, task, outlet).await {
+                reply_to(chunk, task, result.map(|()| Reply::OK)).write(outlet.outbox);
+            }
+        }
+        _ => reply_to(chunk, task, attempt(chunk, database, task).await).write(outbox),
     }
     1
 }
 
-async fn reply_to(chunk: &Chunk<'_>, database: Database, task: &Task) -> Reply {
-    let result = match task {
-        Task::Info(sections) => return info::run(chunk.worker, sections).await,
-        Task::SlowLog(request) => return chunk.worker.gateway.slow_log.answer(*request),
-        _ if task.may_touch_any_key() && chunk.setbacks.has_doubts() => {
-            Err(Error::Unavailable(IN_DOUBT.into()))
-        }
-        _ => attempt(chunk, database, task).await,
-    };
+fn reply_to(chunk: &Chunk<'_>, task: &Task, result: Result<Reply, Error>) -> Reply {
     if task.may_touch_any_key() && matches!(result, Err(Error::Unknown(_) | Error::Stopped)) {
         chunk.setbacks.doubt_all();
     }
     result.unwrap_or_else(|error| Reply::Error(describe(&error, chunk.worker)))
 }
 
+async fn client_for(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<Client, Error> {
+    if task.may_touch_any_key() && chunk.setbacks.has_doubts() {
+        return Err(Error::Unavailable(IN_DOUBT.into()));
+    }
+    Ok(chunk.setbacks.apply_to(chunk.worker.client().await?.database(database)))
+}
+
+async fn attempt_flush(
+    chunk: &Chunk<'_>,
+    database: Database,
+    task: &Task,
+    outlet: &mut Outlet<'_, impl Link>,
+) -> Option<Result<(), Error>> {
+    match (client_for(chunk, database, task).await, task) {
+        (Ok(client), Task::FlushAll) => flush::run(client.admin().begin_flush_all(), outlet).await,
+        (Ok(client), _) => flush::run(client.begin_flush(), outlet).await,
+        (Err(error), _) => Some(Err(error)),
+    }
+}
+
 async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
-    let client = &chunk.setbacks.apply_to(chunk.worker.client().await?.database(database));
+    let client = &client_for(chunk, database, task).await?;
     let json = |value: Value| Reply::bulk(value.to_string());
     Ok(match task {
         Task::Scan { cursor, options } => {
@@ -76,10 +97,14 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
             list_keys(client, pattern, chunk.reservation, chunk.other_bytes).await?
         }
         Task::CountKeys => Reply::Integer(run_errand(chunk, client.key_count(), 0).await? as i64),
-        Task::FlushDatabase => client.flush_database().await.map(|()| Reply::OK)?,
-        Task::FlushAll => client.admin().flush_all().await.map(|()| Reply::OK)?,
-        Task::Info(_) | Task::SlowLog(_) => unreachable!("these need no cluster"),
-        Task::Script(_) | Task::ScriptCache(_) | Task::Watch(_) | Task::Watched(..) => {
+        Task::FlushDatabase
+        | Task::FlushAll
+        | Task::Info(_)
+        | Task::SlowLog(_)
+        | Task::Script(_)
+        | Task::ScriptCache(_)
+        | Task::Watch(_)
+        | Task::Watched(..) => {
             unreachable!("`run` has dealt with these")
         }
         Task::Status => json(json!(Status::new(client.status().await))),

@@ -154,6 +154,11 @@ pub struct Socket {
 }
 
 impl Socket {
+    /// None until a thread has used it.
+    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.watched.as_ref().map(AsFd::as_fd)
+    }
+
     fn watched(&mut self, context: &Context) -> io::Result<Pin<&mut TcpStream>> {
         match self.visit.as_ref().map(|visit| visit.standing(context.waker())) {
             Some(Standing::TurnedAway) => return Err(io::Error::other("too many strangers")),

@@ -17,6 +17,7 @@ mod founding;
 mod gateway_floods;
 mod gateway_memory;
 mod gathering;
+mod hanging_up;
 mod library;
 mod lifecycle;
 mod load;

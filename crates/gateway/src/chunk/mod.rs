@@ -6,6 +6,9 @@
 //! key take effect in that order. Commands on different keys may take effect in any order.
 //! Nothing is sent for a key that is [in doubt](crate::setbacks).
 //!
+//! Each phase and each batch may take a deadline. So before the next one, a slow chunk answers the steps that
+//! are finished, and stops if its client has left.
+//!
 //! The size of values is unknown until they arrive. A chunk reads as many keys as should bring
 //! [`VALUE_BYTES_USUAL`], judging by the previous chunk. If far more comes and the chunk has
 //! written nothing, it is dropped and tried again with fewer keys.
@@ -31,6 +34,7 @@ use tokio::time::Instant;
 
 use crate::gateway::Worker;
 use crate::memory_budget::Reservation;
+use crate::outlet::{EARLY_BYTES_MAX, Link, Outlet};
 use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::setbacks::Setbacks;
@@ -142,10 +146,10 @@ impl Chunk<'_> {
         &self,
         queue: &Queue,
         history: &mut ChunkHistory,
-        outbox: &mut Outbox,
+        outlet: &mut Outlet<'_, impl Link>,
     ) -> usize {
         if let Some(Step::Task(database, task)) = queue.iter().next() {
-            return Box::pin(task::run(self, *database, task, queue, outbox)).await;
+            return Box::pin(task::run(self, *database, task, queue, outlet)).await;
         }
         if history.dropped_steps == 0 {
             history.splits_multi_gets = history.is_backlog;
@@ -155,7 +159,11 @@ impl Chunk<'_> {
         loop {
             let mut plan = Plan::new(queue.iter().take(self.steps_max), history);
             let value_bytes = AtomicUsize::new(0);
-            let results = self.send(&mut plan, &value_bytes, began).await;
+            let results = self.send(queue, &mut plan, &value_bytes, began, history, outlet).await;
+            if outlet.has_ended {
+                return results.answered_steps;
+            }
+            let outbox = &mut *outlet.outbox;
             let Some(overflow) = results.overflow().filter(|_| !plan.has_writes) else {
                 self.size_next_chunk(history, plan.read_keys, value_bytes.load(Relaxed));
                 // Values that were dropped were not counted, so what was learned is wrong.
@@ -178,7 +186,15 @@ impl Chunk<'_> {
     }
 
     /// `value_bytes` adds up the values of all the chunk's queries. Its first deadline counts from `began`.
-    async fn send(&self, plan: &mut Plan, value_bytes: &AtomicUsize, began: Instant) -> Results {
+    async fn send(
+        &self,
+        queue: &Queue,
+        plan: &mut Plan,
+        value_bytes: &AtomicUsize,
+        began: Instant,
+        history: &mut ChunkHistory,
+        outlet: &mut Outlet<'_, impl Link>,
+    ) -> Results {
         let bytes_max = if plan.can_be_cut() { 2 * VALUE_BYTES_USUAL } else { usize::MAX };
         let mut results = Results::default();
         if plan.read_keys == 0 && !plan.has_writes {
@@ -193,7 +209,8 @@ impl Chunk<'_> {
         let parts = |phase: &Phase| phase.queries.len() + usize::from(!phase.runs.is_empty());
         let has_parts = plan.phases.iter().map(parts).sum::<usize>() > 1;
         let has_several_reads = plan.has_several_reads();
-        for Phase { queries, runs } in std::mem::take(&mut plan.phases) {
+        let mut phases = std::mem::take(&mut plan.phases).into_iter();
+        while let Some(Phase { queries, runs }) = phases.next() {
             let mut spent = began.elapsed();
             if !results.phases.is_empty() {
                 self.setbacks.note_time(std::mem::take(&mut spent), self.worker.gateway.deadline());
@@ -212,18 +229,78 @@ impl Chunk<'_> {
                 answers
             };
             let reads = join_all(queries.into_iter().map(read));
-            let writes = write::send(
-                self,
-                &client,
-                database,
-                runs,
-                plan.write_steps > 1,
-                spent,
-                value_bytes,
-            );
-            results.phases.push(join(reads, writes).await);
+            let write = async {
+                let (mut writes, mut outcomes) =
+                    write::prepare(self, &client, database, runs, plan.write_steps > 1).await;
+                writes.send(self, &client, &mut outcomes, spent, value_bytes).await;
+                (writes, outcomes)
+            };
+            let (answers, (mut writes, outcomes)) = join(reads, write).await;
+            results.phases.push((answers, outcomes));
+            loop {
+                let oldest_run = writes.oldest();
+                if (oldest_run.is_some() || phases.len() > 0) && outlet.is_slow() {
+                    let held_bytes = outlet.held_bytes();
+                    let reply = self.reply_early(
+                        queue,
+                        plan,
+                        &mut results,
+                        oldest_run,
+                        history,
+                        outlet.outbox,
+                    );
+                    Box::pin(reply).await;
+                    outlet.send();
+                    if let bytes @ 1.. = outlet.held_bytes().saturating_sub(held_bytes) {
+                        self.charge(bytes, value_bytes);
+                    }
+                    outlet.await_reset().await;
+                    if outlet.has_ended {
+                        return results;
+                    }
+                }
+                let Some((_, outcomes)) = oldest_run.and(results.phases.last_mut()) else { break };
+                writes.send(self, &client, outcomes, Duration::ZERO, value_bytes).await;
+            }
         }
         results
+    }
+
+    /// Answers the oldest steps that are finished. An `UNKNOWN` among them comes before its doubt's horizon
+    /// is known, which only makes that doubt last longer.
+    async fn reply_early(
+        &self,
+        queue: &Queue,
+        plan: &Plan,
+        results: &mut Results,
+        oldest_run: Option<usize>,
+        history: &mut ChunkHistory,
+        outbox: &mut Outbox,
+    ) {
+        for step in queue.iter().take(plan.step_count).skip(results.answered_steps) {
+            if outbox.remaining() >= EARLY_BYTES_MAX
+                || !results.has_all_for(step, &plan.sources, oldest_run)
+            {
+                break;
+            }
+            // Unlike `await_turn`, this leaves an overdraft to be noticed: the chunk isn't ending.
+            if step.repeats() >= MANY_REPEATS {
+                self.worker.turnstile().pass().await;
+            }
+            results.reply(
+                [step].into_iter(),
+                &plan.sources,
+                history,
+                outbox,
+                self.worker.counters(),
+            );
+        }
+    }
+
+    /// Adds to the chunk's values some that can't be refused.
+    fn charge(&self, bytes: usize, value_bytes: &AtomicUsize) {
+        let all_bytes = value_bytes.fetch_add(bytes, Relaxed) + bytes;
+        self.reservation.force(self.other_bytes + all_bytes);
     }
 
     /// A handle that has only the rest of a deadline.
@@ -262,11 +339,12 @@ impl Chunk<'_> {
         &self,
         queue: &Queue,
         plan: &Plan,
-        results: Results,
+        mut results: Results,
         history: &mut ChunkHistory,
         outbox: &mut Outbox,
     ) -> usize {
-        let steps = || queue.iter().take(plan.step_count);
+        let answered = results.answered_steps;
+        let steps = || queue.iter().take(plan.step_count).skip(answered);
         self.await_turn(steps().map(Step::repeats).fold(0, u64::saturating_add)).await;
         results.reply(steps(), &plan.sources, history, outbox, self.worker.counters());
         history.note_replied(plan);

@@ -24,14 +24,17 @@ use crate::step::{Access, Member, Step, Transaction};
 #[derive(Default)]
 pub struct Results {
     pub phases: Vec<(Vec<Answers>, Outcomes)>,
+    /// How many steps have been answered, and how many sources those had.
+    pub answered_steps: usize,
+    used_sources: usize,
+    /// The query that [`ChunkHistory`] was last told of.
+    noted: Option<Source>,
 }
 
 struct Replier<'a> {
-    results: Results,
+    results: &'a mut Results,
     /// The sources of the steps that haven't been answered yet.
     sources: &'a [Source],
-    /// The query that [`ChunkHistory`] was last told of.
-    noted: Option<Source>,
     history: &'a mut ChunkHistory,
     outbox: &'a mut Outbox,
     counters: &'a ThreadCounters,
@@ -48,17 +51,36 @@ impl Results {
         self.answers().find_map(|answers| answers.overflow)
     }
 
+    /// Whether the next step to answer has all its results, if the last phase has yet to send `oldest_run`.
+    pub fn has_all_for(&self, step: &Step, sources: &[Source], oldest_run: Option<usize>) -> bool {
+        let count = match step {
+            Step::Access(_, Access::Read { .. }) => 1,
+            Step::Access(_, write) => write.key_count(),
+            Step::Transaction(_, all) => all.accesses().map(Access::key_count).sum(),
+            Step::Reply(_) | Step::Refused(_) | Step::Last | Step::Task(..) => 0,
+        };
+        let last_phase = self.phases.len() - 1;
+        sources[self.used_sources..][..count].iter().all(|&source| match source {
+            Source::Query { phase, .. } => phase <= last_phase,
+            Source::Run { phase, index } => {
+                (phase, index) < (last_phase, oldest_run.unwrap_or(usize::MAX))
+            }
+        })
+    }
+
+    /// Answers `steps`, which are the next. `sources` are those of the whole chunk.
     pub fn reply<'a>(
-        self,
+        &mut self,
         steps: impl Iterator<Item = &'a Step>,
         sources: &[Source],
         history: &mut ChunkHistory,
         outbox: &mut Outbox,
         counters: &ThreadCounters,
     ) {
-        let mut replier =
-            Replier { results: self, sources, noted: None, history, outbox, counters };
+        let sources = &sources[self.used_sources..];
+        let mut replier = Replier { results: self, sources, history, outbox, counters };
         for step in steps {
+            replier.results.answered_steps += 1;
             match step {
                 Step::Reply(reply) => reply.write(replier.outbox),
                 Step::Refused(error) => replier.reply_to_refused(error),
@@ -108,9 +130,10 @@ impl Results {
 impl<'a> Replier<'a> {
     fn next_sources(&mut self, count: usize) -> &'a [Source] {
         let sources = self.sources.split_off(..count).expect("the plan has every step's sources");
+        self.results.used_sources += count;
         for &source in sources {
             if let Source::Query { phase, index } = source
-                && self.noted.replace(source) != Some(source)
+                && self.results.noted.replace(source) != Some(source)
             {
                 self.history.note_answered(&self.results.phases[phase].0[index]);
             }

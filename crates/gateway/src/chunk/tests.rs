@@ -118,13 +118,15 @@ fn sent(queue: &Queue, history: &ChunkHistory, servers: &[u32]) -> (Plan, Result
         has_doubts: false,
     };
     let answers = plan.phases[0].queries.iter().zip(servers).map(answers).collect();
-    (plan, Results { phases: vec![(answers, Default::default())] })
+    let mut results = Results::default();
+    results.phases.push((answers, Default::default()));
+    (plan, results)
 }
 
 /// The counts of servers in the replies to a pipeline.
 fn counts(pipeline: &str, history: &mut ChunkHistory, servers: &[u32]) -> Vec<u32> {
     let (queue, mut outbox) = (queue_of(pipeline), Outbox::default());
-    let (plan, results) = sent(&queue, history, servers);
+    let (plan, mut results) = sent(&queue, history, servers);
     results.reply(queue.iter(), &plan.sources, history, &mut outbox, &ThreadCounters::default());
     history.note_replied(&plan);
     let text = String::from_utf8(outbox.copy_to_bytes(outbox.remaining()).into()).unwrap();

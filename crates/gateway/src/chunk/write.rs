@@ -5,13 +5,12 @@
 //! changed, and its runs are sent again one by one. Each batch has a deadline of its own.
 //!
 //! Commands on large items may be too many for one deadline. Those that their cell hadn't come to are
-//! sent again, for as long as each batch saves some.
+//! sent again, for as long as each batch saves some. The oldest has had its turn, so every batch ends it.
 //!
 //! Invariants: only a write that is saved yields values, and only one that can never be applied is
 //! called unavailable. A run is sent only once the cell has judged the earlier ones on its key.
 
 use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use huddle_client::{
@@ -46,19 +45,25 @@ struct Group {
     may_join: bool,
 }
 
-/// `spent` is gone from the first batch's deadline. `chunk_bytes` adds up the values of the whole chunk.
-pub async fn send(
-    chunk @ &Chunk { worker, setbacks, .. }: &Chunk<'_>,
+/// A phase's writes, which are sent a batch at a time.
+pub struct Writes {
+    database: Database,
+    runs: Vec<Run>,
+    /// The next batch, the oldest first.
+    groups: Vec<Group>,
+    can_undo: bool,
+    are_several_commands: bool,
+    is_late: bool,
+}
+
+/// Sends nothing yet.
+pub async fn prepare(
+    &Chunk { worker, setbacks, .. }: &Chunk<'_>,
     client: &Result<Client, Error>,
     database: Database,
     mut runs: Vec<Run>,
     are_several_commands: bool,
-    mut spent: Duration,
-    chunk_bytes: &AtomicUsize,
-) -> Outcomes {
-    if runs.is_empty() {
-        return Outcomes::default();
-    }
+) -> (Writes, Outcomes) {
     // Until an upgrade from 0.3 is complete, cells can't undo a transaction.
     let can_undo = match client {
         Ok(client) if runs.iter().any(|run| run.is_transaction) => {
@@ -79,33 +84,58 @@ pub async fn send(
     let firsts = first_runs(&mut runs, can_undo).into_iter();
     let firsts = firsts.filter(|at| !outcomes.in_doubt.contains(at));
     let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
-    let mut client = client.clone();
-    while !groups.is_empty() {
-        let change = |group: &Group| group.change(&mut runs, can_undo, are_several_commands);
+    groups.sort_unstable_by_key(|group| group.first);
+    (Writes { database, runs, groups, can_undo, are_several_commands, is_late: false }, outcomes)
+}
+
+impl Writes {
+    /// The position of the oldest run that is still to be sent. Those before it have their last outcome.
+    pub fn oldest(&self) -> Option<usize> {
+        self.groups.first().map(|group| group.first)
+    }
+
+    /// Sends the next batch, if there is one. `spent` is gone from its deadline. `chunk_bytes` adds up the
+    /// values of the whole chunk.
+    pub async fn send(
+        &mut self,
+        chunk @ &Chunk { worker, setbacks, .. }: &Chunk<'_>,
+        client: &Result<Client, Error>,
+        outcomes: &mut Outcomes,
+        spent: Duration,
+        chunk_bytes: &AtomicUsize,
+    ) {
+        let &mut Self { database, ref mut runs, can_undo, are_several_commands, .. } = self;
+        let groups = std::mem::take(&mut self.groups);
+        if groups.is_empty() {
+            return;
+        }
+        let change = |group: &Group| group.change(runs, can_undo, are_several_commands);
         let changes: Vec<_> = groups.iter().map(change).collect();
         let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
         let started = Instant::now();
-        let writer = chunk.after_spending(spent, &client);
+        let mut writer = chunk.after_spending(spent, client);
+        if self.is_late {
+            writer = writer.map(|writer| writer.hasty(true));
+        }
         let mut written = write_batch(&writer, changes, &mut outcomes.error).await;
         if let bytes @ 1.. = keep_yields(&mut written) {
-            let all_bytes = chunk_bytes.fetch_add(bytes, Relaxed) + bytes;
-            chunk.reservation.force(chunk.other_bytes + all_bytes);
+            chunk.charge(bytes, chunk_bytes);
         }
-        let took = started.elapsed() + std::mem::take(&mut spent);
+        let took = started.elapsed() + spent;
         worker.observe_write(took);
         let is_late = setbacks.note_time(took, worker.gateway.deadline());
-        if is_late {
-            client = client.map(|client| client.hasty(true));
-        }
+        self.is_late |= is_late;
         let ended = groups.into_iter().zip(forms).zip(written).collect();
-        groups = outcomes.record_all(ended, &runs, is_late && are_several_commands);
-    }
-    for (run, outcome) in runs.iter().zip(&outcomes.runs) {
-        if matches!(outcome, Err(Failure::Unknown)) {
-            setbacks.doubt(database, &run.key);
+        self.groups = outcomes.record_all(ended, runs, is_late && are_several_commands);
+        self.groups.sort_unstable_by_key(|group| group.first);
+        if self.groups.is_empty() {
+            for (run, outcome) in runs.iter().zip(&outcomes.runs) {
+                if matches!(outcome, Err(Failure::Unknown)) {
+                    setbacks.doubt(database, &run.key);
+                }
+            }
         }
     }
-    outcomes
 }
 
 /// Makes the strings and lists that some writes have yielded fit to wait, and gives their memory.
@@ -225,11 +255,11 @@ impl Outcomes {
     ) -> Vec<Group> {
         let is_judged = |it: &Written| !matches!(it, Written::NotApplied | Written::Unknown);
         let goes_on = shared_a_deadline && ended.iter().any(|(_, written)| is_judged(written));
-        let record = |((group, form), written)| match written {
-            Written::NotApplied if goes_on => Some(group),
+        let record = |(place, ((group, form), written))| match written {
+            Written::NotApplied if goes_on && place > 0 => Some(group),
             written => self.record(group, written, form, runs),
         };
-        ended.into_iter().filter_map(record).collect()
+        ended.into_iter().enumerate().filter_map(record).collect()
     }
 
     /// Notes what became of a group, and returns the one to send next on its key.
@@ -307,6 +337,12 @@ mod tests {
         assert_eq!(joined("GETDEL a", 9), [4, 4, 1]);
         assert_eq!(joined("SETRANGE a 1000000 x, DEL a", 5), [6, 4]);
         assert_eq!(joined("INCRBYFLOAT a 0E-8", 100), [48, 48, 4]);
+    }
+
+    #[test]
+    fn the_oldest_write_does_not_hold_back_every_reply_for_another_deadline() {
+        let saved = Written::Ran(vec![Value::Integer(1)]);
+        assert_eq!(sent_again([Written::NotApplied, saved, Written::NotApplied]), [2]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod backlog;
 mod django_redis;
 mod horizon;
 mod input;
+mod output;
 mod parsing;
 mod running;
 mod stopping;
@@ -16,7 +17,6 @@ mod turnstile;
 
 use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
@@ -32,6 +32,7 @@ use crate::chunk::ChunkHistory;
 use crate::gateway::Worker;
 use crate::memory_budget::Reservation;
 use crate::observe::{Activity, Record};
+use crate::outlet::{Link, Outlet};
 use crate::pacing::Pacing;
 use crate::queue::{Queue, held_bytes_of};
 use crate::resp::{Command, Outbox};
@@ -40,6 +41,7 @@ use crate::setbacks::Setbacks;
 use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
+use output::{Output, SocketOf};
 use running::Greedy;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 pub use turnstile::Turnstile;
@@ -79,13 +81,15 @@ impl Login {
 }
 
 /// Serves a client until it leaves, or is closed.
-pub async fn serve(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+pub async fn serve<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    socket_of: SocketOf<S>,
     record: Arc<Record>,
     login: Login,
     worker: &Worker,
 ) {
     let mut connection = Connection::new(stream, &record, login, worker);
+    connection.socket_of = socket_of;
     if let Some(Err(error)) = worker.gateway.connections.list_while(&record, connection.run()).await
     {
         tracing::debug!(record.id, %error, "closed a client's connection");
@@ -99,6 +103,7 @@ fn join_budget<'a>(worker: &'a Worker, session: &Session) -> Reservation<'a> {
 
 struct Connection<'a, S> {
     stream: S,
+    socket_of: SocketOf<S>,
     worker: &'a Worker,
     session: Session<'a>,
     activity: Activity<'a>,
@@ -134,6 +139,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         login.stranger.take_if(|_| !session.is_unauthenticated());
         Self {
             stream,
+            socket_of: |_| None,
             worker,
             reservation: join_budget(worker, &session),
             session,
@@ -237,7 +243,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
                 break;
             }
             let _running = self.worker.gateway.begin_chunk();
-            match self.run_chunk().await {
+            let started = Instant::now();
+            match self.run_chunk(started).await {
                 Ok(())
                     if self.awaits_django_increment
                         && django_redis::would_misread(self.outbox.chunk()) =>
@@ -274,10 +281,27 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             if !self.reservation.set(self.held_bytes()) {
                 return Err(self.cut_off());
             }
+            self.stop_if_abandoned(started).await;
             // Commands that need no server would otherwise never let other connections run.
             tokio::task::coop::consume_budget().await;
         }
         Ok(false)
+    }
+
+    /// The replies of a slow chunk show whether its client has given up meanwhile. If it has, the rest of
+    /// its pipeline could undo what it has done since.
+    async fn stop_if_abandoned(&mut self, chunk_started: Instant) {
+        let has_more =
+            !(self.queue.is_empty() && self.deferred.is_none() && self.input.bytes.is_empty());
+        let (output, outbox) = self.output();
+        let mut outlet = Outlet::new(output, outbox, chunk_started);
+        if has_more && outlet.is_slow() {
+            outlet.await_reset().await;
+        }
+        if outlet.has_ended {
+            self.session.end();
+            self.queue = Queue::default();
+        }
     }
 
     fn may_run_chunk(&self) -> bool {
@@ -331,8 +355,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     }
 
     fn held_bytes(&self) -> usize {
-        let has_tls = self.worker.gateway.args.tls_certificate.is_some();
-        let tls_bytes = if has_tls && !self.is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 };
+        let tls_bytes = output::tls_bytes(self.worker, self.is_flushed);
         let deferred_bytes = self.deferred.as_ref().map_or(0, |it| held_bytes_of(&it.arguments));
         let commands_bytes = self.session.held_bytes() + deferred_bytes + self.queue.held_bytes();
         self.input.held_bytes()
@@ -362,29 +385,21 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     }
 
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        while self.outbox.has_remaining() {
-            let stream = Pin::new(&mut self.stream);
-            let Poll::Ready(written) = huddle_net::poll_write_pieces(stream, context, &self.outbox)
-            else {
-                self.input.backlog.note_unread(huddle_net::clock::now());
-                return Poll::Pending;
-            };
-            match written? {
-                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                written => {
-                    self.outbox.advance(written);
-                    self.worker.counters().output_bytes.fetch_add(written as u64, Relaxed);
-                }
-            }
-            (self.is_flushed, self.reads_only_after_sending) = (false, false);
-            self.written_at = Instant::now();
-            self.input.backlog.note_written();
-        }
-        if !self.is_flushed {
-            ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-            (self.is_flushed, self.written_at) = (true, Instant::now());
-        }
-        Poll::Ready(Ok(()))
+        let (mut output, outbox) = self.output();
+        output.poll_write(context, outbox)
+    }
+
+    fn output(&mut self) -> (Output<'_, S>, &mut Outbox) {
+        let output = Output {
+            stream: &mut self.stream,
+            socket_of: self.socket_of,
+            worker: self.worker,
+            is_flushed: &mut self.is_flushed,
+            reads_only_after_sending: &mut self.reads_only_after_sending,
+            written_at: &mut self.written_at,
+            backlog: &mut self.input.backlog,
+        };
+        (output, &mut self.outbox)
     }
 
     fn input_bytes_max(&self) -> usize {

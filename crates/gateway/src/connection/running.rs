@@ -11,7 +11,10 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::Connection;
+use super::output::Output;
 use crate::chunk::Chunk;
+use crate::outlet::Outlet;
+use crate::queue::Queue;
 use crate::slow_log::Finished;
 use crate::work::{self, Admission, Verdict};
 
@@ -23,8 +26,8 @@ pub(super) enum Greedy {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
-    pub(super) async fn run_chunk(&mut self) -> Result<(), Greedy> {
-        let (gateway, started) = (&self.worker.gateway, Instant::now());
+    pub(super) async fn run_chunk(&mut self, started: Instant) -> Result<(), Greedy> {
+        let gateway = &self.worker.gateway;
         // The steps' arguments are still in the input's buffer, and both count them.
         let shared_bytes = self.input.kept_since(self.queue.front_position());
         let held_bytes = self.held_bytes() - shared_bytes.min(self.queue.parsed_bytes());
@@ -33,13 +36,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let verdict =
             gateway.work.admit(&self.queue, &self.reservation, held_bytes, make_way).await;
         let is_refused = matches!(verdict, Verdict::Refuse);
-        let answered = match verdict {
+        let (answered, has_ended) = match verdict {
             Verdict::Run(admission) => self.run_admitted(admission, started).await?,
             Verdict::Refuse => {
                 let first = self.queue.iter().next().expect("a chunk has a step");
                 work::refuse(first, &mut self.outbox, self.worker.counters());
                 self.history.note_refused();
-                1
+                (1, false)
             }
             Verdict::Close => return Err(Greedy::BeforeRunning),
         };
@@ -57,6 +60,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         if self.queue.is_empty() {
             self.session.note_answered();
         }
+        if has_ended {
+            self.session.end();
+            self.queue = Queue::default();
+        }
         self.lacks_room = answered == 0;
         self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
         // Parsing a wide command takes long, and refusing it lets nobody else run.
@@ -69,11 +76,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         Ok(())
     }
 
+    /// Says how many steps it has answered, and whether the connection must end with those.
     async fn run_admitted(
         &mut self,
         admission: Admission,
         started: Instant,
-    ) -> Result<usize, Greedy> {
+    ) -> Result<(usize, bool), Greedy> {
         let chunk = Chunk {
             worker: self.worker,
             reservation: &self.reservation,
@@ -82,16 +90,28 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             steps_max: admission.steps_max,
             waited: if admission.has_waited { started.elapsed() } else { Duration::ZERO },
         };
-        let mut running = pin!(chunk.run(&self.queue, &mut self.history, &mut self.outbox));
-        // Results that don't fit may be sent at once, but may not wait for the rest of their chunk.
-        let answered = poll_fn(|context| {
-            match (running.as_mut().poll(context), chunk.reservation.take_overdrawn()) {
-                (Poll::Pending, true) => Poll::Ready(Err(Greedy::WhileRunning)),
-                (poll, _) => poll.map(Ok),
-            }
-        })
-        .await?;
+        let output = Output {
+            stream: &mut self.stream,
+            socket_of: self.socket_of,
+            worker: self.worker,
+            is_flushed: &mut self.is_flushed,
+            reads_only_after_sending: &mut self.reads_only_after_sending,
+            written_at: &mut self.written_at,
+            backlog: &mut self.input.backlog,
+        };
+        let mut outlet = Outlet::new(output, &mut self.outbox, started);
+        let answered = {
+            let mut running = pin!(chunk.run(&self.queue, &mut self.history, &mut outlet));
+            // Results that don't fit may be sent at once, but may not wait for the rest of their chunk.
+            poll_fn(|context| {
+                match (running.as_mut().poll(context), chunk.reservation.take_overdrawn()) {
+                    (Poll::Pending, true) => Poll::Ready(Err(Greedy::WhileRunning)),
+                    (poll, _) => poll.map(Ok),
+                }
+            })
+            .await?
+        };
         admission.end();
-        Ok(answered)
+        Ok((answered, outlet.has_ended))
     }
 }

@@ -40,7 +40,7 @@ async fn stop_beside<T>(
     };
     let process = async {
         let serving = async {
-            serve(near, Record::without_socket(), Login::from_now(), &worker).await;
+            serve(near, |_| None, Record::without_socket(), Login::from_now(), &worker).await;
             std::future::pending().await
         };
         tokio::select! { took = stopping => took, never = serving => never }

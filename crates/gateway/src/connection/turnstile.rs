@@ -61,7 +61,9 @@ mod tests {
     fn connect(worker: &Worker) -> DuplexStream {
         let ((client, stream), worker) = (duplex(1 << 20), worker.clone());
         let record = Record::without_socket();
-        tokio::spawn(async move { serve(stream, record, Login::from_now(), &worker).await });
+        tokio::spawn(
+            async move { serve(stream, |_| None, record, Login::from_now(), &worker).await },
+        );
         client
     }
 

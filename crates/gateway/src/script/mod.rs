@@ -44,6 +44,7 @@ use crate::command::Refusal;
 use crate::command::words::{echoed, integer, is, unknown_subcommand};
 use crate::gateway::Worker;
 use crate::one_key::Key;
+use crate::outlet::{Link, Outlet};
 use crate::queue::Queue;
 use crate::resp::{Outbox, Protocol, Reply, Words};
 use crate::step::{Step, Task};
@@ -168,22 +169,25 @@ async fn load(worker: &Worker, text: &Bytes) -> Result<String, Refusal> {
 
 /// Runs and answers the scripts at the front of `queue`, and says how many. Those that declare just one
 /// key run side by side, in order for each key. Any other runs alone, since its key isn't known yet.
-pub async fn run_pipeline(chunk: &Chunk<'_>, queue: &Queue, outbox: &mut Outbox) -> usize {
+pub async fn run_pipeline(
+    chunk: &Chunk<'_>,
+    queue: &Queue,
+    outlet: &mut Outlet<'_, impl Link>,
+) -> usize {
     let mut calls = queue.iter().map_while(|step| match step {
         Step::Task(database, Task::Script(call)) => Some((*database, &**call)),
         _ => None,
     });
-    let protocol = outbox.protocol;
+    let protocol = outlet.outbox.protocol;
     let prepare = |(database, call): (Database, &Call)| {
         let key = Key { database, name: Bytes::copy_from_slice(call.only_key()?) };
         Some((key, call.script(chunk.worker, protocol)))
     };
     let scripts: Vec<_> = calls.clone().take(PIPELINED_SCRIPTS_MAX).map_while(prepare).collect();
-    // Each keeps its room until all have come, since only then is the outbox charged to its budget.
-    side_by_side::run(chunk, &scripts).await.into_iter().for_each(|reply| write(reply, outbox));
+    side_by_side::run(chunk, &scripts, outlet).await;
     if let Some((database, call)) = calls.next().filter(|_| scripts.is_empty()) {
         let deadline = Instant::now() + chunk.worker.gateway.deadline();
-        write(run_alone(chunk, database, call, protocol, deadline).await, outbox);
+        write(run_alone(chunk, database, call, protocol, deadline).await, outlet.outbox);
     }
     scripts.len().max(1)
 }

@@ -1,0 +1,118 @@
+//! A running chunk's way to its client: it sends replies early, and finds out whether the client has left.
+//!
+//! A client that hears nothing for long takes its call for failed. It hangs up, and may send it all again.
+//! One that has hung up looks just like one that has only finished sending, until it is sent a byte: its
+//! machine then resets the connection.
+//!
+//! Invariants: nothing here waits for the client to read. A client that still listens is never taken to have left.
+
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, sleep};
+
+use crate::resp::Outbox;
+
+/// A chunk that has run for this long is *slow*. Guessed: far longer than a sync, and with a
+/// deadline added, still well within the 5 s that redis-py waits.
+const SLOW: Duration = Duration::from_millis(250);
+/// No more replies are made early while this much is unsent. Guessed: their client has enough to read.
+pub const EARLY_BYTES_MAX: usize = 64 << 10;
+/// The wait for a reset is one part in this many of its chunk's time. Guessed.
+const RESET_WAIT_DIVISOR: u32 = 20;
+/// And at most this. Guessed: a long round trip.
+const RESET_WAIT_MAX: Duration = Duration::from_millis(250);
+/// With this much unread, TCP may be holding back the input's end. Derived: half of the least that a
+/// socket's buffer holds by default.
+const UNREAD_BYTES_MIN: u64 = 32 << 10;
+
+/// Shows the end of the input, even behind bytes that are unread. Elsewhere, any input may be its end.
+#[cfg(target_os = "linux")]
+const INPUT_ENDED: PollFlags = PollFlags::RDHUP;
+#[cfg(not(target_os = "linux"))]
+const INPUT_ENDED: PollFlags = PollFlags::IN;
+
+/// What a socket shows of its client. While it isn't read, this only grows.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Presence {
+    Present,
+    /// The end of its input wouldn't show.
+    Hidden,
+    /// It will send no more, and may have hung up.
+    Finished,
+    Gone,
+}
+
+/// The client's end of a connection, as a chunk sees it.
+pub trait Link {
+    /// Writes what the socket takes.
+    fn poll_write(&mut self, context: &mut Context, outbox: &mut Outbox) -> Poll<io::Result<()>>;
+    /// What it keeps of replies that have left the outbox.
+    fn held_bytes(&self) -> usize;
+    fn presence(&self) -> Presence;
+}
+
+pub struct Outlet<'a, L> {
+    pub outbox: &'a mut Outbox,
+    /// Whether nothing more may be run or answered on this connection.
+    pub has_ended: bool,
+    link: L,
+    chunk_started: Instant,
+}
+
+impl Presence {
+    /// Neither reads nor waits.
+    pub fn of(socket: BorrowedFd) -> Self {
+        let mut polled = [PollFd::new(&socket, INPUT_ENDED)];
+        // A look that fails shows nothing.
+        _ = poll(&mut polled, Some(&Timespec::default()));
+        match polled[0].revents() {
+            events if events.intersects(PollFlags::HUP | PollFlags::ERR) => Self::Gone,
+            events if events.intersects(INPUT_ENDED) => Self::Finished,
+            _ if rustix::io::ioctl_fionread(socket).unwrap_or(0) >= UNREAD_BYTES_MIN => {
+                Self::Hidden
+            }
+            _ => Self::Present,
+        }
+    }
+}
+
+impl<'a, L: Link> Outlet<'a, L> {
+    pub fn new(link: L, outbox: &'a mut Outbox, chunk_started: Instant) -> Self {
+        Self { outbox, has_ended: false, link, chunk_started }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.chunk_started.elapsed() >= SLOW
+    }
+
+    pub fn presence(&self) -> Presence {
+        self.link.presence()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.outbox.held_bytes() + self.link.held_bytes()
+    }
+
+    /// Writes what the socket takes of the outbox.
+    pub fn send(&mut self) {
+        let write = poll_fn(|context| self.link.poll_write(context, self.outbox));
+        self.has_ended |= matches!(unconstrained(write).now_or_never(), Some(Err(_)));
+        self.outbox.unshare();
+    }
+
+    /// Ends the connection if what has just been sent shows that the client has left.
+    pub async fn await_reset(&mut self) {
+        if matches!(self.presence(), Presence::Hidden | Presence::Finished) {
+            let wait = self.chunk_started.elapsed() / RESET_WAIT_DIVISOR;
+            Box::pin(sleep(wait.min(RESET_WAIT_MAX))).await;
+        }
+        self.has_ended |= self.presence() == Presence::Gone;
+    }
+}

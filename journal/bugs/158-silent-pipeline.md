@@ -1,0 +1,22 @@
+# 158. A pipeline gets no reply for many deadlines, so its client sends it again
+
+**Fixed in part.** Found by a tester of the clients.
+
+**How it showed.** On a healthy cluster, six default redis-py clients each sent 1,000 pairs of `HINCRBY` and `HGET` on hashes of 30,000 fields. They send a pipeline again after 5 s without a byte, and increments were applied up to 11 times.
+
+**Cause.** A chunk has up to 16 phases, and a phase any number of batches, each with its own deadline ([bug 73](73-pipelined-commands-fail-together.md)). Nothing was answered until all had ended. The same held for scripts' rounds.
+
+**Fix.** A chunk that has run for 250 ms answers its finished steps before each further phase, batch or round, and [stops if its client has left](157-abandoned-flush.md). It can't simply end there, since later commands have been sent in earlier phases.
+So that there is something to answer, the oldest write of a batch or script of a round isn't sent again: it has had its turn, and a whole deadline.
+
+An `UNKNOWN` may now leave before its doubt's horizon is known. That only moves the horizon later, so [bug 16's order](16-pipeline-overtakes-unknown-write.md) holds.
+Replies are made early only while under 64 KiB are unsent, and what the socket doesn't take is charged to the budget.
+
+**Still open.** One command can still be silent for longer: `KEYS`, `DBSIZE` or a flush of a large database, `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
+The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
+
+**Test.** `a_slow_chunk_answers_what_is_finished_before_it_goes_on` and `so_do_scripts_that_take_several_deadlines`, in `huddle/tests/cluster/hanging_up.rs`, and `the_oldest_write_does_not_hold_back_every_reply_for_another_deadline`.
+`a_command_on_a_large_database_keeps_no_pipeline_silent` is expected to fail.
+
+**Cost.** A phase's second batch waits for that phase's reads. The oldest write fails as `UNAVAILABLE` if its cell didn't come to it within a deadline, where it used to get another while other cells worked.
+A command that answers an early `UNKNOWN` while its chunk still runs is refused as in doubt.
