@@ -134,7 +134,9 @@ impl Layout {
 
     pub fn add_cell(&mut self, servers: [ServerId; 3]) {
         self.replaced.retain(|server| !servers.contains(server));
-        let seats = Seats::new(0, servers);
+        // Earlier programs would take its holders for successors.
+        let is_marked = self.map.format_version.is_at_least_0_5();
+        let seats = Seats::new(if is_marked { self.map.rebuilt_at() } else { 0 }, servers);
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
 

@@ -157,7 +157,8 @@ impl<'a> SeatAssigner<'a> {
         let lagging =
             others().find(|&other| !self.liveness.is_ready(self.now, other, group, seats));
         if let Some(other) = lagging.filter(|_| !self.is_new(group)) {
-            return Err(format!("server {other}, which shares its group, is down or catching up"));
+            let reason = format!("server {other}, which shares its group, is down or catching up");
+            return Err(self.explain_doubt(reason, group));
         }
         let unheard = others().find(|&other| !self.is_answering(group, other));
         if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
@@ -230,7 +231,23 @@ impl<'a> SeatAssigner<'a> {
     /// So an operator, though not a timer, may change its seats regardless.
     fn is_new(self, group: Group) -> bool {
         let Group::Cell(cell) = group else { return false };
-        self.map.cell(cell).is_some_and(|cell| cell.stage == CellStage::New)
+        let entry = self.map.cell(cell);
+        entry.is_some_and(|it| it.stage == CellStage::New && !self.map.may_have_started(it))
+    }
+
+    /// Adds the way out for a cell that is called new, and isn't treated so.
+    fn explain_doubt(self, reason: String, group: Group) -> String {
+        match group {
+            Group::Cell(cell)
+                if self.map.cell(cell).is_some_and(|it| self.map.may_have_started(it)) =>
+            {
+                format!(
+                    "{reason}. Cell {cell} may have started before the coordinator was rebuilt: \
+                     start its servers, or stop them all and write it off"
+                )
+            }
+            _ => reason,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellEntry, CellId, CellStage, Map, Seats, ServerEntry, ServerId, Time};
+use huddle_wire::{CellEntry, CellId, Map, Seats, ServerEntry, ServerId, Time};
 
 use crate::Config;
 use crate::identity::Identity;
@@ -322,10 +322,10 @@ impl Membership {
 
     /// Whether `cell` may start from three empty disks. An old map may call a cell new that has
     /// long held data, so the map must be at least as late as one that the coordinator's leader
-    /// confirmed in this incarnation. That suffices because a cell never becomes new again.
+    /// confirmed in this incarnation. Only a rebuild makes a cell new again, and its map shows that.
     pub fn may_bootstrap(&self, cell: CellId) -> bool {
-        let entry = self.map.as_ref().and_then(|map| map.cell(cell));
-        self.is_map_confirmed() && entry.is_some_and(|entry| entry.stage == CellStage::New)
+        let allows = |map: &Map| map.cell(cell).is_some_and(|entry| map.lets_start_empty(entry));
+        self.is_map_confirmed() && self.map.as_deref().is_some_and(allows)
     }
 
     pub fn leader(&self) -> Option<ServerId> {

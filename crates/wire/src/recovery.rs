@@ -197,9 +197,16 @@ pub struct Reconciliation {
 const REBUILD_BITS: u32 = 40;
 /// They are then raised by a random multiple of 2 to this power, so that two operators who rebuild
 /// at once don't give two different maps one version.
-pub(crate) const TIE_BREAK_BITS: u32 = 20;
+const TIE_BREAK_BITS: u32 = 20;
 /// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
 const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
+
+impl Seats {
+    /// Whether they are still those that the group began with.
+    pub fn are_first(self) -> bool {
+        self.generation.is_multiple_of(1 << TIE_BREAK_BITS)
+    }
+}
 
 impl Map {
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
@@ -319,6 +326,25 @@ impl Map {
     pub fn signers_needed(&self) -> usize {
         let started = self.live_cells().filter(|(_, it)| !it.is_being_added()).count();
         vouchers_needed(started).min(SIGNERS_MAX)
+    }
+
+    /// The first version of the latest rebuild, or zero. From format 7 it is also the first
+    /// generation of the seats of each cell that has been added since.
+    pub fn rebuilt_at(&self) -> u64 {
+        self.coordinator.generation >> TIE_BREAK_BITS << TIE_BREAK_BITS
+    }
+
+    /// Whether a cell is called new only by the map that a rebuild began from. That map may have
+    /// missed its start, so it may hold data.
+    pub fn may_have_started(&self, entry: &CellEntry) -> bool {
+        entry.stage == CellStage::New && entry.seats.generation < self.rebuilt_at()
+    }
+
+    /// Whether a cell may start from three empty disks. After a rebuild below format 7, one that was
+    /// added later can't be told from one that may have started, so both may.
+    pub fn lets_start_empty(&self, entry: &CellEntry) -> bool {
+        let is_doubted = self.may_have_started(entry) && self.rebuilt_at() & INHERITS_FLAG != 0;
+        entry.stage == CellStage::New && !is_doubted
     }
 
     /// Whether the coordinator has ever been rebuilt.

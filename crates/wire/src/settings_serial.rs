@@ -12,7 +12,6 @@
 use std::sync::Arc;
 
 use crate::Map;
-use crate::recovery::TIE_BREAK_BITS;
 
 /// The serial is a multiple of this until an order sets the capacity. Guessed: it leaves room for a
 /// billion other orders.
@@ -21,10 +20,9 @@ const FOUNDING_STEP: u64 = 1 << 10;
 impl Map {
     /// Whether it is a rebuilt coordinator's that may still lack a setting which was confirmed.
     pub fn has_inherited_settings(&self) -> bool {
-        let rebuilt_at = self.coordinator.generation >> TIE_BREAK_BITS << TIE_BREAK_BITS;
         self.is_rebuilt()
             && self.format_version.is_at_least_0_5()
-            && self.capacity_serial < rebuilt_at
+            && self.capacity_serial < self.rebuilt_at()
     }
 
     /// Whether it must take the settings of a map that it would replace.

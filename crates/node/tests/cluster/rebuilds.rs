@@ -12,7 +12,7 @@ use crate::harness::Packet;
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
-use crate::write_offs::cut_off;
+use crate::write_offs::{cut_off, write_off};
 
 pub fn lose_coordinator(shop: &mut Shop) {
     (0..3).for_each(|host| shop.kill(host));
@@ -64,6 +64,54 @@ fn a_recovery_waits_for_a_cell_that_the_rebuilt_map_calls_new() {
     assert!(shop.map().losses.step.is_some(), "the items of cell 2 were given up");
     shop.start(8);
     shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+}
+
+/// Cell 2 has items and is down. The coordinator is rebuilt from a map that calls it new.
+fn rebuild_without_the_start_of_cell_2() -> Shop {
+    let mut shop = Shop::open(12, 6);
+    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
+    order(&mut shop, Order::AddCell).unwrap();
+    let before = shop.map();
+    assert_eq!(before.cells[2].stage, CellStage::New, "set-up");
+    shop.trade_until("it has items", |it| it.locate(ITEMS).contains(&CellId(2)));
+    (6..9).for_each(|server| shop.kill(server));
+    lose_coordinator(&mut shop);
+    shop.run(seconds(11));
+    let map = Arc::new(before.with_new_coordinator([3, 4, 5].map(ServerId), 7));
+    for host in 3..6 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    shop.run(seconds(5));
+    shop
+}
+
+#[test]
+fn a_cell_that_only_a_rebuild_calls_new_keeps_its_seats_while_it_is_down() {
+    let mut shop = rebuild_without_the_start_of_cell_2();
+    for server in 6..9 {
+        let reason = order(&mut shop, Order::Replace(ServerId(server))).unwrap_err();
+        assert!(reason.contains("may have started"), "{reason}");
+    }
+    (6..9).for_each(|server| shop.start(server));
+    shop.wait_until("it is active", |it| it.map().cells[2].stage == CellStage::Active);
+    shop.run(seconds(5));
+    shop.read(ITEMS);
+}
+
+#[test]
+fn nor_does_it_start_from_empty_disks_though_one_that_is_added_later_does() {
+    let mut shop = rebuild_without_the_start_of_cell_2();
+    lose(&mut shop, CellId(2));
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    assert_eq!(shop.map().cells[2].stage, CellStage::New, "it started again, empty");
+    let now = shop.now;
+    assert!(shop.node(6).waits(now).iter().any(|it| it.contains("write it off")));
+
+    (6..9).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[2]);
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.wait_until("it is active", |it| it.map().cells[3].stage == CellStage::Active);
 }
 
 #[test]
