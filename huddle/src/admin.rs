@@ -75,7 +75,13 @@ enum Order {
         accept_data_loss: bool,
     },
     /// Start a new coordinator in place of one that is lost for good; no item is lost
-    RebuildCoordinator,
+    RebuildCoordinator {
+        // Gains nothing but the order itself. Off because cells that are only out of reach would lose
+        // writes. Give it if most cells are lost during an upgrade. See journal/recovery.md.
+        /// During an upgrade, confirm that the servers which don't answer are stopped, and not just out of reach
+        #[arg(long)]
+        others_are_stopped: bool,
+    },
 }
 
 /// Gives the order, and returns once the coordinator has committed it.
@@ -98,7 +104,10 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::WriteOff { cell, .. } => {
             ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), UNDER_WAY)
         }
-        Order::RebuildCoordinator => ("REBUILD-COORDINATOR", None, "done"),
+        Order::RebuildCoordinator { others_are_stopped } => {
+            let word = others_are_stopped.then(|| "OTHERS-ARE-STOPPED".to_owned());
+            ("REBUILD-COORDINATOR", word, "done")
+        }
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let values = value.iter().flat_map(|value| value.split(' '));

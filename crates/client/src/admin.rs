@@ -66,7 +66,7 @@ impl Admin<'_> {
             return Err(Error::Refused("an automatic budget needs every server on 0.4".into()));
         }
         if order == Order::RebuildCoordinator {
-            return self.client.rebuild_coordinator().await.map(|()| Effect::Done);
+            return self.client.rebuild_coordinator(false).await.map(|()| Effect::Done);
         }
         let (map, order) = (self.client.map(), Control::Order { id: REQUEST_ID, order });
         let deadline = Instant::now() + self.client.inner.deadline;
@@ -78,6 +78,12 @@ impl Admin<'_> {
             Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
             other => Err(unanswered("the coordinator", other)),
         }
+    }
+
+    /// Like [`Order::RebuildCoordinator`], which during an upgrade is refused while most cells are
+    /// silent. The caller vouches that their servers are stopped, and not just out of reach.
+    pub async fn rebuild_beside_stopped_cells(&self) -> Result<(), Error> {
+        self.client.rebuild_coordinator(true).await
     }
 
     /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is

@@ -27,7 +27,7 @@ const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Client {
     /// Starts a new coordinator from the servers' newest map. It is refused
     /// while the old one answers. No item is lost by it.
-    pub(crate) async fn rebuild_coordinator(&self) -> Result<(), Error> {
+    pub(crate) async fn rebuild_coordinator(&self, are_others_stopped: bool) -> Result<(), Error> {
         // The newest map may list servers that this client's doesn't.
         let (map, _) = self.newest_map(self.map()).await;
         let (map, mut running) = self.newest_map(map).await;
@@ -38,6 +38,14 @@ impl Client {
             return Err(Error::Refused(
                 "no cell has a leader and two servers that answer, so the latest map may be \
                  missing: start more servers, or use --trust-own-disk"
+                    .into(),
+            ));
+        }
+        if !are_others_stopped && may_stray_unnoticed(&map, &running) {
+            return Err(Error::Refused(
+                "most cells don't answer. If they are only out of reach, a rebuild during an \
+                 upgrade can undo their write-offs and lose writes. If you are sure that their \
+                 servers are stopped, give --others-are-stopped"
                     .into(),
             ));
         }
@@ -138,6 +146,17 @@ impl Client {
         }
         asking.join_all().await.into_iter().flatten().collect()
     }
+}
+
+/// Whether the cells that don't answer may go on without these, and write them off. Their servers
+/// would later take the rebuilt map, if they run an earlier release. Half of the cells can't be
+/// stopped by a write-off anyway.
+fn may_stray_unnoticed(map: &Map, running: &[ServerId]) -> bool {
+    let started = map.live_cells().filter(|(_, entry)| !entry.is_being_added());
+    let (reached, silent): (Vec<_>, Vec<_>) = started.partition(|(_, entry)| {
+        entry.seats.servers.iter().filter(|server| running.contains(server)).count() >= 2
+    });
+    !map.format_version.is_at_least_0_5() && reached.len() < silent.len()
 }
 
 /// Three running servers, in different domains if possible. It avoids the old hosts, whose cell may

@@ -126,6 +126,11 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         }
         Task::PrepareLoad(entries) => dump::prepare_load(chunk, client, entries.clone()).await?,
         Task::Digests(entries) => dump::digests(chunk, client, entries.clone()).await?,
+        Task::RebuildBesideStoppedCells => {
+            let result = client.admin().rebuild_beside_stopped_cells().await;
+            tracing::info!(?result, "rebuilt the coordinator, on the word that others are stopped");
+            result.map(|()| Reply::OK)?
+        }
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

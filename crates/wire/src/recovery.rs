@@ -271,10 +271,7 @@ impl Map {
     /// was then rebuilt by servers that the others had given up, and can have done nothing that needs
     /// every cell.
     pub fn has_strayed_from(&self, earlier: &Self) -> bool {
-        if !self.is_rebuilt()
-            || self.version <= earlier.version
-            || !self.format_version.max(earlier.format_version).is_at_least_0_5()
-        {
+        if !self.is_rebuilt() || self.version <= earlier.version {
             return false;
         }
         let is_shared =

@@ -18,7 +18,7 @@ use crate::shop::{ITEMS, Shop};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
 
 /// Cuts these three servers off, and rebuilds the coordinator on them.
-fn rebuild_astray(shop: &mut Shop, first: u32) {
+pub fn rebuild_astray(shop: &mut Shop, first: u32) {
     let hosts = [0, 1, 2].map(|seat| first + seat);
     cut_off(shop, first..first + 3);
     shop.run(seconds(11));
@@ -29,20 +29,20 @@ fn rebuild_astray(shop: &mut Shop, first: u32) {
 }
 
 /// Gives an order to the coordinator that the cluster began with.
-fn tell_first_hosts(shop: &mut Shop, order: Order) {
+pub fn tell_first_hosts(shop: &mut Shop, order: Order) {
     (0..3).for_each(|host| {
         shop.tell(host, Control::Order { id: RequestId(1), order: order.clone() })
     });
 }
 
-fn wait_for_recovery(shop: &mut Shop) {
+pub fn wait_for_recovery(shop: &mut Shop) {
     shop.wait_until("the recovery is over", |it| {
         it.node(0).map().is_some_and(|map| map.losses.serial() > 0 && map.losses.step.is_none())
     });
 }
 
 /// Ends the cut. The rebuilt map has the higher version.
-fn end_the_cut(shop: &mut Shop) {
+pub fn end_the_cut(shop: &mut Shop) {
     shop.loses = Box::new(|_| false);
     assert_serve_nothing(shop, 6..9);
     shop.run(seconds(20));
@@ -203,7 +203,7 @@ fn one_that_has_heard_of_the_write_off_forgets_no_limit_that_was_confirmed_later
 }
 
 /// Gives an order to the leader of the coordinator that the cluster began with.
-fn ask_first_hosts(shop: &mut Shop, order: Order) -> Result<Effect, String> {
+pub fn ask_first_hosts(shop: &mut Shop, order: Order) -> Result<Effect, String> {
     let leader = (0..3).find(|&it| shop.node(it).coordinator().unwrap().leads()).unwrap();
     ask(shop, leader, Control::Order { id: RequestId(2), order })
 }

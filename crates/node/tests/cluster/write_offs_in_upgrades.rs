@@ -3,24 +3,31 @@
 
 use std::ops::Range;
 
-use huddle_wire::CellId;
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::{PASS_WAIT, RecoveryStep};
 use huddle_wire::replica::ReplicaMessage::StaleToken;
 use huddle_wire::version::{FormatVersion, rehearsal};
+use huddle_wire::{CellId, MoveBudget};
 
 use crate::frozen_clocks::{assert_answers_nothing, thaw_in};
 use crate::harness::Packet;
 use crate::recovery::order;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
+use crate::stray_rebuilds::{
+    ask_first_hosts, end_the_cut, rebuild_astray, tell_first_hosts, wait_for_recovery,
+};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
 
 /// A cluster in that format, in which only the `upgraded` servers say that they run 0.5.
 fn open(format: u16, servers: u32, upgraded: Range<u32>) -> Shop {
+    open_with_spares(format, servers, servers, upgraded)
+}
+
+fn open_with_spares(format: u16, servers: u32, founders: u32, upgraded: Range<u32>) -> Shop {
     rehearsal::support_at_most(Some(FormatVersion(format)));
-    let mut shop = Shop::open(servers, servers);
+    let mut shop = Shop::open(servers, founders);
     rehearsal::support_at_most(None);
     for server in upgraded {
         shop.kill(server);
@@ -158,4 +165,51 @@ fn beside_0_3_neither_half_of_a_signature_is_enough() {
         let leader = shop.leader_of(CellId(2)).unwrap();
         assert_answers_nothing(&mut shop, CellId(2), leader, item);
     }
+}
+
+fn write_off_beside_a_stray_rebuild(mut shop: Shop) {
+    rebuild_astray(&mut shop, 6);
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    wait_for_recovery(&mut shop);
+    end_the_cut(&mut shop);
+    for (_, node) in shop.nodes() {
+        assert!(node.map().unwrap().losses.cells.contains(&CellId(2)), "the cell is back");
+    }
+}
+
+/// Every seated server is upgraded, and a spare holds the format back.
+fn open_beside_an_old_spare(format: u16) -> Shop {
+    open_with_spares(format, 10, 9, 0..9)
+}
+
+#[test]
+fn a_stray_rebuild_undoes_no_write_off_among_upgraded_servers() {
+    for format in [5, 6] {
+        write_off_beside_a_stray_rebuild(open_beside_an_old_spare(format));
+    }
+}
+
+/// Bug 109. A gateway gives such an order only on the operator's word, or with half of the cells.
+#[test]
+#[should_panic(expected = "written-off server")]
+fn nor_does_it_beside_earlier_programs() {
+    write_off_beside_a_stray_rebuild(open(6, 9, 6..9));
+}
+
+/// Bug 109.
+#[test]
+#[should_panic(expected = "a confirmed setting is forgotten")]
+fn nor_does_it_forget_a_setting_during_an_upgrade() {
+    let mut shop = open_beside_an_old_spare(6);
+    rebuild_astray(&mut shop, 6);
+    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+    wait_for_recovery(&mut shop);
+    shop.run(seconds(1));
+    // The rebuild begins again from the map of server 5, which then misses the setting.
+    cut_off(&mut shop, 5..9);
+    shop.run(seconds(5));
+    assert_eq!(ask_first_hosts(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
+    end_the_cut(&mut shop);
+    let budget = shop.map().settings.move_budget;
+    assert_eq!(budget, MoveBudget::Items(70_000), "a confirmed setting is forgotten");
 }
