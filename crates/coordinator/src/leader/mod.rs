@@ -85,8 +85,8 @@ pub(crate) struct Leader {
     cycle_gap: Duration,
     next_homes: Time,
     next_greeting: Time,
-    /// The version of a map that a server has and this leader lacks, and until when that counts.
-    later_map_version: u64,
+    /// A server with a map that this leader lacks, that map's version, and until when it counts.
+    later_map: Option<(ServerId, u64)>,
     outdated_until: Time,
 }
 
@@ -122,7 +122,7 @@ impl Leader {
             cycle_gap: CYCLE_GAP_MIN,
             next_homes: now,
             next_greeting: now + SILENCE,
-            later_map_version: 0,
+            later_map: None,
             outdated_until: now,
         }
     }
@@ -139,7 +139,7 @@ impl Leader {
     /// has every map that left its group, unless the operator's override trusted an old disk. Its
     /// next maps would then undo what it has forgotten, so it decides nothing and counts as down.
     pub fn is_outdated(&self, now: Time, state: &State) -> bool {
-        now < self.outdated_until && self.later_map_version > state.map_version()
+        now < self.outdated_until && self.later_map.is_some_and(|(_, it)| it > state.map_version())
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
@@ -165,7 +165,7 @@ impl Leader {
     pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, heartbeat: Heartbeat) {
         if heartbeat.map_version > context.state.map_version() {
             probe::hit("coordinator: a server has a later map");
-            self.later_map_version = heartbeat.map_version;
+            self.later_map = Some((heartbeat.server.id, heartbeat.map_version));
             self.outdated_until = context.now + SILENCE;
         }
         self.reply(context, &heartbeat);
@@ -299,6 +299,7 @@ impl Leader {
             return None;
         }
         if self.is_outdated(now, state) {
+            self.recall_later_map(context);
             return None;
         }
         let Some(committed) = &state.layout else {
@@ -381,6 +382,16 @@ impl Leader {
         };
         if heartbeat.wants_reply || reply.vacate || !reply.discard.is_empty() {
             context.send(heartbeat.server.id, PeerMessage::HeartbeatReply(reply));
+        }
+    }
+
+    /// The server with the later map gets no reply, and turns to other hosts. If this leader then
+    /// counted as up, its replies would keep a rebuild refused.
+    fn recall_later_map(&self, context: &mut Context<'_>) {
+        if let Some((server, _)) = self.later_map
+            && self.outdated_until - context.now <= SILENCE / 2
+        {
+            context.send(server, PeerMessage::CoordinatorLeads);
         }
     }
 

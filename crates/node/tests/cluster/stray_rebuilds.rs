@@ -292,3 +292,27 @@ fn nor_is_a_setting_forgotten_that_only_the_new_hosts_have() {
     assert!(map.is_rebuilt() && !map.has_inherited_settings());
     assert_eq!(map.promised.move_budget, 70_000);
 }
+
+#[test]
+fn an_old_coordinator_that_keeps_a_later_setting_stays_silent_for_the_next_rebuild() {
+    let mut shop = Shop::open(9, 9);
+    rebuild_astray(&mut shop, 6);
+    cut_off(&mut shop, 5..9);
+    shop.wait_until("server 5 has that map", |it| it.node(5).map().unwrap().is_rebuilt());
+    assert_eq!(ask_first_hosts(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Pending));
+    (6..9).for_each(|server| shop.kill(server));
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(5));
+    shop.loses = Box::new(|packet| {
+        let is_reply =
+            matches!(packet, Packet::Peer { message: PeerMessage::HeartbeatReply(_), .. });
+        assert!(!is_reply, "the old coordinator counts as up again");
+        false
+    });
+    shop.run(seconds(30));
+    shop.loses = Box::new(|_| false);
+    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.run(seconds(5));
+    write_off(&mut shop, &[2]);
+    assert_eq!(shop.map().settings.move_budget, MoveBudget::Items(70_000));
+}
