@@ -1,6 +1,6 @@
 # 109. A coordinator that was rebuilt on cut-off servers undoes their write-off
 
-**Fixed.**
+**Fixed in part:** during an upgrade to 0.5 [some of it stays](#during-an-upgrade).
 
 **How it showed.** In the fault simulation, and then in a test. A cell was cut off. The coordinator was rebuilt on its servers, against the guide, while the true one wrote that cell off.
 When the cut ended, every server took the rebuilt map, which had the cell again. A second write-off then never ended, and no order could end it.
@@ -19,7 +19,7 @@ until its own map is spread (`crates/wire/src/settings_serial.rs`). A pause, a p
 **Test.** `crates/node/tests/cluster/stray_rebuilds.rs`.
 
 **Cost.** The coordinator stays on the servers of the stray rebuild, and moves pause for a minute. Gateways that took the stray map fail on some keys until it has begun again, or, if its hosts have stopped, until they are restarted.
-No new message. While the format is below 7 on both sides, a write-off must still be given again. So must a setting, if the rebuild began from a map below format 7.
+No new message.
 Until a rebuilt coordinator has reached two servers of every cell, it refuses a new capacity and grants no permit, and what it answered with `PENDING` may give way to the old one's settings.
 `pause`, `resume`, a price and a read limit wait for a sync in every cell, and are `PENDING` after 3 s while one has two servers down.
 In format 7, `capacity_serial` rises with every setting, so each costs one entry in every cell's log. A rebuild's version has one more bit set.
@@ -31,3 +31,20 @@ A new host can't refuse the rebuilt map, so it keeps later settings aside, in me
 And if that map was from the middle of the recovery, which the cells then finished, the coordinator waited for their steps for ever (`a_recovery_ends_though_…`). It now begins a new recovery, which pauses moves for 10 s more.
 A second review found the same endless wait if that map was from the *first* step of a later recovery: a cell that had ended it reported what one does that hasn't begun.
 It now reports the last step (`so_does_a_second_one_of_which_…`).
+
+## During an upgrade
+
+A tester of this fix found that below format 7 the written-off cell came back, gave old values for 3 s, and confirmed writes that were lost. The refusal was off in those formats.
+
+**Fix.** An upgraded server now refuses a strayed map in every format. An earlier program can't, and vouches from that map. So below format 7 a gateway also refuses the rebuild while more cells are silent than answer.
+If most cells really are lost, the operator says so with `--others-are-stopped`, so no upgrade waits for a coordinator that can't be rebuilt.
+
+**Test.** `a_stray_rebuild_undoes_no_write_off_among_upgraded_servers` in `crates/node/tests/cluster/write_offs_in_upgrades.rs`, and the unit test in `crates/client/src/rebuilding.rs`.
+
+**Cost.** That refusal, and the option. If a stray rebuild's hosts run an earlier release, upgraded servers keep their own map until those hosts are upgraded.
+
+**What stays,** each with a test that is expected to fail, in the same file:
+
+- Beside servers of 0.4 or 0.3, the write-off is still undone if the rebuild gets past the gateway: on a false word, on exactly half of the cells, or through an earlier gateway onto earlier hosts.
+  Those servers take any map with a higher version, and the cut-off side gets the same messages as if the others were dead. Refusing half as well would stop the usual repair of two cells, where a write-off rests on the operator anyway (bug 29).
+- A setting that the old coordinator confirms after a rebuild below format 7 can be forgotten. Earlier programs don't count changes of settings, so nothing says whose is the later.

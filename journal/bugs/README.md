@@ -114,7 +114,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
-| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | fixed |
+| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
 | [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | fixed |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
@@ -163,3 +163,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | **fixed in part** |
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
+| [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
+| [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |

@@ -177,3 +177,37 @@ fn choose_hosts<'a>(map: &'a Map, running: &[ServerId]) -> Option<[&'a ServerEnt
     }
     hosts.try_into().ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use huddle_wire::version::FormatVersion;
+    use huddle_wire::{CellEntry, Homes, Promised, Seats, Settings};
+
+    use super::*;
+
+    fn is_refused(format: u16, cell_count: u16, running: u32) -> bool {
+        let seats =
+            |cell: u16| Seats::new(0, [0, 1, 2].map(|it| ServerId(3 * u32::from(cell) + it)));
+        let entry =
+            |cell| CellEntry { seats: seats(cell), stage: CellStage::Active, founding_slots: None };
+        let map = Map {
+            version: 1,
+            format_version: FormatVersion(format),
+            servers: Vec::new(),
+            cells: (0..cell_count).map(entry).collect(),
+            coordinator: seats(0),
+            homes: Homes::even(cell_count),
+            settings: Settings::default(),
+            capacity_serial: 0,
+            promised: Promised::at_founding(&Settings::default(), cell_count.into()),
+            losses: Default::default(),
+        };
+        may_stray_unnoticed(&map, &Vec::from_iter((0..running).map(ServerId)))
+    }
+
+    #[test]
+    fn during_an_upgrade_a_rebuild_needs_two_servers_in_half_of_the_cells() {
+        assert!(is_refused(5, 3, 3) && is_refused(6, 3, 4));
+        assert!(!is_refused(6, 3, 5) && !is_refused(6, 2, 2) && !is_refused(7, 3, 3));
+    }
+}
