@@ -171,6 +171,11 @@ fn write_off_beside_a_stray_rebuild(mut shop: Shop) {
     rebuild_astray(&mut shop, 6);
     tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
     wait_for_recovery(&mut shop);
+    // The stray map gets across first.
+    shop.loses = Box::new(
+        |it| matches!(it, Packet::Peer { message: PeerMessage::Map(map), .. } if !map.is_rebuilt()),
+    );
+    shop.run(seconds(3));
     end_the_cut(&mut shop);
     for (_, node) in shop.nodes() {
         assert!(node.map().unwrap().losses.cells.contains(&CellId(2)), "the cell is back");
@@ -191,7 +196,7 @@ fn a_stray_rebuild_undoes_no_write_off_among_upgraded_servers() {
 
 /// Bug 109. A gateway gives such an order only on the operator's word, or with half of the cells.
 #[test]
-#[should_panic(expected = "written-off server")]
+#[should_panic(expected = "the cell is back")]
 fn nor_does_it_beside_earlier_programs() {
     write_off_beside_a_stray_rebuild(open(6, 9, 6..9));
 }
