@@ -38,7 +38,9 @@ impl Cell {
         let open_moves = offering.unwrap_or(self.context.state.outgoing.len());
         CellStatus {
             id: self.context.state.id,
-            ready: totals.phase != Phase::Unfounded && replica.may_read(now),
+            ready: totals.phase != Phase::Unfounded
+                && replica.may_read(now)
+                && !replica.is_behind(),
             leads: replica.leads(),
             term: replica.term(),
             applied: replica.applied(),

@@ -17,12 +17,16 @@ use crate::Timing;
 /// A follower is waited for until it has applied nothing for this many times `disk_stall`. Guessed:
 /// one checkpoint of a busy table may take so long.
 const STALLS_WITHOUT_PROGRESS_MAX: u32 = 3;
+/// A follower with a backlog lets others campaign first, for this many leases after its last ping.
+/// Derived: one for the promises to run out, and one for an election.
+const YIELDED_LEASES: u32 = 2;
 
 /// A follower's view of its own lag.
 #[derive(Default)]
 pub(crate) struct OwnLag {
     /// What the leader had applied at its last ping.
     pinged_index: u64,
+    pinged_at: Time,
     /// An entry that the leader has applied and this replica hasn't, and when it heard so.
     timed_entry: Option<(u64, Time)>,
     /// It becomes so when that entry has waited long, and stays so until it is within one ping.
@@ -39,11 +43,25 @@ impl OwnLag {
         own_index: u64,
     ) -> Option<Option<u64>> {
         let is_level = own_index >= std::mem::replace(&mut self.pinged_index, leaders_index);
+        self.pinged_at = now;
         self.timed_entry.take_if(|(index, _)| *index <= own_index);
         let (_, since) = *self.timed_entry.get_or_insert((leaders_index, now));
         let was_behind = self.is_behind;
         self.is_behind = !is_level && (was_behind || now - since >= timing.disk_stall);
         (self.is_behind || was_behind).then_some(self.is_behind.then_some(own_index))
+    }
+
+    /// Whether it was behind at the last ping, and hasn't made that up since.
+    pub fn is_behind(&self, own_index: u64) -> bool {
+        self.is_behind && own_index < self.pinged_index
+    }
+
+    /// Whether to put off campaigning, since a leader serves nothing until it has applied its backlog.
+    /// That ends soon, because no other replica may be able to win.
+    pub fn yields(&self, now: Time, timing: Timing, own_index: u64) -> bool {
+        let has_backlog = self.is_behind(own_index)
+            || (own_index < self.pinged_index && now >= self.pinged_at + timing.lease);
+        has_backlog && now < self.pinged_at + timing.lease * YIELDED_LEASES
     }
 }
 

@@ -163,6 +163,8 @@ impl Replica {
         }
         if self.resignation.has_begun() || self.receiver.is_swapping_table() || self.is_held_up() {
             self.step_down(0);
+        } else if self.own_lag.yields(self.now, self.config.timing, self.applied.index) {
+            probe::hit("replica: a follower with a backlog puts off its campaign");
         } else if self.may_vote() && self.writer.is_synced() {
             self.campaign();
         }

@@ -111,6 +111,11 @@ impl Replica {
         self.leader().is_some() && is_level && is_counted && disk_keeps_up
     }
 
+    /// Whether it has long been applying what its leader applied earlier. It may have a read lease all the same.
+    pub fn is_behind(&self) -> bool {
+        self.own_lag.is_behind(self.applied.index)
+    }
+
     /// The seats that this replica doesn't count toward quorums, each with its holder and stage.
     pub fn exclusions(&self) -> impl Iterator<Item = (ServerId, ExclusionStage)> {
         let stages = self.exclusions.records().map(|record| record.stage);

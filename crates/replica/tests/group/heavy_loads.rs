@@ -46,6 +46,50 @@ fn a_paused_follower_catches_up_with_a_leader_that_works_flat_out() {
     assert!(passed[7] * 10 > usual * 9, "the throttle stayed: {passed:?}");
 }
 
+/// Server `behind` holds the whole log and a read lease, but has seconds of applying to do.
+fn group_with_backlog(behind: usize) -> Group {
+    let mut group = group_of_slow_appliers();
+    group.servers[behind].applies_max = 0;
+    keep_leader_busy(&mut group, 6000);
+    group.servers[behind].applies_max = 1;
+    group.run(200);
+    assert!(group.may_read(behind) && gap(&group, behind) > 4000);
+    group
+}
+
+#[test]
+fn a_follower_is_behind_until_it_has_applied_its_backlog() {
+    let mut group = group_with_backlog(2);
+    assert!(group.replica(2).is_behind() && !group.replica(1).is_behind());
+    group.wait_until("it is level", |group| !group.replica(2).is_behind());
+    assert_eq!(gap(&group, 2), 0);
+}
+
+#[test]
+fn a_follower_with_a_backlog_leaves_the_lead_to_the_other() {
+    for (behind, is_killed) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut group = group_with_backlog(behind);
+        let now = group.servers[0].now;
+        if is_killed {
+            group.crash(0)
+        } else {
+            group.replica_mut(0).resign(now)
+        }
+        let millis = group.wait_until("another leads", |it| it.leader().is_some_and(|it| it != 0));
+        assert!(millis < 1500, "{behind} was behind, and nobody led for {millis} ms");
+    }
+}
+
+#[test]
+fn a_follower_with_a_backlog_leads_if_the_other_cannot() {
+    let mut group = group_with_backlog(2);
+    group.isolate(1);
+    keep_leader_busy(&mut group, 1000);
+    group.crash(0);
+    group.heal();
+    group.wait_until("it leads", |group| group.leader() == Some(2));
+}
+
 #[test]
 fn a_follower_that_applies_nothing_slows_nobody_for_long() {
     let mut group = group_of_slow_appliers();
