@@ -1,5 +1,7 @@
 //! A replica catches up under any load that its group accepts, however short the commands.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 
 use crate::checker::{LARGE_CHANGE, LARGE_VALUE_BYTES};
@@ -161,4 +163,76 @@ fn a_follower_with_a_slow_link_is_never_long_without_a_lease_in_a_flood() {
         leased_at = if group.may_read(2) { millis } else { leased_at };
         assert!(millis - leased_at < 3000, "it has had no lease since {leased_at} ms");
     }
+}
+
+/// Runs 32 writers that each wait until their command is taken, oldest first, and then for 0.1 s.
+/// `slow_down` is called every millisecond. No writer may wait as long as a cell lets a write wait.
+fn write_in_turns(
+    group: &mut Group,
+    (work_bytes, command): (usize, Bytes),
+    millis: u64,
+    mut slow_down: impl FnMut(&mut Group, u64),
+) {
+    let mut writers_due = VecDeque::from([0; 32]);
+    for now in 0..millis {
+        slow_down(group, now);
+        if let Some(waited) = now.checked_sub(writers_due[0]) {
+            assert!(waited < 1500, "a writer starved, at {now} ms");
+            if group.replica_mut(0).propose_work(work_bytes, command.clone()).is_ok() {
+                writers_due.pop_front();
+                writers_due.push_back(now + 100);
+            }
+        }
+        group.run(1);
+    }
+}
+
+#[test]
+fn a_follower_that_applies_slowly_starves_no_writer() {
+    let mut group = group_of_slow_appliers();
+    let wide = (1 << 20, Bytes::from("wide"));
+    write_in_turns(&mut group, wide.clone(), 20_000, |group, now| {
+        group.servers[2].applies_max = usize::from(now % 100 == 0);
+    });
+    group.servers[2].applies_max = 1;
+    write_in_turns(&mut group, wide, 10_000, |_, _| {});
+    assert!(gap(&group, 2) < 32, "it is sound again, but {} entries behind", gap(&group, 2));
+}
+
+#[test]
+fn nor_does_one_that_receives_slowly() {
+    let mut group = Group::started();
+    write_in_turns(&mut group, (1000, vec![7; 40].into()), 60_000, |group, now| {
+        group.servers[2].reads_max = usize::from(now % 40 == 0);
+    });
+    group.servers[2].reads_max = usize::MAX;
+    group.settle();
+}
+
+#[test]
+fn nor_does_one_that_is_rebuilt_over_a_slow_link() {
+    let mut group = Group::started();
+    let change = (1000, Bytes::from(vec![7; 60]));
+    write_in_turns(&mut group, change.clone(), 5000, |_, _| {});
+    group.wipe(2);
+    group.start(2);
+    write_in_turns(&mut group, change, 60_000, |group, now| {
+        group.servers[2].reads_max = usize::from(now % 40 == 0);
+    });
+    group.servers[2].reads_max = usize::MAX;
+    group.settle();
+}
+
+// Expected to fail: bug 161.
+#[test]
+#[should_panic(expected = "a writer starved")]
+fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
+    let mut group = Group::started();
+    let change = (LARGE_VALUE_BYTES, Bytes::from(LARGE_CHANGE));
+    write_in_turns(&mut group, change.clone(), 10_000, |_, _| {});
+    group.wipe(2);
+    group.delay_millis = 40..=40;
+    group.start(2);
+    write_in_turns(&mut group, change, 60_000, |_, _| {});
+    assert!(group.joined(2), "the copy never ends");
 }
