@@ -13,3 +13,6 @@ An `EXEC` of several chunks, such as one with a `SELECT`, could also be cut betw
 
 **Cost.** Stopping takes 2 s if a client that was lately answered doesn't close, and up to 5 s if one doesn't read or keeps sending. In all it may take two deadlines and 5 s. No new client is accepted meanwhile.
 A pipeline can still be cut between two commands, and a client that sends the whole of it again, as redis-py does, then repeats those that were answered.
+
+**Review.** A tester of the fix found two holes, both mended. The chunk that ended one `EXEC` began the next, so a stream of them kept the gateway running for 11 s, and was then cut inside one.
+And a client that was busy for over 2 s lost the replies that were still in the kernel. The gateway now asks the kernel, on Linux. The tests are `…_begins_no_transaction_beside_the_end_of_another` and `…_waits_for_replies_that_its_kernel_still_holds`.

@@ -81,18 +81,31 @@ impl Queue {
         self.steps.front().is_some_and(|entry| Some(entry.position) == self.answered_position)
     }
 
+    /// Forgets all steps but those of the oldest command.
+    pub fn keep_first_command(&mut self) {
+        let first = self.front_position();
+        while let Some(entry) = self.steps.pop_back_if(|entry| entry.position != first) {
+            self.uncount(&entry);
+        }
+    }
+
     /// Forgets the `count` oldest steps.
     pub fn remove(&mut self, count: usize) {
-        for Entry { step, position, held_bytes, work_bytes, .. } in self.steps.drain(..count) {
-            self.answered_position = Some(position);
-            self.held_bytes -= held_bytes;
-            self.read_keys -= step.read_keys();
-            self.work_bytes -= work_bytes;
-            self.key_count -= step.key_count();
+        for _ in 0..count {
+            let entry = self.steps.pop_front().expect("only steps that it has are answered");
+            self.answered_position = Some(entry.position);
+            self.uncount(&entry);
         }
         if self.steps.is_empty() {
             self.steps.shrink_to(KEPT_STEPS_MAX);
         }
+    }
+
+    fn uncount(&mut self, entry: &Entry) {
+        self.held_bytes -= entry.held_bytes;
+        self.read_keys -= entry.step.read_keys();
+        self.work_bytes -= entry.work_bytes;
+        self.key_count -= entry.step.key_count();
     }
 
     pub fn shrink(&mut self) {

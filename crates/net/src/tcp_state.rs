@@ -33,6 +33,11 @@ type Info = [u32; RECEIVE_WINDOW + 1];
 const IDLE_MILLIS_MIN: u32 = 200;
 const FIRST_WINDOW: u32 = 10;
 
+/// Whether the socket is known to hold bytes that its peer hasn't acknowledged.
+pub fn has_undelivered_bytes(socket: RawFd) -> bool {
+    held_bytes(socket).is_some_and(|bytes| bytes > 0)
+}
+
 /// How many more bytes would leave without another word from the peer. None if that isn't known.
 pub(crate) fn room_bytes(socket: RawFd) -> Option<usize> {
     // In this order, an acknowledgement in between can only make the result too low.

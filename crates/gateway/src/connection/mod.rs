@@ -242,6 +242,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             if self.must_stop() {
                 break;
             }
+            self.drop_later_commands_if_stopping();
             let _running = self.worker.gateway.begin_chunk();
             let started = Instant::now();
             match self.run_chunk(started).await {

@@ -5,6 +5,7 @@
 //! anything more comes from the client.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
@@ -21,13 +22,24 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         self.worker.gateway.is_stopping() && !self.queue.is_inside_command()
     }
 
-    /// Writes what is owed, and waits until the client has closed or gone quiet. Input is dropped
-    /// all along, since a client may read only once it has sent everything.
+    /// Or the chunk that ends one transaction would begin the next, and so on for ever.
+    pub(super) fn drop_later_commands_if_stopping(&mut self) {
+        if self.worker.gateway.is_stopping() {
+            self.queue.keep_first_command();
+            self.session.end();
+        }
+    }
+
+    /// Writes what is owed, and waits until the client has closed, or has it all and is quiet.
+    /// Input is dropped all along, since a client may read only once it has sent everything.
     pub(super) async fn send_last_replies(&mut self) -> io::Result<()> {
         (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
+        let socket = (self.socket_of)(&self.stream).map(|it| it.as_raw_fd());
+        let is_delivered = || !socket.is_some_and(huddle_net::has_undelivered_bytes);
         // An idle connection is not waited for: a pool may not notice for long that it was closed.
-        let is_idle = self.is_written() && self.written_at.elapsed() >= LINGER_TIMEOUT;
+        let is_idle =
+            self.is_written() && self.written_at.elapsed() >= LINGER_TIMEOUT && is_delivered();
         let Self { stream, outbox, .. } = self;
         let ((mut reader, mut writer), mut dropped) = (split(stream), vec![0; INPUT_BYTES_USUAL]);
         let sending = async {
@@ -43,10 +55,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 result = write => result?,
                 failure = drop_input => return failure,
             }
-            while !is_idle
-                && let Ok(read) = timeout(LINGER_TIMEOUT, reader.read(&mut dropped)).await
-                && read? > 0
-            {}
+            let mut is_done = is_idle;
+            while !is_done {
+                is_done = match timeout(LINGER_TIMEOUT, reader.read(&mut dropped)).await {
+                    Ok(read) => read? == 0,
+                    Err(_) => is_delivered(),
+                };
+            }
             Ok(())
         };
         timeout(LAST_REPLIES_TIMEOUT, sending).await?

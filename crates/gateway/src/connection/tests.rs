@@ -78,6 +78,38 @@ async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_begins_no_transaction_beside_the_end_of_another() {
+    let input = "MULTI\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\n\
+        MULTI\r\nSET c 1\r\nSELECT 2\r\nSET d 1\r\nEXEC\r\n";
+    let (_, replies) = stop_beside(input, read_all).await;
+    let has = |key| replies.contains(&format!("-UNAVAILABLE {key}"));
+    assert_eq!(["a", "b", "c", "d"].map(has), [true, true, false, false], "{replies}");
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
+    use std::io::Write;
+    use std::os::fd::AsFd;
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let _busy_client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut socket, _) = listener.accept().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    while socket.write(&[0; 1 << 16]).is_ok() {}
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let socket = tokio::net::TcpStream::from_std(socket).unwrap();
+    let mut connection =
+        Connection::new(socket, &Record::without_socket(), Login::from_now(), &worker);
+    connection.socket_of = |it| Some(it.as_fd());
+    sleep(2 * LINGER_TIMEOUT).await;
+
+    let began = Instant::now();
+    _ = connection.send_last_replies().await;
+    assert!(began.elapsed() >= LAST_REPLIES_TIMEOUT);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_client_keeps_a_gateway_from_stopping() {
     for input in ["", "MONITOR\r\n", "GET", &"PING\r\n".repeat(1000)] {
         let (took, ()) = stop_beside(input, async |_| ()).await;
