@@ -12,3 +12,6 @@
 
 **Cost.** Such writers now pay for their deletes, and so are slower. While many items are due, a write may wait behind twice as many deletes as there were writes just before.
 On a busy machine, 50 clients with pipelines of 100 wrote about 21,000 keys a second, and 32,000 while nothing was freed.
+
+**Review.** A tester of the fix filled a cell again, with writers that kept its log full. The sweep then got only the room of one turn. It now keeps its keys, and they go in ahead of waiting writes
+(`the_sweep_keeps_up_with_writers_that_keep_the_log_full`).

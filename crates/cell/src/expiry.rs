@@ -20,6 +20,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use huddle_replica::Position;
 use huddle_wire::data::{Edit, Read, Write};
 use huddle_wire::planted::{self, Bug};
@@ -48,6 +49,8 @@ pub(crate) struct Expiry {
     sweeping: Option<Position>,
     /// Whether that sweep may have left due items.
     is_behind: bool,
+    /// Its keys for which the log has had no room yet. They go in ahead of waiting writes.
+    unproposed: VecDeque<Bytes>,
     next_sweep_at: Time,
 }
 
@@ -95,6 +98,9 @@ impl Expiry {
     pub fn release_reads(&mut self, applied: u64, term: Option<u64>) -> Vec<HeldRead> {
         let is_over = |entry: Position| entry.index <= applied || Some(entry.term) != term;
         self.sweeping.take_if(|entry| is_over(*entry));
+        if term.is_none() {
+            self.unproposed = VecDeque::new();
+        }
         std::iter::from_fn(|| self.held.pop_front_if(|held| is_over(held.entry))).collect()
     }
 
@@ -109,24 +115,24 @@ impl Expiry {
 
     /// Has a batch of due items deleted, if it is time to. Only a leader may call it.
     pub fn sweep_if_due(&mut self, now: Time, context: &mut Context, wall_clock: WallClock) {
-        if now < self.sweep_at(&context.state, wall_clock) {
-            return;
-        }
         let wall_time = wall_clock.at(now);
-        // Writers have many entries in the log at once, and would outrun one. A write may leave both
-        // an item and its placeholder to delete.
-        let written = std::mem::take(&mut context.keys_since_sweep);
-        let more = if self.is_behind { 2 * written } else { 0 };
-        let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
-        let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
-        self.is_behind = keys.len() == count_max;
-        for keys in keys.chunks(ENTRY_KEYS_MAX) {
+        if self.unproposed.is_empty() {
+            if now < self.sweep_at(&context.state, wall_clock) {
+                return;
+            }
+            // Writers have many entries in the log at once, and would outrun one. A write may leave
+            // both an item and its placeholder to delete.
+            let written = std::mem::take(&mut context.keys_since_sweep);
+            let more = if self.is_behind { 2 * written } else { 0 };
+            let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
+            let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
+            (self.is_behind, self.unproposed) = (keys.len() == count_max, keys.into());
+        }
+        while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
             let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
-            let writes = keys.iter().cloned().map(expire).collect();
-            let Some(entry) = propose(context, writes, wall_time) else {
-                self.is_behind = true;
-                break;
-            };
+            let writes = self.unproposed.range(..count).cloned().map(expire).collect();
+            let Some(entry) = propose(context, writes, wall_time) else { break };
+            self.unproposed.drain(..count);
             self.sweeping = Some(entry);
         }
         let hurries = self.is_behind && self.sweeping.is_some();

@@ -1,6 +1,6 @@
 //! Expiries, hashes and scans, at sizes and moments that the fault simulation seldom reaches.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use huddle_router::{Answered, Change, Found, Output, Want, Written};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::data::Edit;
+use huddle_wire::data::{Edit, Request, RequestBody, Write};
 use huddle_wire::guard::Swap;
 use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::{CellId, KeyHash, RequestId, Settings, WallClock};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings, WallClock};
 
 use crate::harness::Packet;
 use crate::shop::{ITEMS, Shop, key};
@@ -192,6 +192,30 @@ fn the_sweep_keeps_up_with_many_writers_of_items_that_expire() {
     }
     let held = shop.status_of(CellId(0)).items;
     assert!(held < 15_000, "it holds {held} items, of which at most 2,000 are alive");
+}
+
+#[test]
+fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
+    let mut shop = Shop::open(3, 3);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    // Packets take 30 ms, so the log fills, and its room comes free a little at a time.
+    let (mut items, mut under_way) = (0.., VecDeque::from(vec![VecDeque::new(); 30]));
+    for id in (1..1500).map(RequestId) {
+        for _ in 0..3 {
+            let write = |item| {
+                let Change { key, edit } = set_for(format!("{item:0450}").into(), "tea", 5);
+                Write { key, proof: None, edit }
+            };
+            let body = RequestBody::Write(items.by_ref().take(100).map(write).collect());
+            let (now, request) = (shop.now, Request { id, cell: CellId(0), body });
+            shop.node(leader).handle_request(now, ConnectionId(0), request);
+        }
+        shop.step();
+        let arriving = under_way.pop_front().unwrap();
+        under_way.push_back(std::mem::replace(&mut shop.network, arriving));
+    }
+    let held = shop.status_of(CellId(0)).items;
+    assert!(held < 30_000, "it holds {held} items, of which few are alive");
 }
 
 #[test]
