@@ -9,7 +9,7 @@
 **Fix.** If Redis has `HPEXPIRETIME`, that is asked for every field just after the hash is read. Huddle can't hold a hash with such an expiry, so it is skipped and counted as `field_expiry`.
 A hash that has lost a field in between is read again.
 
-**Test.** `no_field_is_copied_without_its_expiry`, against a stand-in. It has not been run against a real Redis 7.4.
+**Test.** `no_field_is_copied_without_its_expiry_and_no_key_twice`, against a stand-in. It has not been run against a real Redis 7.4.
 
 **Cost.** Such a hash is no longer copied. From Redis 7.4 each hash takes one more command, which `+@read` allows. The import fails if a hash loses a field during each of 100 readings.
 

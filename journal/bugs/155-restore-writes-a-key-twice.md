@@ -19,7 +19,7 @@ To fail for every changed version would end any restore that meets an election d
 
 **Still open.** If the write applied, a client put the earlier state back, and the key moved too, all before the next try, it is written twice.
 A move gives a new version, and keeps nothing of the old one. To tell the two apart, a move would have to carry it. That was not tried.
-An import also writes a key twice if Redis's `SCAN` gives it twice, which it may when its table shrinks. That is by reading the code.
+An import had another way to write a key twice: [bug 162](162-import-repeats-a-key.md).
 
 **Test.** `huddle/tests/cluster/backups/lost_replies.rs`. Its last test is expected to fail.
 

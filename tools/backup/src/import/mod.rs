@@ -8,6 +8,7 @@
 
 mod address;
 mod nodes;
+mod recent_keys;
 mod source;
 #[cfg(test)]
 mod tests;

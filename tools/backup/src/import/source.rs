@@ -18,6 +18,7 @@ use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use redis::{Cmd, Value, cmd};
 
 use super::address::Address;
+use super::recent_keys::RecentKeys;
 use crate::connection::{Connection, convert, error_code};
 
 /// The keys asked of each `SCAN`. Guessed: about a millisecond of Redis's time.
@@ -158,12 +159,12 @@ impl Source {
     /// Visits every key that exists throughout. Like `SCAN`, it may give one twice.
     pub fn scan(&mut self, number: usize, visit: Visit) -> anyhow::Result<()> {
         self.select(number)?;
-        let mut cursor = 0u64;
+        let (mut cursor, mut recent) = (0u64, RecentKeys::default());
         loop {
             let keys: Vec<Vec<u8>>;
             (cursor, keys) =
                 self.connection.call(cmd("SCAN").arg(cursor).arg("COUNT").arg(SCAN_KEYS))?;
-            let mut keys = keys.into_iter().map(Bytes::from);
+            let mut keys = keys.into_iter().filter(|key| recent.insert(key)).map(Bytes::from);
             match Database::new(number) {
                 Some(database) => self.read_page(database, keys.collect(), visit)?,
                 None => keys.try_for_each(|it| visit(Found::Skipped(it, Skip::DatabaseAbove15)))?,

@@ -8,14 +8,15 @@ use redis::{Parser, from_redis_value};
 use super::*;
 
 /// It has three hashes of the fields `a` and `b`. In `expiring`, `b` has an expiry. In `expired` it
-/// has run out just after the first reading.
+/// has run out just after the first reading. Its scan gives `lasting` twice, as after its table has shrunk.
 fn serve(listener: &TcpListener) {
     let (mut stream, mut parser) = (listener.accept().unwrap().0, Parser::new());
     let (mut queued, mut has_expired) = (None::<String>, false);
     while let Ok(request) = parser.parse_value(&mut stream) {
         let words: Vec<String> = from_redis_value(request).unwrap();
         let reply = match Vec::from_iter(words.iter().map(String::as_str))[..] {
-            ["SCAN", ..] => "*2 $1 0 *3 $7 lasting $8 expiring $7 expired",
+            ["SCAN", "0", ..] => "*2 $1 4 *3 $7 lasting $8 expiring $7 expired",
+            ["SCAN", ..] => "*2 $1 0 *1 $7 lasting",
             ["TYPE", _] => "+hash",
             ["HGETALL", "expired"] if std::mem::replace(&mut has_expired, true) => "*2 $1 a $1 1",
             ["HGETALL", _] => "*4 $1 a $1 1 $1 b $1 2",
@@ -44,7 +45,7 @@ fn serve(listener: &TcpListener) {
 }
 
 #[test]
-fn no_field_is_copied_without_its_expiry() {
+fn no_field_is_copied_without_its_expiry_and_no_key_twice() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = Address::parse(&format!("redis://{}", listener.local_addr().unwrap())).unwrap();
     std::thread::spawn(move || serve(&listener));
