@@ -12,6 +12,10 @@ So that there is something to answer, the oldest write of a batch or script of a
 An `UNKNOWN` may now leave before its doubt's horizon is known. That only moves the horizon later, so [bug 16's order](16-pipeline-overtakes-unknown-write.md) holds.
 Replies are made early only while under 64 KiB are unsent, and what the socket doesn't take is charged to the budget.
 
+**A tester of the fix** found two new bugs in it. A failed flush closed its connection, which caused just such a resend: see [bug 157](157-abandoned-flush.md). And before every phase and batch, a chunk waited for a reset
+for a twentieth of all its time so far, earlier waits included. With a half-closed or busy connection, a pipeline to a dead cell took 9.7 s instead of 3.3 s, and 200 batches on a healthy one 42 s instead of 2.3 s.
+Now it waits only if it has sent something, and for a twentieth of the time worked since the last wait (tests in `crates/gateway/src/outlet.rs`). So on a long link, more short batches may go before a reset is seen.
+
 **Still open.** One command can still be silent for longer: `KEYS`, `DBSIZE` or a flush of a large database, `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
 The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
 

@@ -9,7 +9,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::os::fd::BorrowedFd;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -24,7 +24,7 @@ use crate::resp::Outbox;
 const SLOW: Duration = Duration::from_millis(250);
 /// No more replies are made early while this much is unsent. Guessed: their client has enough to read.
 pub const EARLY_BYTES_MAX: usize = 64 << 10;
-/// The wait for a reset is one part in this many of its chunk's time. Guessed.
+/// The wait for a reset is one part in this many of the time worked since the last. Guessed.
 const RESET_WAIT_DIVISOR: u32 = 20;
 /// And at most this. Guessed: a long round trip.
 const RESET_WAIT_MAX: Duration = Duration::from_millis(250);
@@ -32,14 +32,14 @@ const RESET_WAIT_MAX: Duration = Duration::from_millis(250);
 /// socket's buffer holds by default.
 const UNREAD_BYTES_MIN: u64 = 32 << 10;
 
-/// Shows the end of the input, even behind bytes that are unread. Elsewhere, any input may be its end.
+/// Shows the end of the input, even behind bytes that are unread. Elsewhere, any input may hide its end.
 #[cfg(target_os = "linux")]
-const INPUT_ENDED: PollFlags = PollFlags::RDHUP;
+const INPUT_SIGN: (PollFlags, Presence) = (PollFlags::RDHUP, Presence::Finished);
 #[cfg(not(target_os = "linux"))]
-const INPUT_ENDED: PollFlags = PollFlags::IN;
+const INPUT_SIGN: (PollFlags, Presence) = (PollFlags::IN, Presence::Hidden);
 
-/// What a socket shows of its client. While it isn't read, this only grows.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+/// What a socket shows of its client.
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Presence {
     Present,
     /// The end of its input wouldn't show.
@@ -53,6 +53,10 @@ pub enum Presence {
 pub trait Link {
     /// Writes what the socket takes.
     fn poll_write(&mut self, context: &mut Context, outbox: &mut Outbox) -> Poll<io::Result<()>>;
+    /// Reads ahead, within the connection's bound. Gives the memory that its input then holds.
+    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>>;
+    /// When the socket last took a byte.
+    fn written_at(&self) -> Instant;
     /// What it keeps of replies that have left the outbox.
     fn held_bytes(&self) -> usize;
     fn presence(&self) -> Presence;
@@ -64,17 +68,20 @@ pub struct Outlet<'a, L> {
     pub has_ended: bool,
     link: L,
     chunk_started: Instant,
+    /// When the last wait for a reset ended, or else the chunk began.
+    working_since: Instant,
 }
 
 impl Presence {
     /// Neither reads nor waits.
     pub fn of(socket: BorrowedFd) -> Self {
-        let mut polled = [PollFd::new(&socket, INPUT_ENDED)];
+        let (sign, meaning) = INPUT_SIGN;
+        let mut polled = [PollFd::new(&socket, sign)];
         // A look that fails shows nothing.
         _ = poll(&mut polled, Some(&Timespec::default()));
         match polled[0].revents() {
             events if events.intersects(PollFlags::HUP | PollFlags::ERR) => Self::Gone,
-            events if events.intersects(INPUT_ENDED) => Self::Finished,
+            events if events.intersects(sign) => meaning,
             _ if rustix::io::ioctl_fionread(socket).unwrap_or(0) >= UNREAD_BYTES_MIN => {
                 Self::Hidden
             }
@@ -85,7 +92,7 @@ impl Presence {
 
 impl<'a, L: Link> Outlet<'a, L> {
     pub fn new(link: L, outbox: &'a mut Outbox, chunk_started: Instant) -> Self {
-        Self { outbox, has_ended: false, link, chunk_started }
+        Self { outbox, has_ended: false, link, chunk_started, working_since: chunk_started }
     }
 
     pub fn is_slow(&self) -> bool {
@@ -107,12 +114,77 @@ impl<'a, L: Link> Outlet<'a, L> {
         self.outbox.unshare();
     }
 
+    /// Like [`Link::poll_read`]. A failure ends the connection, and is never ready.
+    pub fn poll_read(&mut self, context: &mut Context) -> Poll<usize> {
+        let read = ready!(self.link.poll_read(context));
+        self.has_ended |= read.is_err();
+        read.map_or(Poll::Pending, Poll::Ready)
+    }
+
     /// Ends the connection if what has just been sent shows that the client has left.
     pub async fn await_reset(&mut self) {
-        if matches!(self.presence(), Presence::Hidden | Presence::Finished) {
-            let wait = self.chunk_started.elapsed() / RESET_WAIT_DIVISOR;
+        if self.link.written_at() > self.working_since
+            && matches!(self.presence(), Presence::Hidden | Presence::Finished)
+        {
+            let wait = self.working_since.elapsed() / RESET_WAIT_DIVISOR;
             Box::pin(sleep(wait.min(RESET_WAIT_MAX))).await;
+            self.working_since = Instant::now();
         }
         self.has_ended |= self.presence() == Presence::Gone;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A client that has finished sending, and when it last took a byte.
+    struct Listener(Instant);
+
+    impl Link for Listener {
+        fn poll_write(&mut self, _: &mut Context, _: &mut Outbox) -> Poll<io::Result<()>> {
+            self.0 = Instant::now();
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_read(&mut self, _: &mut Context) -> Poll<io::Result<usize>> {
+            Poll::Pending
+        }
+
+        fn written_at(&self) -> Instant {
+            self.0
+        }
+
+        fn held_bytes(&self) -> usize {
+            0
+        }
+
+        fn presence(&self) -> Presence {
+            Presence::Finished
+        }
+    }
+
+    /// How long a chunk waits in all, if it has 200 batches of 20 ms.
+    async fn waited(sends: bool) -> Duration {
+        let (began, mut outbox) = (Instant::now(), Outbox::default());
+        let mut outlet = Outlet::new(Listener(began), &mut outbox, began);
+        for _ in 0..200 {
+            sleep(Duration::from_millis(20)).await;
+            if sends {
+                outlet.send();
+            }
+            outlet.await_reset().await;
+        }
+        began.elapsed() - Duration::from_secs(4)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_waits_for_a_reset_come_to_a_small_part_of_the_work() {
+        assert_eq!(waited(true).await, Duration::from_millis(200));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_reset_is_awaited_unless_something_was_sent() {
+        assert_eq!(waited(false).await, Duration::ZERO);
     }
 }

@@ -44,9 +44,8 @@ pub async fn run(
         Task::Info(sections) => info::run(chunk.worker, sections).await.write(outbox),
         Task::SlowLog(request) => chunk.worker.gateway.slow_log.answer(*request).write(outbox),
         Task::FlushDatabase | Task::FlushAll => {
-            if let Some(result) = attempt_flush(chunk, database, task, outlet).await {
-                reply_to(chunk, task, result.map(|()| Reply::OK)).write(outlet.outbox);
-            }
+            let result = attempt_flush(chunk, database, task, outlet).await;
+            reply_to(chunk, task, result.map(|()| Reply::OK)).write(outlet.outbox);
         }
         _ => reply_to(chunk, task, attempt(chunk, database, task).await).write(outbox),
     }
@@ -72,11 +71,11 @@ async fn attempt_flush(
     database: Database,
     task: &Task,
     outlet: &mut Outlet<'_, impl Link>,
-) -> Option<Result<(), Error>> {
-    match (client_for(chunk, database, task).await, task) {
-        (Ok(client), Task::FlushAll) => flush::run(client.admin().begin_flush_all(), outlet).await,
-        (Ok(client), _) => flush::run(client.begin_flush(), outlet).await,
-        (Err(error), _) => Some(Err(error)),
+) -> Result<(), Error> {
+    let client = client_for(chunk, database, task).await?;
+    match task {
+        Task::FlushAll => flush::run(chunk, client.admin().begin_flush_all(), outlet).await,
+        _ => flush::run(chunk, client.begin_flush(), outlet).await,
     }
 }
 

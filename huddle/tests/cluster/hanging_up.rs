@@ -1,6 +1,6 @@
 //! Clients that give up on slow commands: what keeps them waiting, and what is still run once they have left.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::ops::Range;
 use std::thread::sleep;
@@ -82,23 +82,69 @@ fn a_flush_stops_too_if_the_end_of_the_input_is_behind_more_commands() {
     assert_eq!(talk.ask("GET k"), "$4 kept");
 }
 
+/// Sends up to so many commands of 1 KB, until no more are taken.
+fn send_more(talk: &mut Talk, commands: usize) {
+    let (socket, command) = (talk.0.get_mut(), format!("SET more {}\r\n", "x".repeat(1000)));
+    socket.set_write_timeout(Some(5 * SLOW)).unwrap();
+    _ = (0..commands).try_for_each(|_| socket.write_all(command.as_bytes()));
+}
+
 #[test]
-fn a_client_that_has_only_finished_sending_has_everything_run_and_answered() {
+fn and_if_those_are_more_than_the_sockets_hold() {
+    let (cluster, mut talk) = patient_cluster(3);
+    send_slowly(&cluster, "FLUSHDB", |mut leaver| send_more(&mut leaver, 8000));
+    await_the_leavers_end(&mut talk);
+    assert_eq!(talk.ask("GET k"), "$4 kept");
+}
+
+#[test]
+fn a_deep_pipeline_whose_client_stays_has_its_slow_flush_finished() {
+    let (cluster, mut talk) = patient_cluster(3);
+    eventually("no command fails for the freeze", || {
+        let mut stayer = send_slowly(&cluster, "FLUSHDB", |mut stayer| {
+            send_more(&mut stayer, 1000);
+            stayer
+        });
+        let replies: Vec<_> = (0..=1000).map(|_| stayer.reply()).collect();
+        replies.iter().all(|it| it == "+OK").then_some(())
+    });
+    assert_eq!(talk.ask("GET k"), "$-1");
+}
+
+/// Such a client could hang up at any time, and nothing would show it.
+#[test]
+fn a_slow_flush_stops_with_a_whole_error_once_its_client_has_finished_sending() {
+    let (cluster, mut talk) = patient_cluster(3);
+    let replies = eventually("the flush doesn't fail for the freeze", || {
+        let replies = finish_sending(&cluster, "FLUSHDB, PING");
+        assert!(replies.starts_with("-UN") && replies.ends_with(")\r\n+PONG\r\n"), "{replies}");
+        Some(replies).filter(|it| it.contains("finished sending"))
+    });
+    assert!(replies.starts_with("-UNKNOWN ("), "{replies}");
+    assert_eq!(talk.ask("GET k"), "$4 kept");
+}
+
+/// Sends `pipeline` slowly, closes the sending half, and gives all replies.
+fn finish_sending(cluster: &TestCluster, pipeline: &str) -> String {
+    let mut listener = send_slowly(cluster, pipeline, |talk| {
+        talk.0.get_ref().shutdown(Shutdown::Write).unwrap();
+        talk
+    });
+    let mut replies = String::new();
+    listener.0.read_to_string(&mut replies).unwrap();
+    replies
+}
+
+#[test]
+fn a_client_that_has_only_finished_sending_has_everything_else_run_and_answered() {
     let (cluster, mut talk) = patient_cluster(3);
     for (pipeline, expected) in [
-        ("FLUSHDB, GET k, SET k 1", "+OK $-1 +OK "),
         ("DBSIZE, INCR k", ":1 :2 "),
         ("INCR k, GET k, PING, INCR k, GET k", ":2 $1 2 +PONG :3 $1 3 "),
     ] {
         let replies = eventually("no command fails for the freeze", || {
             wait_until("it is set", || talk.ask("SET k 1") == "+OK");
-            let mut listener = send_slowly(&cluster, pipeline, |talk| {
-                talk.0.get_ref().shutdown(Shutdown::Write).unwrap();
-                talk
-            });
-            let mut replies = String::new();
-            listener.0.read_to_string(&mut replies).unwrap();
-            Some(replies).filter(|it| !it.contains("UN"))
+            Some(finish_sending(&cluster, pipeline)).filter(|it| !it.contains("UN"))
         });
         assert_eq!(replies.replace("\r\n", " "), expected);
     }
@@ -150,31 +196,16 @@ fn so_do_scripts_that_take_several_deadlines() {
     });
 }
 
-/// A client that has had the start of the reply, and then leaves, sends nothing by which that would show.
+/// The end of the input waits behind what the gateway has no room to read.
 #[test]
 #[should_panic(expected = "the flush went on")]
-fn a_flush_stops_if_its_client_hangs_up_after_it_was_seen_to_listen() {
-    let (cluster, mut talk) = patient_cluster(6);
-    let servers = cluster.servers();
-    let [first, second] = [0, 1].map(|cell| -> Vec<_> {
-        let own = servers.iter().filter(|it| it["cell"] == cell);
-        own.map(|it| it["id"].as_u64().unwrap() as u32).collect()
-    });
+fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead() {
+    let (cluster, mut talk) = patient_cluster(3);
     // A flush may also fail for the freeze.
     for _ in 0..5 {
-        set_keys(&mut talk, 0..100);
-        let mut leaver = Talk::open(cluster.address());
-        assert_eq!(leaver.ask("CLIENT SETNAME leaver"), "+OK");
-        freeze(&cluster, &[0, 1, 2, 3, 4, 5]);
-        leaver.send("FLUSHDB\r\n");
-        leaver.0.get_ref().shutdown(Shutdown::Write).unwrap();
-        sleep(SLOW);
-        signal(&cluster, &first, Signal::CONT);
-        leaver.0.read_exact(&mut [0]).unwrap();
-        drop(leaver);
-        signal(&cluster, &second, Signal::CONT);
+        send_slowly(&cluster, "FLUSHDB", |mut leaver| send_more(&mut leaver, usize::MAX));
         await_the_leavers_end(&mut talk);
-        assert_ne!(talk.ask("DBSIZE"), ":0", "the flush went on");
+        assert_ne!(talk.ask("GET k"), "$-1", "the flush went on");
     }
 }
 

@@ -18,8 +18,7 @@ mod turnstile;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Buf;
@@ -398,7 +397,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             is_flushed: &mut self.is_flushed,
             reads_only_after_sending: &mut self.reads_only_after_sending,
             written_at: &mut self.written_at,
-            backlog: &mut self.input.backlog,
+            input: &mut self.input,
+            limits: self.session.limits(),
         };
         (output, &mut self.outbox)
     }
@@ -415,10 +415,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         if self.session.has_ended() {
             return Poll::Pending;
         }
-        let bytes_max = self.input_bytes_max();
-        let count = ready!(self.input.poll_read(context, &mut self.stream, bytes_max))?;
-        self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
-        Poll::Ready(Ok(()))
+        self.output().0.poll_read(context).map_ok(drop)
     }
 
     /// Counts it as closed for want of memory.

@@ -1,4 +1,4 @@
-//! The writing half of a connection, which a running chunk borrows.
+//! What a running chunk borrows of its connection, to write replies and to watch its client.
 
 use std::io;
 use std::os::fd::BorrowedFd;
@@ -7,14 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
 use super::TLS_UNSENT_BYTES_MAX;
-use super::backlog::Backlog;
+use super::input::Input;
 use crate::gateway::Worker;
 use crate::outlet::{Link, Presence};
-use crate::resp::Outbox;
+use crate::resp::{Limits, Outbox};
 
 /// Gives the socket under a stream, if it has one.
 pub type SocketOf<S> = fn(&S) -> Option<BorrowedFd<'_>>;
@@ -27,7 +27,8 @@ pub(super) struct Output<'a, S> {
     pub is_flushed: &'a mut bool,
     pub reads_only_after_sending: &'a mut bool,
     pub written_at: &'a mut Instant,
-    pub backlog: &'a mut Backlog,
+    pub input: &'a mut Input,
+    pub limits: Limits,
 }
 
 /// What TLS may be keeping of a connection's replies.
@@ -36,13 +37,13 @@ pub(super) fn tls_bytes(worker: &Worker, is_flushed: bool) -> usize {
     if has_tls && !is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 }
 }
 
-impl<S: AsyncWrite + Unpin> Link for Output<'_, S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
     fn poll_write(&mut self, context: &mut Context, outbox: &mut Outbox) -> Poll<io::Result<()>> {
         while outbox.has_remaining() {
             let stream = Pin::new(&mut *self.stream);
             let Poll::Ready(written) = huddle_net::poll_write_pieces(stream, context, &*outbox)
             else {
-                self.backlog.note_unread(huddle_net::clock::now());
+                self.input.backlog.note_unread(huddle_net::clock::now());
                 return Poll::Pending;
             };
             match written? {
@@ -54,7 +55,7 @@ impl<S: AsyncWrite + Unpin> Link for Output<'_, S> {
             }
             (*self.is_flushed, *self.reads_only_after_sending) = (false, false);
             *self.written_at = Instant::now();
-            self.backlog.note_written();
+            self.input.backlog.note_written();
         }
         if !*self.is_flushed {
             ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
@@ -63,11 +64,27 @@ impl<S: AsyncWrite + Unpin> Link for Output<'_, S> {
         Poll::Ready(Ok(()))
     }
 
+    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        let read_ahead_bytes = self.worker.gateway.memory.read_ahead_bytes();
+        let bytes_max = self.input.bytes_max(read_ahead_bytes, self.limits);
+        let count = ready!(self.input.poll_read(context, self.stream, bytes_max))?;
+        self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
+        Poll::Ready(Ok(self.input.held_bytes()))
+    }
+
+    fn written_at(&self) -> Instant {
+        *self.written_at
+    }
+
     fn held_bytes(&self) -> usize {
         tls_bytes(self.worker, *self.is_flushed)
     }
 
     fn presence(&self) -> Presence {
-        (self.socket_of)(self.stream).map_or(Presence::Present, Presence::of)
+        match (self.socket_of)(self.stream).map_or(Presence::Present, Presence::of) {
+            // TLS can end the input without the socket showing it.
+            Presence::Present | Presence::Hidden if self.input.has_ended => Presence::Finished,
+            presence => presence,
+        }
     }
 }

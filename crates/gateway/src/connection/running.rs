@@ -97,7 +97,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             is_flushed: &mut self.is_flushed,
             reads_only_after_sending: &mut self.reads_only_after_sending,
             written_at: &mut self.written_at,
-            backlog: &mut self.input.backlog,
+            input: &mut self.input,
+            limits: self.session.limits(),
         };
         let mut outlet = Outlet::new(output, &mut self.outbox, started);
         let answered = {
