@@ -16,7 +16,12 @@ Replies are made early only while under 64 KiB are unsent, and what the socket d
 for a twentieth of all its time so far, earlier waits included. With a half-closed or busy connection, a pipeline to a dead cell took 9.7 s instead of 3.3 s, and 200 batches on a healthy one 42 s instead of 2.3 s.
 Now it waits only if it has sent something, and for a twentieth of the time worked since the last wait (tests in `crates/gateway/src/outlet.rs`). So on a long link, more short batches may go before a reset is seen.
 
+The tester also found a hole. In `INCR n`, `GET n` and 700 `HINCRBY`s, the `GET` is in the second phase, and waited for every batch of the first: 25 s of silence, and increments applied three times.
+Now a chunk ends before more than 32 writes, other than `SET`s and increments of strings, go in an earlier phase than a step before them (`a_reply_waits_for_few_later_writes_that_may_be_slow`).
+So a pipeline that reads back each such write takes a sync for every 32 of them.
+
 **Still open.** One command can still be silent for longer: `KEYS`, `DBSIZE` or a flush of a large database, `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
+So can a reply that waits for later writes, if those 32, or plain `SET`s over large items, take several batches.
 The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
 
 **Test.** `a_slow_chunk_answers_what_is_finished_before_it_goes_on` and `so_do_scripts_that_take_several_deadlines`, in `huddle/tests/cluster/hanging_up.rs`, and `the_oldest_write_does_not_hold_back_every_reply_for_another_deadline`.

@@ -22,6 +22,9 @@ use crate::step::{Access, Step, Transaction};
 pub const KEYS_MAX: usize = 4096;
 /// And within this many phases. Guessed.
 const PHASES_MAX: usize = 16;
+/// The most writes that may be slow, and go in an earlier phase than a step before them. That step's reply,
+/// and so every later one, waits for them all. Guessed: on the widest hashes, well within a deadline.
+const OVERTAKING_WRITES_MAX: usize = 32;
 /// The most writes that yield a string, such as `GETDEL`. Their results can't be refused. Guessed.
 const YIELDING_WRITES_MAX: usize = 32;
 /// The most items' worth that joined runs may yield. Derived: so that their results always fit.
@@ -101,6 +104,7 @@ struct Planner<'a> {
     key_count: usize,
     projection_bytes: usize,
     yielding_writes: usize,
+    overtaking_writes: usize,
 }
 
 impl Plan {
@@ -154,6 +158,7 @@ impl<'a> Planner<'a> {
             key_count: 0,
             projection_bytes: 0,
             yielding_writes: 0,
+            overtaking_writes: 0,
         }
     }
 
@@ -228,6 +233,11 @@ impl<'a> Planner<'a> {
                 self.add_read(phase, format, keys, projection)
             }
             Access::Write { operations, .. } => {
+                if !self
+                    .admit_to(phase, operations.iter().filter(|(_, it)| may_be_slow(it)).count())
+                {
+                    return false;
+                }
                 for (key, operation) in operations {
                     let source = self.add_run(phase, key, vec![operation.clone()]);
                     self.plan.sources.push(source);
@@ -273,6 +283,10 @@ impl<'a> Planner<'a> {
         else {
             return false;
         };
+        if !self.admit_to(phase, runs.iter().filter(|(_, all)| all.iter().any(may_be_slow)).count())
+        {
+            return false;
+        }
         for (key, operations) in runs {
             written.insert(key, Some(self.add_run(phase, key, operations)));
         }
@@ -305,6 +319,14 @@ impl<'a> Planner<'a> {
             self.plan.phases.push(Phase::default());
         }
         (phase < PHASES_MAX).then_some(phase)
+    }
+
+    /// Counts a step's writes that may be slow, and says whether they fit in `phase`.
+    fn admit_to(&mut self, phase: usize, slow_writes: usize) -> bool {
+        if phase + 1 < self.plan.phases.len() {
+            self.overtaking_writes += slow_writes;
+        }
+        self.overtaking_writes <= OVERTAKING_WRITES_MAX
     }
 
     /// Adds keys to a query. Without a projection, it asks where they are.
@@ -439,6 +461,11 @@ fn yielded_items_max(operation: &Operation) -> usize {
         | Operation::PopMembers { count: 2.., .. } => YIELDED_ITEMS_PER_LIST,
         other => usize::from(yields_string(other)),
     }
+}
+
+/// Whether it is usual for it to meet a large item.
+fn may_be_slow(operation: &Operation) -> bool {
+    !matches!(operation, Operation::Set { get: false, .. } | Operation::Increment(_))
 }
 
 /// Whether its result may be as large as the item.

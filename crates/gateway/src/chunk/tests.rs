@@ -74,6 +74,20 @@ fn a_read_and_a_write_of_one_key_are_in_different_phases() {
 }
 
 #[test]
+fn a_reply_waits_for_few_later_writes_that_may_be_slow() {
+    let steps_left = |start: &str, write: &str| {
+        let writes: String = (0..700).map(|it| write.replace('#', &it.to_string())).collect();
+        let queue = queue_of(&format!("{start}{writes}"));
+        queue.len() - Plan::new(queue.iter(), &ChunkHistory::default()).step_count
+    };
+    assert_eq!(steps_left("INCR n, GET n", ", HINCRBY h# f 1"), 700 - 32);
+    assert_eq!(steps_left("GET n, INCR n", ", HINCRBY h# f 1"), 700 - 32);
+    assert!(steps_left("INCR n, GET n", ", MULTI, HINCRBY h# f 1, EXEC") >= 700 - 32);
+    assert_eq!(steps_left("INCR n", ", HINCRBY h# f 1"), 0);
+    assert_eq!(steps_left("INCR n, GET n", ", SET k# 1"), 0);
+}
+
+#[test]
 fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
     check("MULTI, GET a, MGET a b, INCR a, EXPIRE a 9, TTL a, EXEC", "?b a*5 +0");
     check("INCR a, MULTI, DEL a, INCR a, EXEC, INCR a, INCR a", "a*1 a*2 a*1 a*1 +0");
