@@ -13,3 +13,6 @@ The recovery still runs, since that override may have left a key with two owners
 
 **Cost.** The entry `Mark` has one more field. The note isn't saved. So if a server restarts in the moment between the raise and the mark, and then leads, the cell waits as before.
 Gateways of 0.4 still list that recovery among their `lost_cells`.
+
+**Review.** A tester of the fix found that it lost writes. An override of 0.5 does act below format 7 on a disk from when there was one cell, and passed for an inherited one, so that cell served keys that it had given away.
+An override is now inherited only with a map that already had other cells (`but_not_one_whose_disk_from_before_the_upgrade_is_overridden_afterwards`).

@@ -27,7 +27,9 @@ impl Context {
         // A server that hears of the raise late may have joined a later history by then.
         let is_untold =
             self.state.reconciling.history.0 == 0 && map.losses.override_count(self.state.id) == 0;
-        if is_raise && is_untold {
+        // With a lone cell's map it does act, though that map may be far behind.
+        let had_others = self.map.live_cells().nth(1).is_some();
+        if is_raise && is_untold && had_others {
             self.overrides_inherited = self.replica.override_count();
         }
     }

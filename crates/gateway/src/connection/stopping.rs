@@ -11,10 +11,12 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::time::timeout;
 
-use super::{Connection, INPUT_BYTES_USUAL, LINGER_TIMEOUT};
+use super::{Connection, INPUT_BYTES_USUAL};
 
 /// How long a client has to read its last replies. Guessed: well within what a supervisor allows.
 pub const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client is taken to have read a reply after this long. Guessed: longer than it stays busy.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     /// A transaction that has begun is finished first, even if that takes several chunks.
@@ -30,16 +32,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         }
     }
 
-    /// Writes what is owed, and waits until the client has closed, or has it all and is quiet.
+    /// Writes what is owed, and waits until the client has closed.
     /// Input is dropped all along, since a client may read only once it has sent everything.
     pub(super) async fn send_last_replies(&mut self) -> io::Result<()> {
         (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
-        let socket = (self.socket_of)(&self.stream).map(|it| it.as_raw_fd());
-        let is_delivered = || !socket.is_some_and(huddle_net::has_undelivered_bytes);
         // An idle connection is not waited for: a pool may not notice for long that it was closed.
-        let is_idle =
-            self.is_written() && self.written_at.elapsed() >= LINGER_TIMEOUT && is_delivered();
+        let is_idle = self.is_written()
+            && self.written_at.elapsed() >= IDLE_AFTER
+            && !(self.socket_of)(&self.stream)
+                .is_some_and(|it| huddle_net::has_undelivered_bytes(it.as_raw_fd()));
         let Self { stream, outbox, .. } = self;
         let ((mut reader, mut writer), mut dropped) = (split(stream), vec![0; INPUT_BYTES_USUAL]);
         let sending = async {
@@ -55,13 +57,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 result = write => result?,
                 failure = drop_input => return failure,
             }
-            let mut is_done = is_idle;
-            while !is_done {
-                is_done = match timeout(LINGER_TIMEOUT, reader.read(&mut dropped)).await {
-                    Ok(read) => read? == 0,
-                    Err(_) => is_delivered(),
-                };
-            }
+            // Only its closing shows that a client has read what its machine has received.
+            while !is_idle && reader.read(&mut dropped).await? > 0 {}
             Ok(())
         };
         timeout(LAST_REPLIES_TIMEOUT, sending).await?

@@ -86,6 +86,11 @@ async fn a_gateway_that_stops_begins_no_transaction_beside_the_end_of_another() 
     assert_eq!(["a", "b", "c", "d"].map(has), [true, true, false, false], "{replies}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_waits_for_a_client_that_may_not_have_read_its_replies() {
+    assert!(stop_beside("PING\r\n", async |_| ()).await.0 >= LAST_REPLIES_TIMEOUT);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test(start_paused = true)]
 async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
@@ -102,7 +107,7 @@ async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
     let mut connection =
         Connection::new(socket, &Record::without_socket(), Login::from_now(), &worker);
     connection.socket_of = |it| Some(it.as_fd());
-    sleep(2 * LINGER_TIMEOUT).await;
+    sleep(Duration::from_secs(60)).await;
 
     let began = Instant::now();
     _ = connection.send_last_replies().await;

@@ -116,6 +116,35 @@ fn a_cell_that_was_overridden_in_an_earlier_format_serves_throughout_the_upgrade
 }
 
 #[test]
+fn but_not_one_whose_disk_from_before_the_upgrade_is_overridden_afterwards() {
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    let mut shop = Shop::open(6, 3);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_for(seconds(10));
+    shop.gather(ITEMS, CellId(1));
+    rehearsal::support_at_most(None);
+    (0..6).for_each(|server| shop.kill(server));
+    // Server 0 is upgraded with another folder, so that its own stays as it was with one cell.
+    let old_folder = std::mem::take(&mut shop.servers[0].folder);
+    (0..6).for_each(|server| shop.start(server));
+    shop.trade_until("the upgrade has ended", |shop| shop.map().format_version.is_at_least_0_5());
+    shop.trade_for(seconds(2));
+
+    (0..6).for_each(|server| shop.kill(server));
+    (1..3).for_each(|server| shop.wipe(server));
+    (shop.servers[0].folder, shop.servers[0].trusts_own_disk) = (old_folder, true);
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    assert!(shop.node(0).cell().unwrap().replica().override_count() > 0, "set-up");
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(4));
+    assert!(shop.node(0).map().unwrap().format_version.is_at_least_0_5(), "set-up");
+    assert!(shop.node(0).cell().unwrap().may_hold_given_keys());
+}
+
+#[test]
 fn an_upgraded_cell_that_is_only_cut_off_stops_in_either_earlier_format() {
     for format in [5, 6] {
         let mut shop = open(format, 9, 6..9);
