@@ -30,3 +30,19 @@ Refusing an item that is due already: it misses a lock that is freed, and a scri
 **What is left.** A swap of 0.4 says neither when it read nor whether it used the time. A leader could fail every first try of such a gateway, and judge the second by that entry.
 We haven't built that: all of that gateway's scripts would run twice, and upgrading it is the cure.
 A plain read doesn't see a script's write until it is saved, which is after the `TIME` that the script saw.
+
+## Found by a tester of the fix
+
+**What held.** A replay of 101,000 calls in the order of their `TIME` found no violation. The build before the fix gave 1,576 in 6,071.
+
+**A further cost.** Plain writes queue behind scripts that only read `TIME` and their key. With 30 gateways the median `INCR` went from 3 to 42 ms. With commits of 40 ms, it went from 37 to 772 ms.
+
+**A regression.** Such readers starved a slow writer on a key that was seldom written. Beside a `SET NX` that failed ten times a second, 3 of 4 calls of 150 ms got `UNAVAILABLE`. Of three writers of 80 ms, 7 of 9 did.
+
+**Cause.** Any other write ended a lingering turn, even one that changed nothing, or a swap that would itself fail. That released the readers, who failed the next try.
+
+**Fix.** Other writes pass a lingering turn. Another script's swap takes it over, and the readers wait until one of those writers has tried again, or for their second.
+
+**Test.** `a_write_that_waited_goes_on_without_the_readers` and `readers_wait_until_the_first_of_several_slow_writers_tries_again`, in `crates/cell/src/turns.rs`.
+
+**Cost.** The readers also wait for a slow writer that a plain write has already doomed.

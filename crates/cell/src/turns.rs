@@ -4,7 +4,8 @@
 //! without pause it would always fail. So a swap begins a *turn*: until it is applied, other writes
 //! to the item wait here. If it fails, its reply has the item as it now is, and the turn lasts until
 //! its router's next try. A script that reads the time and changes nothing fails such a try too, but
-//! isn't a write. So a turn that has run out *lingers*, and holds only those back, until a write comes.
+//! isn't a write. So a turn that has run out *lingers*, and holds only those back. Other writes pass
+//! it, since they may change nothing. Another script's swap takes it over, and it then lingers for both.
 //!
 //! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
 //! waits at most [`WAIT_MAX`]. Nothing here has been proposed, so a write that waits can still be refused.
@@ -27,6 +28,8 @@ const RETRY_WAIT: Duration = Duration::from_millis(50);
 const WAIT_MAX: Duration = Duration::from_secs(1);
 /// While there are this many turns, a swap gets none. Guessed.
 const TURNS_MAX: usize = 4096;
+/// A turn lingers for at most so many routers besides its holder. Guessed.
+const EARLIER_HOLDERS_MAX: usize = 64;
 /// While this much is waiting, further writes go ahead at once. Guessed.
 const WAITING_BYTES_MAX: usize = 16 << 20;
 
@@ -47,6 +50,8 @@ struct Turn {
     /// Whether its holder changes the item, and may still begin to linger.
     may_linger: bool,
     is_lingering: bool,
+    /// Those from whom it was taken over, and who haven't tried again yet.
+    earlier_holders: Vec<ConnectionId>,
     /// Oldest first.
     waiting: VecDeque<Admitted>,
 }
@@ -82,7 +87,14 @@ impl Admitted {
     fn ends(&self, turn: &Turn) -> bool {
         let is_empty_run =
             matches!(&self.writes[..], [Write { edit: Edit::Run(all), .. }] if all.is_empty());
-        self.requester.connection == turn.holder.connection && (self.is_swap() || is_empty_run)
+        let own = self.requester.connection;
+        let is_awaited = own == turn.holder.connection
+            || turn.is_lingering && turn.earlier_holders.contains(&own);
+        is_awaited && (self.is_swap() || is_empty_run)
+    }
+
+    fn passes(&self, turn: &Turn) -> bool {
+        turn.is_lingering && !self.is_swap() && !self.ends(turn)
     }
 
     fn bytes(&self) -> usize {
@@ -127,11 +139,13 @@ impl Turns {
         request: Admitted,
         released: &mut VecDeque<Admitted>,
     ) -> Option<Admitted> {
-        let taken = request.items.iter().find(|item| self.by_item.contains_key(item));
+        let is_taken =
+            |item: &&KeyHash| self.by_item.get(item).is_some_and(|it| !request.passes(it));
+        let taken = request.items.iter().find(is_taken);
         let Some((&item, turn)) = taken.and_then(|item| Some((item, self.by_item.get_mut(item)?)))
         else {
             if request.is_swap() && self.by_item.len() < TURNS_MAX {
-                self.begin(now, &request);
+                self.begin(now, &request, Vec::new());
             }
             return Some(request);
         };
@@ -139,8 +153,12 @@ impl Turns {
             probe::hit("cell: a script used its turn");
             released.extend(self.end(item));
         } else if turn.is_lingering && !request.only_shows_time() {
+            let mut earlier_holders = take(&mut turn.earlier_holders);
+            earlier_holders.truncate(EARLIER_HOLDERS_MAX - 1);
+            earlier_holders.push(turn.holder.connection);
+            // They come back behind this swap, and wait for its turn.
             released.extend(self.end(item));
-            return self.enter(now, request, released);
+            self.begin(now, &request, earlier_holders);
         } else if now < request.waits_until && self.waiting_bytes < WAITING_BYTES_MAX {
             turn.until = turn.until.min(request.waits_until);
             self.due = self.due.min(turn.until);
@@ -151,10 +169,11 @@ impl Turns {
         Some(request)
     }
 
-    fn begin(&mut self, now: Time, swap: &Admitted) {
+    fn begin(&mut self, now: Time, swap: &Admitted, earlier_holders: Vec<ConnectionId>) {
         let (holder, until) = (swap.requester, now + WAIT_MAX);
         let (may_linger, waiting) = (!swap.only_shows_time(), VecDeque::new());
-        let turn = Turn { holder, until, may_linger, is_lingering: false, waiting };
+        let turn =
+            Turn { holder, until, may_linger, is_lingering: false, earlier_holders, waiting };
         self.by_item.insert(swap.items[0], turn);
         self.by_request.insert((holder.connection, holder.id), swap.items[0]);
         self.due = self.due.min(until);
@@ -174,14 +193,20 @@ impl Turns {
         if now < self.due {
             return Vec::new();
         }
+        let mut released = Vec::new();
         for turn in self.by_item.values_mut().filter(|turn| turn.until <= now) {
-            if take(&mut turn.may_linger) && turn.waiting.iter().all(Admitted::only_shows_time) {
+            if take(&mut turn.may_linger) {
+                let writes: VecDeque<_>;
+                (turn.waiting, writes) =
+                    take(&mut turn.waiting).into_iter().partition(Admitted::only_shows_time);
+                self.waiting_bytes -= writes.iter().map(Admitted::bytes).sum::<usize>();
+                released.extend(writes);
                 let first = turn.waiting.iter().map(|it| it.waits_until).min();
                 (turn.until, turn.is_lingering) = (first.unwrap_or(now + WAIT_MAX), true);
             }
         }
         let over = self.by_item.iter().filter(|(_, turn)| turn.until <= now).map(|(&item, _)| item);
-        let released = Vec::from_iter(over).into_iter().flat_map(|it| self.end(it)).collect();
+        released.extend(Vec::from_iter(over).into_iter().flat_map(|it| self.end(it)));
         self.due = self.by_item.values().map(|turn| turn.until).min().unwrap_or(Time::NEVER);
         released
     }
@@ -240,6 +265,32 @@ mod tests {
     fn but_not_for_ever_and_no_write_does() {
         assert_eq!(lingering().0.end_overdue(Time::default() + WAIT_MAX).len(), 1);
         let (mut turns, now) = lingering();
-        assert_eq!(enter(&mut turns, now, 3, Edit::Watch), (true, 1));
+        assert_eq!(enter(&mut turns, now, 3, Edit::Watch), (true, 0));
+    }
+
+    /// It may have changed nothing, as when a client polls for a lock.
+    #[test]
+    fn a_write_that_waited_goes_on_without_the_readers() {
+        let (mut turns, start) = (Turns::default(), Time::default());
+        assert_eq!(enter(&mut turns, start, 1, script(true)), (true, 0));
+        turns.handle_outcomes(start, requester(1), &[Outcome::Ran(Vec::new())]);
+        assert_eq!(enter(&mut turns, start, 2, script(false)), (false, 0));
+        assert_eq!(enter(&mut turns, start, 3, Edit::Watch), (false, 0));
+        let released = turns.end_overdue(start + RETRY_WAIT);
+        assert!(matches!(&released[..], [write] if !write.only_shows_time()));
+        assert_eq!(enter(&mut turns, start + RETRY_WAIT, 1, script(true)), (true, 1));
+    }
+
+    #[test]
+    fn readers_wait_until_the_first_of_several_slow_writers_tries_again() {
+        let (mut turns, now) = lingering();
+        // The reader is released behind the second writer, and waits for that one's turn.
+        assert_eq!(enter(&mut turns, now, 3, script(true)), (true, 1));
+        assert_eq!(enter(&mut turns, now, 2, script(false)), (false, 0));
+        turns.handle_outcomes(now, requester(3), &[Outcome::Ran(Vec::new())]);
+        assert_eq!(enter(&mut turns, now, 1, script(true)), (false, 0));
+        assert_eq!(turns.end_overdue(now + RETRY_WAIT).len(), 1);
+        assert_eq!(enter(&mut turns, now + RETRY_WAIT, 1, script(true)), (true, 1));
+        assert!(turns.by_item.is_empty());
     }
 }

@@ -87,6 +87,28 @@ fn a_script_may_choose_its_one_key_by_chance_or_by_the_time() {
 }
 
 #[test]
+fn it_may_choose_again_for_as_long_as_it_has_time() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    let mut redis = cluster.redis();
+    let restless = "local now = redis.call('TIME') \
+        return redis.call('INCR', now[1] < ARGV[1] and now[1] .. now[2] or 'settled')";
+    let soon = UNIX_EPOCH.elapsed().unwrap().as_secs() + 2;
+    assert_eq!(cmd("EVAL").arg(restless).arg(0).arg(soon).query(&mut redis), Ok(1));
+}
+
+// Expected to fail: bug 144. Its time comes with its key's item, and its key depends on its time.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_script_may_name_its_key_after_the_microsecond() {
+    let cluster = TestCluster::start(3);
+    let script = "local now = redis.call('TIME') return redis.call('INCR', now[1] .. now[2])";
+    let mut redis = cluster.redis();
+    (0..3).for_each(|_| cmd("EVAL").arg(script).arg(0).exec(&mut redis).expect("it was refused"));
+}
+
+#[test]
 fn scripts_that_write_back_the_time_to_live_leave_the_expiry_as_it_was() {
     let cluster = TestCluster::start(3);
     let mut redis = cluster.redis();

@@ -101,6 +101,22 @@ fn an_increment_of_django_redis_that_fails_breaks_its_connection() {
     assert!(eval(plain, "number").starts_with("-UNAVAILABLE number"));
 }
 
+/// It has the same fallback, and calls `redis` by Valkey's name for it.
+#[test]
+fn so_does_one_of_django_valkey() {
+    let cluster = TestCluster::start(3);
+    let eval = |indentation| {
+        let line = format!("\n{}", " ".repeat(indentation));
+        let script = format!("{line}return server.call('INCRBY', KEYS[1], ARGV[1]){line}");
+        let mut talk = Talk::open(cluster.address());
+        talk.send(cmd("EVAL").arg(script).arg(1).arg("number").arg(1).get_packed_command());
+        talk.reply()
+    };
+    assert_eq!([12, 20].map(eval), [":1", ":2"]);
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::KILL));
+    assert_eq!([12, 20].map(eval), ["", ""]);
+}
+
 #[test]
 fn a_script_that_never_ends_or_crashes_changes_nothing_and_holds_nobody_up() {
     let cluster = TestCluster::start_with(3, |options, _| {

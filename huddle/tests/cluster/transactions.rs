@@ -17,6 +17,23 @@ fn a_malformed_subcommand_or_exec_ends_a_transaction_with_nothing_run() {
     talk.script("MULTI -> +OK \n SET k 1 -> +QUEUED \n EXEC x -> -EXECABORT... \n GET k -> $-1");
 }
 
+/// Redis checks a subcommand's name and arity before it says that it has no cluster, and so on.
+#[test]
+fn so_does_one_that_would_get_another_error_first() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    for bad in
+        ["CLUSTER FOO", "CLUSTER KEYSLOT", "COMMAND GETKEYS x", "FUNCTION FOO", "FUNCTION LOAD"]
+    {
+        talk.script(&format!(
+            "MULTI -> +OK \n SET k 1 -> +QUEUED \n {bad} -> -ERR... \n EXEC -> -EXECABORT... \n GET k -> $-1"
+        ));
+    }
+    for sound in ["CLUSTER KEYSLOT k", "CLUSTER MEET a 1 2", "COMMAND GETKEYS x y"] {
+        talk.script(&format!("MULTI -> +OK \n {sound} -> +QUEUED \n EXEC -> *1 -ERR..."));
+    }
+}
+
 #[test]
 fn a_transaction_replies_as_in_redis() {
     let cluster = TestCluster::start(3);

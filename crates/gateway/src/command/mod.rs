@@ -10,6 +10,7 @@ mod hashes;
 mod keyspace;
 mod sets;
 mod strings;
+mod subcommands;
 mod table;
 pub mod words;
 
@@ -20,6 +21,7 @@ use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::resp::{Reply, Words};
 use crate::step::{Access, Task};
 pub use keyspace::empty_page;
+pub use subcommands::check_subcommand;
 pub use table::COMMANDS;
 
 /// The most keys in one command, or in one transaction. Guessed.
@@ -112,8 +114,12 @@ impl Spec {
 
     /// Whether it may have `count` arguments, its name included.
     pub fn takes(&self, count: usize) -> bool {
-        if self.arity < 0 { count as i64 >= -self.arity } else { count as i64 == self.arity }
+        fits_arity(self.arity, count)
     }
+}
+
+fn fits_arity(arity: i64, count: usize) -> bool {
+    if arity < 0 { count as i64 >= -arity } else { count as i64 == arity }
 }
 
 /// Refuses a command that breaks one of the client library's limits. The library would refuse the

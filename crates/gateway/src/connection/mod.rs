@@ -429,7 +429,10 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         if !self.is_written() {
             return Err(error);
         }
-        self.outbox.error(OVERLOADED);
+        // With less, it might answer django-redis's `incr`, or the handshake before one.
+        if self.input.bytes.len() > django_redis::INCREMENT_BYTES_MAX {
+            self.outbox.error(OVERLOADED);
+        }
         self.close().await
     }
 

@@ -121,3 +121,27 @@ async fn no_client_keeps_a_gateway_from_stopping() {
         assert!(took < LAST_REPLIES_TIMEOUT + Duration::from_millis(100));
     }
 }
+
+/// What a client gets for `input` from a gateway that has no memory.
+async fn replies_in_a_shortage(input: &str) -> String {
+    let mut gateway = Gateway::without_cluster();
+    gateway.memory = crate::memory_budget::Memory::new(2);
+    let worker = Worker { gateway: Arc::new(gateway), index: 0 };
+    let (near, mut far) = tokio::io::duplex(1 << 20);
+    far.write_all(input.as_bytes()).await.unwrap();
+    let serving = serve(near, |_| None, Record::without_socket(), Login::from_now(), &worker);
+    tokio::join!(serving, read_all(&mut far)).1
+}
+
+/// After an error it would send `GET` and `SET`, and so lose others' increments (bug 134).
+#[tokio::test(start_paused = true)]
+async fn a_shortage_gives_no_error_to_what_may_be_an_increment_of_django_redis() {
+    let script = format!("\n{0}return redis.call('INCRBY', KEYS[1], ARGV[1])\n{0}", " ".repeat(20));
+    let words = ["EVAL", &script, "1", "k", "1"].map(|it| format!("${}\r\n{it}\r\n", it.len()));
+    let increment = format!("*5\r\n{}", words.concat());
+    for input in ["HELLO 3\r\n", &increment[..9], &increment] {
+        assert_eq!(replies_in_a_shortage(input).await, "", "{input}");
+    }
+    let large = format!("*2\r\n$4\r\nECHO\r\n$999999\r\n{}", "x".repeat(500_000));
+    assert_eq!(replies_in_a_shortage(&large).await, format!("-{OVERLOADED}\r\n"));
+}

@@ -37,6 +37,12 @@ impl Clock {
         let first = (self.0.fetch_add(count as u64, Relaxed) % FIRST_MICROS_MAX) as u16;
         first..first + count as u16
     }
+
+    /// Times that rise in even steps could keep a script that seeds with them from ever drawing the
+    /// same key twice in a row.
+    pub fn skip(&self) {
+        self.0.fetch_add(RandomState::new().hash_one(0) % FIRST_MICROS_MAX, Relaxed);
+    }
 }
 
 /// Returns once every new snapshot has a later time than the one that came at `read_at`.

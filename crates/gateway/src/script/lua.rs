@@ -149,6 +149,8 @@ fn prepare(
         let words = words.iter().map(|word| mlua::BString::from(&word[..]));
         globals.set(name, lua.create_sequence_from(words)?)?;
     }
+    // Valkey's name for it. Without that, django-valkey's `incr` would always overwrite its counter.
+    globals.set("server", &redis)?;
     globals.set("redis", redis)?;
     globals.set("cjson", cjson::table(lua)?)?;
     random::install(lua, &globals.get("math")?, script.seed)?;

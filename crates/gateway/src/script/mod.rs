@@ -57,8 +57,8 @@ use turns::{Turns, Unrun};
 
 /// So many consecutive scripts of one pipeline run side by side. Guessed.
 const PIPELINED_SCRIPTS_MAX: usize = 32;
-/// How often a script may choose its key. Guessed: only one that changes at every turn needs more.
-const KEYS_TRIED_MAX: usize = 16;
+/// A script chooses no further key in the last one of this many parts of its time. Guessed.
+const LAST_CHOICE_DIVISOR: u32 = 4;
 /// The most that a script's text may take. Guessed.
 const TEXT_BYTES_MAX: usize = 1 << 20;
 /// The most that its keys and arguments may take. Guessed: a few of the largest values.
@@ -207,7 +207,7 @@ async fn run_alone(
         Ending::Invalid(error) | Ending::Stopped(error) => return Err(error),
         Ending::Wants(name) => name,
     };
-    for _ in 0..KEYS_TRIED_MAX {
+    loop {
         if !call.may_choose_key && !call.keys.contains(&name) {
             return Err(refuse_key(worker, &script, &name));
         }
@@ -216,6 +216,10 @@ async fn run_alone(
             Err(Unrun::Refused(error)) => return Err(error),
             Err(Unrun::Wants(other)) => other,
         };
+        if Instant::now() + worker.gateway.deadline() / LAST_CHOICE_DIVISOR >= deadline {
+            break;
+        }
+        worker.gateway.scripts.clock.skip();
     }
     count_lack(worker, &script, "eval|limit");
     Err("ERR this script chose another key each time that it ran, and changed nothing".into())

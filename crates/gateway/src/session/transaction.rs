@@ -100,6 +100,8 @@ impl Session<'_> {
         if let Action::Session(Multi | Discard | Watch | Reset | Quit) = spec.action {
             return self.step(spec, arguments);
         }
+        command::check_subcommand(spec.name, &arguments)
+            .map_err(|it| self.abort_transaction(it))?;
         // These act as they are interpreted, which an aborted transaction couldn't undo.
         let kills = spec.name == "client" && is(&arguments[0], "kill");
         let configures = spec.name == "config" && config::changes_a_setting(&arguments);
