@@ -129,10 +129,11 @@ Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no m
 ### Beside two old programs
 
 Two backups that run 0.4 or 0.3 go on at once. The proof is their record that C is excluded, which C knows to have ended. They destroy it if they see C's record, or hear C and readmit it.
-So C sends such a peer only hellos, and welcomes without that record, until the peer has shown its own (`replica/old_programs.rs`).
+So while either peer runs such a program, C sends each only hellos, and welcomes without that record, until that peer has shown its own (`replica/old_programs.rs`).
+An upgraded one would pass the record on. For the same reason C, when it starts during an upgrade, gives both peers 9 s to show what they run before it tells one with the old record.
 One that shows the old record is *suspect*, and C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
 
-One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log.
+One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log, once the partner has had 9 s to turn up as a second suspect.
 Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.
 A wrong suspicion ends with the next welcome.
 
@@ -167,11 +168,13 @@ In both, the old group serves old values until a sound disk returns, and then st
 
 C keeps its log in both. In the second, what the pair confirmed is lost, or stays in their tables only.
 
-**Bugs 3, 4 and 99, with old programs.** Each needs a quorum, or a leader and its witness, of which no server has code of ours that could act.
+**Bugs 3, 4 and 99, with old programs.** These arguments cover only a quorum, or a leader and its witness, of which no server has code of ours that could act.
 
 - *4.* The superseded machine and one peer both run an old program, and are cut off from the rest. They get the same messages as when the third is dead, and they go on then.
   To stop that peer beforehand, an upgraded server would have to tell it something as the stand-in joins. But it takes any later hello of that id, and readmits by itself. Only keeping the stand-in out would do, and an emptied server sends the same.
+  This says nothing of an old program beside an upgraded peer. A fix for that has not been tried.
 - *99.* The witness is an old program, or has just woken, and the leader makes no check. An old router asks only those two. A witness that has just woken from a freeze of its clock has the same state as before it.
+  But an upgraded witness could refuse its stamps while an old program leads. That has not been tried.
 - *3.* The backup runs an old program, so it saved no era. Once it is upgraded, its disk and that of a backup which never served differ only as in the case above.
 
 **Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have

@@ -4,17 +4,18 @@
 //! proof is their record of that exclusion, which this disk knows to have ended. They would take over
 //! the later record if they saw it, and readmit this replica if they heard it.
 //!
-//! So such a peer gets only hellos, and welcomes without that record, until it has shown its own.
-//! If that is the old one, it stays *suspect*, also once it is upgraded. One old disk learns better
-//! from its partner. Two never do, and this replica stops them: it says that both are being excluded.
+//! So beside such a program a peer gets only hellos, and welcomes without that record, until it has shown
+//! its own. If that is the old one, it stays *suspect*, also once both are upgraded. One old disk learns
+//! better from its partner. Two never do, and this replica stops them: it says that both are being excluded.
 //!
-//! It leaves out a pair that is upgraded before it meets the third.
+//! It leaves out a pair of which the third meets only one for long, or only once both are upgraded,
+//! and a pair that has given the third's seat away.
 
 use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus};
-use huddle_wire::{ServerId, probe};
+use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
+use crate::catch_up::rejoin::{OVERRIDE_TERM_GAP, Phase};
 use crate::exclusion::Records;
 use crate::{Seat, third_seat};
 
@@ -23,8 +24,8 @@ use crate::{Seat, third_seat};
 pub(super) struct OldPrograms {
     /// The holder, if it was last heard running one.
     holders: [Option<ServerId>; 3],
-    /// Whether the peer has shown its records, since it or this replica last began to rejoin.
-    pub has_shown: [bool; 3],
+    /// When the peer first showed its records, since it or this replica last began to rejoin.
+    pub shown_at: [Option<Time>; 3],
 }
 
 impl Replica {
@@ -42,8 +43,8 @@ impl Replica {
 
     /// Whether the peer must neither hear this replica, nor learn that it was readmitted.
     pub(super) fn hides_return_from(&self, peer: Seat) -> bool {
-        let is_unknown =
-            !self.old_programs.has_shown[peer] && self.runs_old_program(self.server(peer));
+        let is_unknown = self.old_programs.shown_at[peer].is_none()
+            && (self.is_wary() || self.may_yet_be_wary());
         self.has_return_to_prove(peer) && (is_unknown || self.state.suspects[peer])
     }
 
@@ -64,20 +65,26 @@ impl Replica {
         status: ReplicaStatus,
         records: Records,
     ) -> bool {
-        let (third, server) = (third_seat(self.seat, peer), self.server(peer));
+        let third = third_seat(self.seat, peer);
         // An override readmits without asking, and is the operator's choice of a history.
         let has_missed_return = self.may_have_forked(records, None)
             && status.term / OVERRIDE_TERM_GAP == self.override_count()
             && !status.overrides;
-        // Beside a dead partner it has nobody else to learn from.
+        if has_missed_return && self.has_return_to_prove(peer) && self.may_yet_be_wary() {
+            return true;
+        }
+        let shown_at = *self.old_programs.shown_at[peer].get_or_insert(self.now);
+        // Beside a dead partner it has nobody else to learn from. But an excluded one may be back with
+        // an old disk too, so that gets time to show it. This peer then no longer counts.
         let is_only_behind = self.exclusions.stage(third) == Stage::Excluded
+            && self.now >= shown_at + self.config.timing.exclude_after
+            && self.exclusions.counts(peer)
             && !status.leads
             && status.last <= self.last();
-        self.old_programs.has_shown[peer] = true;
         self.state.suspects[peer] = has_missed_return
             && !is_only_behind
             && self.has_return_to_prove(peer)
-            && (self.state.suspects[peer] || self.runs_old_program(server));
+            && self.is_wary();
         if self.is_suspect(peer) && self.is_suspect(third) {
             probe::hit("replica: it stops two old disks that run old programs");
             // If either turns out to be sound, both are heard again, and so readmitted.
@@ -89,6 +96,21 @@ impl Replica {
             self.welcome(peer);
         }
         self.state.suspects[peer]
+    }
+
+    /// Whether either peer runs an old program, or is suspect. What one is told, the other learns.
+    fn is_wary(&self) -> bool {
+        let mut peers = self.peers().into_iter();
+        peers.any(|it| self.state.suspects[it] || self.runs_old_program(self.server(it)))
+    }
+
+    /// Whether it has just started during an upgrade, and doesn't know yet what both peers run.
+    fn may_yet_be_wary(&self) -> bool {
+        let span = self.config.timing.exclude_after;
+        matches!(self.phase, Phase::Asking(answers) if !answers.have_waited(self.now, span))
+            && !self.format_version.is_at_least_0_5()
+            && !self.is_wary()
+            && self.peers_heard().count() < 2
     }
 
     fn has_return_to_prove(&self, peer: Seat) -> bool {

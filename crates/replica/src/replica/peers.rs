@@ -175,7 +175,7 @@ impl Replica {
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
     pub(super) fn fence(&mut self, peer: Seat) {
         self.fencing.fence(peer, &mut self.random);
-        self.old_programs.has_shown[peer] = false;
+        self.old_programs.shown_at[peer] = None;
         self.sender.note_fenced(peer);
         self.exclusions.forget(self.now, peer);
         self.forget_progress(peer);

@@ -17,7 +17,7 @@ impl Replica {
         self.leave_quorums();
         self.fencing = Fencing::new(&mut self.random);
         self.guards.note_new_incarnation();
-        self.old_programs.has_shown = [false; 3];
+        self.old_programs.shown_at = [None; 3];
         self.former_lives = Default::default();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {

@@ -3,7 +3,7 @@
 //! The present code plays those programs. What it would do to stop itself is never reached, since it
 //! isn't told of the readmission. The case `two_old_disks_of_0_3_meet_the_third` has the real ones.
 
-use huddle_replica::Wait;
+use huddle_replica::{Position, Wait};
 use huddle_wire::ServerId;
 use huddle_wire::version::FormatVersion;
 
@@ -62,9 +62,10 @@ fn the_pair_goes_on_once_the_third_is_emptied() {
 
 #[test]
 fn one_such_backup_catches_up_also_beside_a_dead_partner() {
-    for partner_dies in [false, true] {
+    let programs = [&[0, 1][..], &[0], &[1]];
+    for (old_peers, partner_dies) in programs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut group = Group::started_in(FORMAT);
-        group.servers[2].old_peers = vec![ServerId(0), ServerId(1)];
+        group.servers[2].old_peers = old_peers.iter().copied().map(ServerId).collect();
         group.crash(2);
         group.run(10_000);
         let backup = group.servers[0].disk.image();
@@ -84,14 +85,14 @@ fn one_such_backup_catches_up_also_beside_a_dead_partner() {
     }
 }
 
-/// The pair has gone on, and its disks have no mark of that. All three then start on 0.5.
-fn upgrade_pair_before_it_meets_the_third(later_writes: usize) -> (Group, u64) {
+/// The pair has gone on, and its disks have no mark of that. Server 2 is down, and has the real history,
+/// in which it was readmitted before `later` happened.
+fn with_unmarked_pair(later: impl Fn(&mut Group)) -> (Group, u64) {
     let mut group = Group::started_in(FORMAT);
     group.crash(2);
     group.run(10_000);
     group.start(2);
-    group.write(later_writes);
-    group.settle();
+    later(&mut group);
     group.run(1000);
     (0..3).for_each(|server| group.crash(server));
     let (sound, sound_last) =
@@ -104,6 +105,111 @@ fn upgrade_pair_before_it_meets_the_third(later_writes: usize) -> (Group, u64) {
     go_on_apart(&mut group, &[0, 1]);
     group.servers[2].disk.restore(sound);
     group.servers[2].is_unchecked = true;
+    (group, sound_last)
+}
+
+fn write_to_all(group: &mut Group, count: usize) {
+    group.write(count);
+    group.settle();
+}
+
+/// Server 2 starts, and hears only the `first` of the pair for a while.
+fn meet_in_turn(group: &mut Group, first: usize, millis: u64, old_peers: &[u32]) {
+    group.servers[2].old_peers = old_peers.iter().copied().map(ServerId).collect();
+    group.heal();
+    group.cut(1 - first, 2);
+    (0..3).for_each(|server| group.start(server));
+    group.run(millis);
+    group.heal();
+    group.run(20_000);
+}
+
+#[track_caller]
+fn assert_all_wait(group: &Group, sound_last: u64) {
+    assert!((0..2).all(|it| group.replica(it).readmissions()[2] == 0), "the proof is gone");
+    assert_eq!((group.leader(), group.servers[2].disk.last_synced_index()), (None, sound_last));
+    assert!(matches!(group.replica(2).wait(), Some(Wait::OldDisk(_))));
+}
+
+#[test]
+fn the_third_stops_a_pair_of_which_one_is_upgraded() {
+    for first in 0..2 {
+        let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
+        meet_in_turn(&mut group, first, 2000, &[0]);
+        assert_all_wait(&group, sound_last);
+    }
+}
+
+// Expected to fail: bug 9.
+#[test]
+#[should_panic(expected = "the proof is gone")]
+fn so_it_does_if_it_hears_only_the_upgraded_one_for_long() {
+    let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
+    meet_in_turn(&mut group, 1, 20_000, &[0]);
+    assert_all_wait(&group, sound_last);
+}
+
+/// In the real history server 1 was then excluded, and the log is the later one.
+fn with_pair_of_which_one_is_excluded() -> (Group, u64) {
+    with_unmarked_pair(|group| {
+        write_to_all(group, 5);
+        group.run(1000);
+        group.crash(1);
+        group.run(10_000);
+        for _ in 0..5 {
+            group.start(0);
+            group.write(10);
+        }
+    })
+}
+
+#[test]
+fn the_third_stops_a_pair_of_which_it_has_excluded_one() {
+    for first in 0..2 {
+        let (mut group, sound_last) = with_pair_of_which_one_is_excluded();
+        meet_in_turn(&mut group, first, 2000, &[0, 1]);
+        assert_all_wait(&group, sound_last);
+    }
+}
+
+// Expected to fail: bug 9. One backup beside a dead partner looks the same.
+#[test]
+#[should_panic(expected = "two histories serve as one")]
+fn so_it_does_if_the_excluded_one_stays_away() {
+    let (mut group, _) = with_pair_of_which_one_is_excluded();
+    group.servers[2].old_peers = vec![ServerId(0), ServerId(1)];
+    group.heal();
+    group.crash(1);
+    [0, 2].into_iter().for_each(|server| group.start(server));
+    group.run(30_000);
+    assert_eq!(group.leader(), None, "two histories serve as one");
+}
+
+// Expected to fail: bug 9.
+#[test]
+#[should_panic(expected = "the last sound disk is released")]
+fn the_third_keeps_its_disk_if_the_pair_gave_its_seat_to_an_old_program() {
+    let (mut group, _) = with_unmarked_pair(|group| write_to_all(group, 5));
+    group.heal();
+    let successor = group.hand_over_by(2, Position::default());
+    group.servers[successor].is_unchecked = true;
+    group.wait_until("the successor serves", |group| group.may_read(successor));
+    group.run(1000);
+    // An old program records no departure. This one loses its record.
+    group.wipe(successor);
+    group.start(successor);
+    group.wait_until("it serves again", |group| group.may_read(successor));
+
+    group.start(2);
+    group.run(5000);
+    group.end_upgrade();
+    group.run(20_000);
+    assert!(!group.replica(2).is_released(), "the last sound disk is released");
+}
+
+/// All three start on 0.5.
+fn upgrade_pair_before_it_meets_the_third(later_writes: usize) -> (Group, u64) {
+    let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, later_writes));
     (0..3).for_each(|server| group.start(server));
     group.run(20_000);
     (group, sound_last)
