@@ -54,3 +54,30 @@ fn an_override_that_was_held_back_is_not_offered_to_a_later_process_of_a_peer_th
     group.heal();
     group.settle();
 }
+
+// Expected to fail: bug 145.
+#[test]
+#[should_panic(expected = "an old disk has used the override")]
+fn nor_is_it_offered_to_a_peer_that_was_restored_while_it_was_held_back() {
+    let mut group = Group::started();
+    group.write(5);
+    group.settle();
+    let backup = group.servers[1].disk.image();
+    group.servers[0].config.trust_own_disk = true;
+    (0..3).for_each(|server| group.start(server));
+    group.replica_mut(0).hold_override(true);
+    group.wait_until("all have joined", |group| (0..3).all(|it| group.joined(it)));
+    group.isolate(0);
+    group.write(5);
+
+    group.crash(1);
+    group.servers[1].disk.restore(backup);
+    group.servers[..2].iter_mut().for_each(|it| it.is_unchecked = true);
+    group.heal();
+    group.isolate(2);
+    group.start(1);
+    group.run(1000);
+    group.replica_mut(0).hold_override(false);
+    group.run(5000);
+    assert!(!group.joined(1), "an old disk has used the override");
+}
