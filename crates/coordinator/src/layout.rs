@@ -134,14 +134,14 @@ impl Layout {
 
     pub fn add_cell(&mut self, servers: [ServerId; 3]) {
         self.replaced.retain(|server| !servers.contains(server));
-        // Earlier programs would take its holders for successors.
-        let is_marked = self.map.format_version.is_at_least_0_5();
-        let seats = Seats::new(if is_marked { self.map.rebuilt_at() } else { 0 }, servers);
+        let seats = Seats::new(0, servers);
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
 
     fn set_stage(&mut self, cell: CellId, stage: CellStage) {
-        self.map_mut().cells[usize::from(cell.0)].stage = stage;
+        let entry = &mut self.map_mut().cells[usize::from(cell.0)];
+        entry.stage = stage;
+        entry.founding_slots.take_if(|it| *it == CellEntry::IN_DOUBT);
     }
 
     /// Makes a new cell active. Unless it was founded with slots, it takes a fair share of them.
@@ -220,7 +220,7 @@ impl Layout {
     /// The cells that should be homes.
     pub fn members(&self) -> Vec<CellId> {
         let cells = self.map.live_cells().filter(|(_, cell)| match cell.stage {
-            CellStage::New => cell.founding_slots.is_some(),
+            CellStage::New => !cell.is_being_added(),
             stage => stage == CellStage::Active,
         });
         cells.map(|(id, _)| id).collect()

@@ -39,6 +39,7 @@ pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
         coordinator: stray.map.coordinator,
         ..earlier.clone()
     };
+    map.doubt_added_cells();
     if !stray.map.has_inherited_settings() {
         map.capacity_serial = stray.map.version.max(stray.map.capacity_serial + 1);
     } else if stray.map.capacity_serial > earlier.capacity_serial {

@@ -63,7 +63,7 @@ impl Observations<'_> {
                  its disk is sound, use --trust-own-disk; if not, stop it, and try again"
             )));
         }
-        let is_unstarted = |it: &CellEntry| map.lets_start_empty(it) && it.founding_slots.is_some();
+        let is_unstarted = |it: &CellEntry| map.lets_start_empty(it) && !it.is_being_added();
         if map.live_cells().any(|(other, entry)| other != cell && is_unstarted(entry)) {
             return Err(NotYet("some of the cluster's first cells haven't started".into()));
         }

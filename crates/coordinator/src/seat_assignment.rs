@@ -242,7 +242,7 @@ impl<'a> SeatAssigner<'a> {
                 if self.map.cell(cell).is_some_and(|it| self.map.may_have_started(it)) =>
             {
                 format!(
-                    "{reason}. Cell {cell} may have started before the coordinator was rebuilt: \
+                    "{reason}. Cell {cell} may have started before a rebuild or an override: \
                      start its servers, or stop them all and write it off"
                 )
             }

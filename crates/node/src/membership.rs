@@ -323,7 +323,7 @@ impl Membership {
 
     /// Whether `cell` may start from three empty disks. An old map may call a cell new that has
     /// long held data, so the map must be at least as late as one that the coordinator's leader
-    /// confirmed in this incarnation. Only a rebuild makes a cell new again, and its map shows that.
+    /// confirmed in this incarnation. A rebuild can make a cell new again, and its map shows that.
     pub fn may_bootstrap(&self, cell: CellId) -> bool {
         let allows = |map: &Map| map.cell(cell).is_some_and(|entry| map.lets_start_empty(entry));
         self.is_map_confirmed() && self.map.as_deref().is_some_and(allows)

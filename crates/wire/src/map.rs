@@ -102,14 +102,19 @@ pub struct CellEntry {
     pub seats: Seats,
     /// Its stage.
     pub stage: CellStage,
-    /// The slots that it is home to from its first log entry. A cell added later starts with none.
+    /// The slots that it is home to from its first log entry. A cell added later starts with none,
+    /// and may have [`Self::IN_DOUBT`] here while it is new.
     pub founding_slots: Option<SlotRange>,
 }
 
 impl CellEntry {
+    /// An empty run, which marks a cell that is being added as one that may have started. Earlier
+    /// routers read the map, so it can't have another field. They wait for such a cell, as they should.
+    pub const IN_DOUBT: SlotRange = SlotRange { first: crate::Slot(1), last: crate::Slot(0) };
+
     /// Whether it is new, and not one of the cluster's first cells.
     pub fn is_being_added(&self) -> bool {
-        self.stage == CellStage::New && self.founding_slots.is_none()
+        self.stage == CellStage::New && self.founding_slots.is_none_or(|it| it == Self::IN_DOUBT)
     }
 }
 

@@ -201,13 +201,6 @@ const TIE_BREAK_BITS: u32 = 20;
 /// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
 const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
 
-impl Seats {
-    /// Whether they are still those that the group began with.
-    pub fn are_first(self) -> bool {
-        self.generation.is_multiple_of(1 << TIE_BREAK_BITS)
-    }
-}
-
 impl Map {
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
     /// can have reached. It is also the generation of the seats, and the term and index of the new log.
@@ -220,7 +213,20 @@ impl Map {
             true => (version | INHERITS_FLAG, self.capacity_serial),
             false => (version, version),
         };
-        Self { version, coordinator: Seats::new(version, hosts), capacity_serial, ..self.clone() }
+        let coordinator = Seats::new(version, hosts);
+        let mut map = Self { version, coordinator, capacity_serial, ..self.clone() };
+        map.doubt_added_cells();
+        map
+    }
+
+    /// Marks the cells that a rebuilt map shows as being added, since it may have missed their start.
+    /// Not below format 7, where an earlier coordinator would take the mark for slots.
+    pub fn doubt_added_cells(&mut self) {
+        if self.format_version.is_at_least_0_5() {
+            for entry in self.cells.iter_mut().filter(|it| it.is_being_added()) {
+                entry.founding_slots = Some(CellEntry::IN_DOUBT);
+            }
+        }
     }
 
     /// Of a new coordinator's first map: whether release 0.5 or a later one made it.
@@ -325,22 +331,25 @@ impl Map {
         vouchers_needed(started).min(SIGNERS_MAX)
     }
 
-    /// The first version of the latest rebuild, or zero. From format 7 it is also the first
-    /// generation of the seats of each cell that has been added since.
+    /// The first version of the latest rebuild, or zero.
     pub fn rebuilt_at(&self) -> u64 {
         self.coordinator.generation >> TIE_BREAK_BITS << TIE_BREAK_BITS
     }
 
-    /// Whether a cell is called new only by the map that a rebuild began from. That map may have
-    /// missed its start, so it may hold data.
+    /// Whether a cell that is called new may hold data: the map that a rebuild began from may have
+    /// missed its start, and so may a coordinator's disk that an override has revived.
     pub fn may_have_started(&self, entry: &CellEntry) -> bool {
-        entry.stage == CellStage::New && entry.seats.generation < self.rebuilt_at()
+        let is_later = entry.founding_slots.is_none() && self.rebuilt_at() & INHERITS_FLAG != 0;
+        let follows_override = self.losses.step.is_some()
+            && self.losses.written_off().count() < self.losses.cells.len();
+        entry.stage == CellStage::New && ((self.is_rebuilt() && !is_later) || follows_override)
     }
 
     /// Whether a cell may start from three empty disks. After a rebuild below format 7, one that was
     /// added later can't be told from one that may have started, so both may.
     pub fn lets_start_empty(&self, entry: &CellEntry) -> bool {
-        let is_doubted = self.may_have_started(entry) && self.rebuilt_at() & INHERITS_FLAG != 0;
+        let is_doubted = (entry.founding_slots)
+            .is_some_and(|it| it == CellEntry::IN_DOUBT || self.rebuilt_at() & INHERITS_FLAG != 0);
         entry.stage == CellStage::New && !is_doubted
     }
 

@@ -158,7 +158,7 @@ impl Replicas {
     fn is_successor(&self, group: Group, seats: Seats) -> bool {
         match seats.change {
             Some(change) => change.successor == self.config.server.id,
-            None => group != Group::Coordinator && !seats.are_first(),
+            None => group != Group::Coordinator && seats.generation > 0,
         }
     }
 

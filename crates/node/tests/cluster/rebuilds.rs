@@ -68,7 +68,10 @@ fn a_recovery_waits_for_a_cell_that_the_rebuilt_map_calls_new() {
 
 /// Cell 2 has items and is down. The coordinator is rebuilt from a map that calls it new.
 fn rebuild_without_the_start_of_cell_2() -> Shop {
-    let mut shop = Shop::open(12, 6);
+    forget_the_start_of_cell_2(Shop::open(12, 6))
+}
+
+fn forget_the_start_of_cell_2(mut shop: Shop) -> Shop {
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
     order(&mut shop, Order::AddCell).unwrap();
     let before = shop.map();
@@ -112,6 +115,84 @@ fn nor_does_it_start_from_empty_disks_though_one_that_is_added_later_does() {
     write_off(&mut shop, &[2]);
     order(&mut shop, Order::AddCell).unwrap();
     shop.wait_until("it is active", |it| it.map().cells[3].stage == CellStage::Active);
+}
+
+/// Starts the servers of cell 2 on empty folders.
+fn assert_cell_2_does_not_start_empty(mut shop: Shop) {
+    lose(&mut shop, CellId(2));
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert_eq!(shop.map().cells[2].stage, CellStage::New, "it started again, empty");
+}
+
+#[cfg(debug_assertions)]
+mod below_format_7 {
+    use huddle_wire::version::{FormatVersion, rehearsal};
+
+    use super::*;
+
+    fn rebuild() -> Shop {
+        rehearsal::support_at_most(Some(FormatVersion(6)));
+        forget_the_start_of_cell_2(Shop::open(12, 6))
+    }
+
+    /// Bug 159.
+    #[test]
+    #[should_panic(expected = "it started again, empty")]
+    fn a_cell_that_a_rebuild_calls_new_does_not_start_empty_after_the_upgrade() {
+        let mut shop = rebuild();
+        rehearsal::support_at_most(None);
+        (0..6).chain(9..12).for_each(|server| shop.kill(server));
+        shop.run(seconds(1));
+        (0..6).chain(9..12).for_each(|server| shop.start(server));
+        shop.run(seconds(20));
+        assert_cell_2_does_not_start_empty(shop);
+    }
+
+    /// Bug 159.
+    #[test]
+    #[should_panic(expected = "it started again, empty")]
+    fn nor_does_it_beside_an_earlier_release() {
+        assert_cell_2_does_not_start_empty(rebuild());
+    }
+}
+
+/// Cell 2 has started and is down. An override revives a disk of the coordinator that calls it new.
+fn override_without_the_start_of_cell_2() -> Shop {
+    let mut shop = Shop::open(12, 6);
+    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => (6..9).contains(&from.0) && (6..9).contains(&to.0),
+        _ => false,
+    });
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(3));
+    [2, 3, 4, 5, 9, 10, 11].into_iter().for_each(|server| shop.kill(server));
+    shop.loses = Box::new(|_| false);
+    shop.wait_until("it is active", |it| it.map().cells[2].stage == CellStage::Active);
+    (6..9).for_each(|server| shop.kill(server));
+    (0..2).for_each(|server| shop.wipe(server));
+    shop.servers[2].trusts_own_disk = true;
+    (0..6).chain(9..12).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert_eq!(shop.map().cells[2].stage, CellStage::New, "set-up");
+    shop
+}
+
+#[test]
+fn a_cell_that_only_a_revived_coordinator_calls_new_keeps_its_seats_while_it_is_down() {
+    let mut shop = override_without_the_start_of_cell_2();
+    for server in 6..9 {
+        let reason = order(&mut shop, Order::Replace(ServerId(server))).unwrap_err();
+        assert!(reason.contains("may have started"), "{reason}");
+    }
+}
+
+/// Bug 159.
+#[test]
+#[should_panic(expected = "it started again, empty")]
+fn nor_does_that_one_start_from_empty_disks() {
+    assert_cell_2_does_not_start_empty(override_without_the_start_of_cell_2());
 }
 
 #[test]

@@ -133,7 +133,7 @@ impl Replica {
     }
 
     pub(super) fn is_seat_taken_up(&self) -> bool {
-        self.state.seats.are_first() || self.state.lineage.taken_up >= self.state.seats.generation
+        self.state.lineage.taken_up >= self.state.seats.generation
     }
 
     /// Answers from during the upgrade name no era. A claim that rested on them would show that the
