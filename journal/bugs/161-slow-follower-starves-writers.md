@@ -21,3 +21,7 @@ Beside it, writes beyond 1 MiB a second still wait up to 0.75 s.
 
 **What failed.** Openings in the copy's throttle too. No writer starved, but the copy in that test never ended. A short write may change a large item, so even a sound server may copy far more slowly
 than its leader changes the table ([bug 63](63-rebuild-beside-small-changes.md)), and the leader can't tell it from a faulty one. We didn't try judging a copy by a fixed least pace, which a sound server on a distant link might miss.
+
+**Review.** A tester of the fix found that more is open. An opening ends whether or not the waiting writes have passed. With 200 clients that each changed a wide hash once a second, on a busy machine, about 500 writes failed in 30 s,
+and one client went 27 s without a success. The first case still failed a few writes in four runs of seven. `nor_does_one_beside_more_writers_than_an_opening_serves` is expected to fail.
+Two ideas are untried: keep an opening until the writes that waited at its start have passed, or stop sparing a follower that has lost ground through several.

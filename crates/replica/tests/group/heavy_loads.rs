@@ -236,3 +236,22 @@ fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
     write_in_turns(&mut group, change, 60_000, |_, _| {});
     assert!(group.joined(2), "the copy never ends");
 }
+
+// Expected to fail: bug 161.
+#[test]
+#[should_panic(expected = "a writer starved")]
+fn nor_does_one_beside_more_writers_than_an_opening_serves() {
+    let mut group = group_of_slow_appliers();
+    let mut writers_due = VecDeque::from_iter((0..1000).step_by(2));
+    for now in 0..20_000_u64 {
+        group.servers[2].applies_max = usize::from(now % 100 == 0);
+        if let Some(waited) = now.checked_sub(writers_due[0]) {
+            assert!(waited < 1500, "a writer starved, at {now} ms");
+            if group.replica_mut(0).propose_work(1 << 20, "wide".into()).is_ok() {
+                writers_due.pop_front();
+                writers_due.push_back(now + 500);
+            }
+        }
+        group.run(1);
+    }
+}
