@@ -25,3 +25,6 @@ An import had another way to write a key twice: [bug 162](162-import-repeats-a-k
 
 **Cost.** A restore reads each key that it replaces, inside the cluster: `HUDDLE.LOAD` gains the mode `DIGEST`. It now fails if a key in doubt is written by a client, expires,
 moves away and back, or is missing and can't be reached for a minute, after which its placeholder is gone.
+
+**A regression.** A tester of this fix met that last case: with `--retry-for 300`, no other client and a gateway that was away for 62 s, a restore failed and said that 500 missing keys had "changed".
+The failure stays, since the key looks just as after the write and a client's `DEL`. The message and the help of `--retry-for` now name this cause, and say to run it again with `--only-missing`.

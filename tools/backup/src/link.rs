@@ -30,7 +30,8 @@ pub struct Options {
     /// Connections to use at once; fewer leave more of the cluster to its users
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
     connections: u8,
-    /// Give up on keys that can't be reached for this long
+    /// Give up on keys that can't be reached for this long. After a minute's outage, a restore or
+    /// an import may fail even so, and leave keys missing: run it again with --only-missing
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     retry_for: u32,
     /// Print one JSON object

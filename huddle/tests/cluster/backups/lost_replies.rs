@@ -104,7 +104,8 @@ fn a_write_in_doubt_undoes_nothing_that_followed_it() {
 fn a_write_that_may_have_lost_to_another_is_no_success() {
     let cluster = TestCluster::start(3);
     let (output, value) = restore(&cluster, REPLACE, Some(5), false, increment);
-    fails_saying(output, "\"k\" in database 0");
+    fails_saying(output.clone(), "\"k\" in database 0");
+    fails_saying(output, "out of reach for a minute, which looks the same. Run it again");
     assert_eq!(value, Some(6));
 }
 

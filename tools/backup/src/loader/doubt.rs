@@ -26,7 +26,8 @@ pub enum Verdict {
     /// Another cell has the key, with what it held before. So the write is taken to have missed it,
     /// though a client may have put the earlier item back before the move.
     Moved,
-    /// A client's write or an expiry came either after the write, or in its place.
+    /// A client's write or an expiry came either after the write, or in its place. A key that
+    /// was missing all along looks so too after a minute, when its placeholder is gone.
     Unsettled,
 }
 

@@ -55,7 +55,7 @@ pub struct Totals {
     sent_again: u64,
     /// Keys that moved after such a sending, still held what they had before, and were sent anew.
     moved_in_doubt: Named,
-    /// Keys that changed after such a sending, and were left as they are.
+    /// Keys that may have changed after such a sending, and were left as they are.
     #[serde(skip)]
     unsettled: Named,
 }
@@ -144,8 +144,11 @@ pub fn load<T>(
         let produced = produced?;
         ensure!(
             totals.unsettled.count == 0,
-            "{} changed while the outcome of their writes was unknown. They may or may not have \
-             been written first, and were left as they are. Of the others it {totals}",
+            "{} may or may not have been written, and were left as they are. The outcome of their \
+             writes was unknown, and then a client, an expiry or a move changed them, or they were \
+             missing and out of reach for a minute, which looks the same. Run it again with \
+             --only-missing to write every key that is missing, even if a client has deleted it, \
+             or without to replace every key. Of the others it {totals}",
             totals.unsettled
         );
         Ok((produced, totals))
