@@ -41,7 +41,13 @@ If most cells really are lost, the operator says so with `--others-are-stopped`,
 
 **Test.** `a_stray_rebuild_undoes_no_write_off_among_upgraded_servers` in `crates/node/tests/cluster/write_offs_in_upgrades.rs`, and the unit test in `crates/client/src/rebuilding.rs`.
 
-**Cost.** That refusal, and the option. If a stray rebuild's hosts run an earlier release, upgraded servers keep their own map until those hosts are upgraded.
+**Cost.** That refusal, and the option. If a stray rebuild's hosts run an earlier release, upgraded servers keep their own map until those hosts are stopped or upgraded.
+Until then orders and rebuilds are refused.
+
+**A regression.** A tester of this fix found that nothing explained that wait: orders said "run rebuild-coordinator", which was refused, and the status showed the stray map without a `waits`.
+The wait stays. A server that refuses such a map from a host of an earlier release now says "stop or upgrade servers 6, 7 and 8" in its log, in the status and in its refusal of a rebuild, until 10 s after the last offer.
+The refusal of an order points to the status, which now also asks the servers that are behind a rebuilt map. The test is `a_stray_rebuild_on_earlier_hosts_names_the_way_out`.
+The same tester found that `write_off_beside_a_stray_rebuild` checked nothing in the first 3 s after the cut, where the old values were read. It does again.
 
 **What stays,** each with a test that is expected to fail, in the same file:
 

@@ -180,12 +180,13 @@ impl Client {
         asking.join_all().await.into_iter().collect()
     }
 
-    /// Asks the coordinator's hosts, and the servers that aren't ready.
+    /// Asks the coordinator's hosts, the servers that aren't ready, and those that may refuse `map`.
     async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
         let is_upgrading = !map.format_version.is_at_least_0_5();
         let may_wait = |status: &&ServerStatus| {
             map.coordinator.servers.contains(&status.id)
                 || status.cell.as_ref().is_some_and(|cell| !cell.ready)
+                || (map.is_rebuilt() && status.map_version < map.version)
         };
         let mut asking = JoinSet::new();
         for server in answers.values().flatten().filter(may_wait).filter_map(|it| map.server(it.id))

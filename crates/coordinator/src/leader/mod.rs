@@ -278,7 +278,8 @@ impl Leader {
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
         if self.is_outdated(context.now, context.state) {
-            let reason = "the coordinator is older than the servers' map: run rebuild-coordinator";
+            let reason = "the coordinator is older than the servers' map: run \
+                          rebuild-coordinator, unless the status names servers to stop or upgrade";
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }

@@ -72,6 +72,8 @@ pub struct Node {
     witnesses: Witnesses,
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
+    /// When a host of an earlier release last offered a map that has strayed, and that map's hosts.
+    stray_offer: Option<(Time, [ServerId; 3])>,
     milestones: Milestones,
     override_starts: OverrideStarts,
     mirror: Mirror,
@@ -116,6 +118,7 @@ impl Node {
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
+            stray_offer: None,
             milestones,
             override_starts,
             relay: Relay::default(),

@@ -215,7 +215,7 @@ impl Node {
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
-            PeerMessage::Map(map) => self.handle_map(now, from, map),
+            PeerMessage::Map(map) => self.handle_map(now, sender, map),
         }
     }
 
@@ -243,7 +243,9 @@ impl Node {
     }
 
     /// The coordinator's leader greets every silent server, and so offers its map again and again.
-    fn handle_map(&mut self, now: Time, from: ServerId, map: Arc<Map>) {
+    fn handle_map(&mut self, now: Time, sender: Sender, map: Arc<Map>) {
+        let from = sender.server;
+        self.note_stray_offer(now, sender, &map);
         // The rebuild may begin again from this server's map, so its peers must have updated that.
         let is_current = self.cell().is_some_and(|it| it.replica().joined());
         let may_tell = |held: &Map| is_current || !map.has_strayed_from(held);

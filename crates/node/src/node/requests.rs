@@ -204,7 +204,12 @@ impl Node {
     }
 
     fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
-        if rebuilding::is_needed(now, map, &self.membership, self.coordinator())? {
+        let with_way_out = |reason| match self.stray_wait(now) {
+            Some(wait) => format!("{reason}; {wait}"),
+            None => reason,
+        };
+        let is_needed = rebuilding::is_needed(now, map, &self.membership, self.coordinator());
+        if is_needed.map_err(with_way_out)? {
             self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
             self.replicas.rebuild_coordinator(now, map);
             self.adopt(now, map);

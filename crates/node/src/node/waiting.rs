@@ -1,13 +1,19 @@
 //! Confirms the seats of replicas whose disks are empty, and says what the server is waiting for.
 
+use std::time::Duration;
+
 use huddle_cell::Cell;
 use huddle_replica::Wait;
-use huddle_wire::founding::Affiliation;
+use huddle_wire::founding::{Affiliation, Sender};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellStage, Group, Map, ServerId, Time};
 
 use super::Node;
 use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};
+
+/// Hosts that have offered no stray map for this long count as stopped. Guessed: their leader offers
+/// it with every heartbeat's interval, and this outlasts an election.
+const STRAY_SILENCE: Duration = Duration::from_secs(10);
 
 /// Whether `server` sits in a cell that hasn't started, in a cluster that is below format 7.
 pub(super) fn waits_for_format(map: &Map, server: ServerId) -> bool {
@@ -103,8 +109,31 @@ impl Node {
             .chain(overridden.map(str::to_owned))
             .chain(kept)
             .chain(revived)
+            .chain(self.stray_wait(now))
             .chain(self.coordinator().and_then(|it| it.drain_wait(now)).map(str::to_owned))
             .collect()
+    }
+
+    /// A stray coordinator begins again from the map that refuses it, but not on an earlier release.
+    pub(super) fn note_stray_offer(&mut self, now: Time, sender: Sender, map: &Map) {
+        let hosts = map.coordinator.servers;
+        if hosts.contains(&sender.server)
+            && !sender.versions.supported.newest.is_at_least_0_5()
+            && self.membership.map_that_knows_better(map).is_some_and(|it| map.has_strayed_from(it))
+        {
+            self.stray_offer = Some((now, hosts));
+        }
+    }
+
+    /// Why orders and rebuilds may be refused, while such a coordinator runs.
+    pub(super) fn stray_wait(&self, now: Time) -> Option<String> {
+        let (_, [first, second, third]) =
+            self.stray_offer.filter(|&(at, _)| now - at < STRAY_SILENCE)?;
+        Some(format!(
+            "it refuses the map of a coordinator that was rebuilt without a write-off or an \
+             override, and that can't mend this on an earlier release: stop or upgrade servers \
+             {first}, {second} and {third}"
+        ))
     }
 
     /// The coordinator's leader has just said that this server's map is the latest.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
@@ -32,7 +33,11 @@ pub fn write_off(shop: &mut Shop, cells: &[u16]) {
 
 /// Checks for a while that none of these servers would let a router's request through.
 pub fn assert_serve_nothing(shop: &mut Shop, servers: Range<u32>) {
-    let end = shop.now + seconds(10);
+    assert_serve_nothing_for(shop, servers, seconds(10));
+}
+
+pub fn assert_serve_nothing_for(shop: &mut Shop, servers: Range<u32>, span: Duration) {
+    let end = shop.now + span;
     while shop.now < end {
         shop.step();
         for server in servers.clone() {

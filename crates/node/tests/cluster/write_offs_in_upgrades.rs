@@ -12,13 +12,13 @@ use huddle_wire::{CellId, MoveBudget};
 
 use crate::frozen_clocks::{assert_answers_nothing, thaw_in};
 use crate::harness::Packet;
-use crate::recovery::order;
+use crate::recovery::{order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::stray_rebuilds::{
     ask_first_hosts, end_the_cut, rebuild_astray, tell_first_hosts, wait_for_recovery,
 };
-use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
+use crate::write_offs::{assert_serve_nothing, assert_serve_nothing_for, cut_off, write_off};
 
 /// A cluster in that format, in which only the `upgraded` servers say that they run 0.5.
 fn open(format: u16, servers: u32, upgraded: Range<u32>) -> Shop {
@@ -204,7 +204,7 @@ fn write_off_beside_a_stray_rebuild(mut shop: Shop) {
     shop.loses = Box::new(
         |it| matches!(it, Packet::Peer { message: PeerMessage::Map(map), .. } if !map.is_rebuilt()),
     );
-    shop.run(seconds(3));
+    assert_serve_nothing_for(&mut shop, 6..9, seconds(3));
     end_the_cut(&mut shop);
     for (_, node) in shop.nodes() {
         assert!(node.map().unwrap().losses.cells.contains(&CellId(2)), "the cell is back");
@@ -246,4 +246,40 @@ fn nor_does_it_forget_a_setting_during_an_upgrade() {
     end_the_cut(&mut shop);
     let budget = shop.map().settings.move_budget;
     assert_eq!(budget, MoveBudget::Items(70_000), "a confirmed setting is forgotten");
+}
+
+#[test]
+fn a_stray_rebuild_on_earlier_hosts_names_the_way_out() {
+    let names_it = |said: &str| said.contains("stop or upgrade servers 6, 7 and 8");
+    let says_why = |shop: &mut Shop, server| {
+        let now = shop.now;
+        names_it(&shop.node(server).waits(now).concat())
+    };
+    for is_upgraded in [false, true] {
+        let mut shop = open(6, 9, 0..6);
+        rebuild_astray(&mut shop, 6);
+        tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
+        wait_for_recovery(&mut shop);
+        // An earlier program makes nothing of a map with a lower version.
+        shop.loses = Box::new(
+            |it| matches!(it, Packet::Peer { to, message: PeerMessage::Map(_), .. } if to.0 >= 6),
+        );
+        shop.run(seconds(3));
+        for _ in 0..30 {
+            shop.run(seconds(1));
+            assert!((0..6).all(|server| says_why(&mut shop, server)));
+        }
+        let refusal = rebuild_coordinator(&mut shop, [0, 1, 2]).unwrap_err();
+        assert!(names_it(&refusal), "{refusal}");
+
+        (6..9).for_each(|server| shop.kill(server));
+        shop.loses = Box::new(|_| false);
+        if is_upgraded {
+            (6..9).for_each(|server| shop.start(server));
+        }
+        shop.run(seconds(30));
+        assert!((0..6).all(|server| !says_why(&mut shop, server)));
+        assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
+        assert!(shop.map().losses.cells.contains(&CellId(2)));
+    }
 }
