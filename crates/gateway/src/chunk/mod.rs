@@ -66,6 +66,8 @@ pub struct ChunkHistory {
     is_backlog: bool,
     /// Whether the cluster may still refuse what 0.4 added.
     is_upgrading: bool,
+    /// Whether a write of the present pipeline has ended as unknown.
+    has_doubts: bool,
     /// Follows `is_backlog`, but only once `dropped_steps` is zero, so that those keep their numbers.
     splits_multi_gets: bool,
     /// How many of the oldest steps have been sent in a chunk that was dropped.
@@ -155,6 +157,7 @@ impl Chunk<'_> {
             history.splits_multi_gets = history.is_backlog;
         }
         history.is_upgrading = !self.worker.gateway.upgrade.is_known_complete(self.worker);
+        history.has_doubts = self.setbacks.has_doubts();
         let (mut has_waited, mut began) = (false, Instant::now() - self.waited);
         loop {
             let mut plan = Plan::new(queue.iter().take(self.steps_max), history);

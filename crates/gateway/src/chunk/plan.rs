@@ -326,7 +326,8 @@ impl<'a> Planner<'a> {
         if phase + 1 < self.plan.phases.len() {
             self.overtaking_writes += slow_writes;
         }
-        self.overtaking_writes <= OVERTAKING_WRITES_MAX
+        // Beside a silent cell, each of many short chunks would wait for it anew.
+        self.overtaking_writes <= OVERTAKING_WRITES_MAX || self.history.has_doubts
     }
 
     /// Adds keys to a query. Without a projection, it asks where they are.

@@ -88,6 +88,14 @@ fn a_reply_waits_for_few_later_writes_that_may_be_slow() {
 }
 
 #[test]
+fn but_a_pipeline_that_has_met_a_silent_cell_is_not_cut_into_many_chunks() {
+    let pairs = Vec::from_iter((0..600).map(|it| format!("HINCRBY h{it} f 1, HGET h{it} f")));
+    let history =
+        ChunkHistory { has_doubts: true, read_keys_max: Some(600), ..ChunkHistory::default() };
+    assert!(first_chunk(&pairs.join(", "), &history).ends_with(" +0"));
+}
+
+#[test]
 fn all_that_a_transaction_does_to_a_written_key_is_one_run() {
     check("MULTI, GET a, MGET a b, INCR a, EXPIRE a 9, TTL a, EXEC", "?b a*5 +0");
     check("INCR a, MULTI, DEL a, INCR a, EXEC, INCR a, INCR a", "a*1 a*2 a*1 a*1 +0");
