@@ -130,7 +130,7 @@ Two old disks that both run 0.4 or 0.3 are a quorum by themselves, and need no m
 
 Two backups that run 0.4 or 0.3 go on at once. The proof is their record that C is excluded, which C knows to have ended. They destroy it if they see C's record, or hear C and readmit it.
 So while either peer runs such a program, C sends each only hellos, and welcomes without that record, until that peer has shown its own (`replica/old_programs.rs`).
-An upgraded one would pass the record on. For the same reason C, when it starts during an upgrade, gives both peers 9 s to show what they run before it tells one with the old record.
+An upgraded one would pass the record on.
 One that shows the old record is *suspect*, and C takes nothing from it. C saves that, so it outlasts the peer's upgrade.
 
 One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log, once the partner has had 9 s to turn up as a second suspect.

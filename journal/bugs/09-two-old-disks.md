@@ -18,8 +18,8 @@ Still open:
 - A pair that went on under such a program, and is then upgraded and started together with the third, passes for two mere backups. The later log wins, and the other history's writes are lost. The last two tests of `old_programs::` are expected to fail.
   If the third's is the later, [none can know](../rejoining.md#what-no-running-server-can-know). For the other half we let the third suspect any such peer that had just started with a later log. That kept its log.
   But a pair of 0.5 that would have stopped as a fork was then never told, and stayed joined (seeds 647 and 712 with `--wide`), so we undid it. Left to try: tell such a peer, and keep the suspicion until it has stopped.
-- The third may meet only one of such a pair for over 9 s. If that one is upgraded, or its partner is excluded and its log isn't the later, it passes for one backup, which must not stall the cell. The histories then merge, and reads can alternate.
-  A third that kept running gives an upgraded one no such time, unless it last heard an old program. `old_programs::so_it_does_if_it_hears_only_…` and `…_the_excluded_one_stays_away` are expected to fail.
+- The third may meet an upgraded one of such a pair first, or for over 9 s only one whose partner is excluded and whose log isn't the later. That one passes for one backup, which must not stall the cell. The histories then merge, and reads can alternate.
+  `old_programs::so_it_does_if_it_hears_the_upgraded_…` and `…_the_excluded_one_stays_away` are expected to fail.
 - If such a pair gave the third's seat to an old program, no departure is recorded. The pair goes on, and after the upgrade it releases the last sound disk, which is deleted. `old_programs::the_third_keeps_its_disk_if_…` is expected to fail.
   **No fix has been tried.** To try: never release a disk that was readmitted, and lost its seat below format 7 without seeing that in its own log.
 
@@ -34,7 +34,7 @@ A group that ever had an exclusion sends eight small messages every 10 s, and ev
 A former holder's disk is deleted a second later, and not during an upgrade. A server that was once readmitted, and missed the end of its cell's drain, keeps that disk. It is no spare until the operator has moved it.
 One sound backup may be taken for a fork: if it was made after a pair's start during an upgrade and is restored before that ends, or after a pair's start that another such start and ten of the whole group have followed.
 Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to an old program.
-During an upgrade it takes that round trip with every peer after a start. One backup from its exclusion may then wait 9 s more beside a dead partner.
+One backup from its exclusion may wait 9 s more beside a dead partner.
 Two backups of which only one runs an old program wait for the operator too.
 During an upgrade each milestone takes a greeting and its answer first.
 
@@ -46,3 +46,5 @@ The simulation now excuses a revival only if no witness could be heard. The guid
 A third restarted both survivors of a death on real processes, going from 0.4 and from 0.3 to 0.5, back, and forth again. The milestones held no sound pair up.
 A tester of the rules for old programs found two holes on real processes, which are mended but for what is listed above. The third excused one of the pair at once if it had excluded the other, though that one was up: reads alternated for good.
 And it told an upgraded one of its readmission, which passed that on (`old_programs::the_third_stops_a_pair_of_which_…`). The same tester found the deleted disk.
+We also tried to give both peers 9 s after a start to show what they run. The next tester found that a pair of 0.5 then never saw the record that stops it, and writes were lost in six runs of eight.
+That part is undone (`a_pair_that_went_on_under_this_program_stops_…`).

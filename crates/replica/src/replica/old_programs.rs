@@ -8,14 +8,14 @@
 //! its own. If that is the old one, it stays *suspect*, also once both are upgraded. One old disk learns
 //! better from its partner. Two never do, and this replica stops them: it says that both are being excluded.
 //!
-//! It leaves out a pair of which the third meets only one for long, or only once both are upgraded,
+//! It leaves out a pair of which the third meets only one for long, or an upgraded one first,
 //! and a pair that has given the third's seat away.
 
 use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::{OVERRIDE_TERM_GAP, Phase};
+use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::exclusion::Records;
 use crate::{Seat, third_seat};
 
@@ -43,8 +43,7 @@ impl Replica {
 
     /// Whether the peer must neither hear this replica, nor learn that it was readmitted.
     pub(super) fn hides_return_from(&self, peer: Seat) -> bool {
-        let is_unknown = self.old_programs.shown_at[peer].is_none()
-            && (self.is_wary() || self.may_yet_be_wary());
+        let is_unknown = self.old_programs.shown_at[peer].is_none() && self.is_wary();
         self.has_return_to_prove(peer) && (is_unknown || self.state.suspects[peer])
     }
 
@@ -70,9 +69,6 @@ impl Replica {
         let has_missed_return = self.may_have_forked(records, None)
             && status.term / OVERRIDE_TERM_GAP == self.override_count()
             && !status.overrides;
-        if has_missed_return && self.has_return_to_prove(peer) && self.may_yet_be_wary() {
-            return true;
-        }
         let shown_at = *self.old_programs.shown_at[peer].get_or_insert(self.now);
         // Beside a dead partner it has nobody else to learn from. But an excluded one may be back with
         // an old disk too, so that gets time to show it. This peer then no longer counts.
@@ -102,15 +98,6 @@ impl Replica {
     fn is_wary(&self) -> bool {
         let mut peers = self.peers().into_iter();
         peers.any(|it| self.state.suspects[it] || self.runs_old_program(self.server(it)))
-    }
-
-    /// Whether it has just started during an upgrade, and doesn't know yet what both peers run.
-    fn may_yet_be_wary(&self) -> bool {
-        let span = self.config.timing.exclude_after;
-        matches!(self.phase, Phase::Asking(answers) if !answers.have_waited(self.now, span))
-            && !self.format_version.is_at_least_0_5()
-            && !self.is_wary()
-            && self.peers_heard().count() < 2
     }
 
     fn has_return_to_prove(&self, peer: Seat) -> bool {

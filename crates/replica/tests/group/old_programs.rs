@@ -133,19 +133,40 @@ fn assert_all_wait(group: &Group, sound_last: u64) {
 
 #[test]
 fn the_third_stops_a_pair_of_which_one_is_upgraded() {
+    let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
+    meet_in_turn(&mut group, 0, 2000, &[0]);
+    assert_all_wait(&group, sound_last);
+}
+
+/// Such disks are marked, and stop by themselves when they are told of the readmission.
+#[test]
+fn a_pair_that_went_on_under_this_program_stops_though_the_third_meets_it_in_turn() {
     for first in 0..2 {
-        let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
-        meet_in_turn(&mut group, first, 2000, &[0]);
-        assert_all_wait(&group, sound_last);
+        let mut group = with_two_old_disks(FORMAT);
+        group.crash(2);
+        let sound_last = group.servers[2].disk.last_synced_index();
+        go_on_apart(&mut group, &[0, 1]);
+        group.heal();
+        group.crash(1 - first);
+        [2, first].into_iter().for_each(|server| group.start(server));
+        group.run(2000);
+        group.start(1 - first);
+        group.run(20_000);
+        assert!(
+            (0..2).any(|it| group.replica(it).wait() == Some(Wait::Forked)),
+            "the pair goes on"
+        );
+        let found = (group.leader(), group.servers[2].disk.last_synced_index());
+        assert_eq!(found, (None, sound_last), "the third has given up its log");
     }
 }
 
 // Expected to fail: bug 9.
 #[test]
 #[should_panic(expected = "the proof is gone")]
-fn so_it_does_if_it_hears_only_the_upgraded_one_for_long() {
+fn so_it_does_if_it_hears_the_upgraded_one_first() {
     let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
-    meet_in_turn(&mut group, 1, 20_000, &[0]);
+    meet_in_turn(&mut group, 1, 2000, &[0]);
     assert_all_wait(&group, sound_last);
 }
 
