@@ -46,3 +46,5 @@ A plain read doesn't see a script's write until it is saved, which is after the 
 **Test.** `a_write_that_waited_goes_on_without_the_readers` and `readers_wait_until_the_first_of_several_slow_writers_tries_again`, in `crates/cell/src/turns.rs`.
 
 **Cost.** The readers also wait for a slow writer that a plain write has already doomed.
+
+A later tester found one more cost. When its leader is killed, a script that only reads `TIME` gets `UNAVAILABLE` at once, as a write would, where it used to be tried again: 14 times in 8 kills.

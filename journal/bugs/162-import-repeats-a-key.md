@@ -1,6 +1,6 @@
 # 162. An import writes a key twice if Redis's `SCAN` repeats it
 
-**Fixed.** Found by reading, while bug 155 was being fixed. It has been shown only against a stand-in for Redis.
+**Fixed.** Found by reading, while bug 155 was being fixed. A tester of the fix then showed it with a real Redis, and that it was gone in three runs.
 
 **How it showed.** A scan may repeat keys when Redis's table shrinks. The second copy would undo what a client had written to Huddle since the first.
 

@@ -3,7 +3,7 @@
 //! A leader that works flat out applies entries as fast as any follower can. So a follower says when
 //! it is behind, and how far it has got. The leader then throttles proposals whenever the gap hasn't
 //! shrunk by one entry for every two that the follower has applied. That holds whatever the entries
-//! cost. A follower that makes no progress slows nobody, and a slow one not all the time (`throttle`).
+//! cost. A follower that makes no progress slows nobody.
 //!
 //! One that is behind in *receiving* can't tell, since its pings are as late as its entries. The leader
 //! sees that it goes on asking for a lease in vain, and throttles until it has got one.

@@ -141,16 +141,13 @@ impl Sender {
         ends.fold(Time::NEVER, Time::min)
     }
 
-    /// Whether the table changes faster than a peer copies it.
-    pub fn is_table_falling_behind(&self, now: Time, config: &Config) -> bool {
-        self.active_rebuilds(now, config).any(|rebuild| rebuild.transfer.is_falling_behind(config))
-    }
-
-    /// Whether entries come faster than a peer that is being rebuilt takes them.
-    pub fn is_log_falling_behind(&self, now: Time, config: &Config, log: &MemoryLog) -> bool {
+    /// Whether writes come faster than a peer can take them. One that makes no progress at all
+    /// doesn't count: it may be dead, or its disk may hang.
+    pub fn needs_throttle(&self, now: Time, config: &Config, log: &MemoryLog) -> bool {
         self.active_rebuilds(now, config).any(|rebuild| {
             let allowed_bytes = rebuild.allowed_log_bytes.max(config.log_bytes_max / 2);
             log.bytes_after(rebuild.needed_after()) > allowed_bytes
+                || rebuild.transfer.is_falling_behind(config)
         })
     }
 
@@ -164,7 +161,6 @@ impl Sender {
         self.rebuilds.iter().flatten().map(Rebuild::needed_after).fold(u64::MAX, u64::min)
     }
 
-    /// One that makes no progress at all doesn't count: it may be dead, or its disk may hang.
     fn active_rebuilds(&self, now: Time, config: &Config) -> impl Iterator<Item = &Rebuild> {
         let stall = config.timing.disk_stall;
         self.rebuilds.iter().flatten().filter(move |rebuild| now - rebuild.active_at < stall)

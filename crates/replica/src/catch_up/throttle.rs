@@ -8,10 +8,6 @@
 //!
 //! Heavy writes also starve a transfer, whose every page waits for the leader to finish an entry. So
 //! a leader that they keep busy gives the transfer *breaks*, in which large commands are throttled.
-//!
-//! A peer that only lacks entries slows nobody during an *opening*, a quarter of each second. The
-//! writes that have waited then pass, so none starves. A sound peer takes entries about as fast as
-//! its leader, and still gains. One that loses ground even so is itself the fault.
 
 use std::time::Duration;
 
@@ -30,10 +26,6 @@ const BUSY_BEFORE_BREAK: Duration = Duration::from_millis(250);
 /// The break lasts this long after the leader has worked its entries off. Guessed: most of the time
 /// goes to the transfer, and a write that waits for it still meets its deadline.
 const BREAK: Duration = Duration::from_millis(750);
-/// An opening begins this often. Derived: before a cell refuses a write that waits.
-const OPENING_INTERVAL: Duration = Duration::from_secs(1);
-/// It lasts this long. Derived: half of the share that writers get beside a sound peer.
-const OPENING: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Throttle {
@@ -66,10 +58,6 @@ impl Throttle {
         let cost = LOG_SPAN.mul_f64(work_bytes as f64 / log_bytes_max as f64).min(BURST);
         self.buckets[usize::from(is_large(work_bytes, log_bytes_max))].spend(now, cost);
     }
-}
-
-pub(crate) fn is_opening(now: Time) -> bool {
-    (now - Time::ZERO).as_micros() % OPENING_INTERVAL.as_micros() < OPENING.as_micros()
 }
 
 pub(crate) fn is_large(work_bytes: usize, log_bytes_max: usize) -> bool {

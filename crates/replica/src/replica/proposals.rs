@@ -9,7 +9,7 @@ use huddle_wire::{Time, probe};
 
 use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::lag::{Laggard, patience};
-use crate::catch_up::throttle::{is_large, is_opening};
+use crate::catch_up::throttle::is_large;
 use crate::{ProposeError, Seat};
 
 impl Replica {
@@ -142,13 +142,7 @@ impl Replica {
             || self.table_is_crowded()
             || self.slow_tables.is_any_crowded(now);
         (slows_large && is_large(work_bytes, config.log_bytes_max))
-            || self.sender.is_table_falling_behind(now, config)
-            || (!is_opening(now) && self.does_peer_lack_entries())
-    }
-
-    fn does_peer_lack_entries(&self) -> bool {
-        let (now, config) = (self.now, &self.config);
-        self.sender.is_log_falling_behind(now, config, self.log())
+            || self.sender.needs_throttle(now, config, self.log())
             || self.leaseless.iter().any(|it| it.needs_throttle(now))
             || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))
     }

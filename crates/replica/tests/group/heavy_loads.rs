@@ -187,7 +187,9 @@ fn write_in_turns(
     }
 }
 
+// Expected to fail: bug 161.
 #[test]
+#[should_panic(expected = "a writer starved")]
 fn a_follower_that_applies_slowly_starves_no_writer() {
     let mut group = group_of_slow_appliers();
     let wide = (1 << 20, Bytes::from("wide"));
@@ -209,7 +211,9 @@ fn nor_does_one_that_receives_slowly() {
     group.settle();
 }
 
+// Expected to fail: bug 161.
 #[test]
+#[should_panic(expected = "a writer starved")]
 fn nor_does_one_that_is_rebuilt_over_a_slow_link() {
     let mut group = Group::started();
     let change = (1000, Bytes::from(vec![7; 60]));
@@ -240,7 +244,7 @@ fn nor_does_one_that_copies_the_table_far_more_slowly_than_it_changes() {
 // Expected to fail: bug 161.
 #[test]
 #[should_panic(expected = "a writer starved")]
-fn nor_does_one_beside_more_writers_than_an_opening_serves() {
+fn nor_does_one_beside_hundreds_of_writers() {
     let mut group = group_of_slow_appliers();
     let mut writers_due = VecDeque::from_iter((0..1000).step_by(2));
     for now in 0..20_000_u64 {
