@@ -156,7 +156,7 @@ impl Source {
         Ok(replies.iter().position(|reply| error_code(reply) == Some("ERR")).unwrap_or(DATABASES))
     }
 
-    /// Visits every key that exists throughout. Like `SCAN`, it may give one twice.
+    /// Visits every key that exists throughout, once.
     pub fn scan(&mut self, number: usize, visit: Visit) -> anyhow::Result<()> {
         self.select(number)?;
         let (mut cursor, mut recent) = (0u64, RecentKeys::default());
