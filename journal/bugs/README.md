@@ -168,3 +168,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
+| [163](163-a-new-cell-begins-twice.md) | In one wide seed, a new cell begins twice | **open** |
