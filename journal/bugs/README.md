@@ -169,3 +169,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | In one wide seed, a new cell begins twice | **open** |
+| [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | **open** |

@@ -100,6 +100,19 @@ fn a_stray_rebuild_undoes_no_write_off_and_forgets_no_cell_that_was_added_since(
 
 #[test]
 fn the_disk_of_a_cell_that_a_stray_rebuild_added_unseats_no_cell_of_that_number() {
+    seat_a_spare_with_a_stray_disk(0).read(ITEMS);
+}
+
+// Expected to fail: bug 164.
+#[test]
+#[should_panic(expected = "the cell is down")]
+fn nor_does_one_of_a_cell_that_held_elections() {
+    let shop = seat_a_spare_with_a_stray_disk(5);
+    assert!(shop.leader_of(CellId(3)).is_some(), "the cell is down");
+}
+
+/// The stray cell's servers restart `restarts` times while they are cut off.
+fn seat_a_spare_with_a_stray_disk(restarts: usize) -> Shop {
     let mut shop = Shop::open(15, 9);
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 15);
     cut_off(&mut shop, 6..12);
@@ -115,6 +128,11 @@ fn the_disk_of_a_cell_that_a_stray_rebuild_added_unseats_no_cell_of_that_number(
     shop.wait_until("it has slots", |it| {
         it.node(0).map().is_some_and(|map| map.homes.runs().any(|(_, home)| home == CellId(3)))
     });
+    for _ in 0..restarts {
+        (9..12).for_each(|server| shop.kill(server));
+        (9..12).for_each(|server| shop.start(server));
+        shop.run(seconds(4));
+    }
     end_the_cut(&mut shop);
     assert!(shop.servers[9].folder.borrow().disks.contains_key(&Group::Cell(CellId(3))), "set-up");
     shop.restart_router(Options::default());
@@ -123,7 +141,7 @@ fn the_disk_of_a_cell_that_a_stray_rebuild_added_unseats_no_cell_of_that_number(
     order(&mut shop, Order::Replace(ServerId(12))).unwrap();
     shop.run(seconds(20));
     assert!(shop.map().cells[3].seats.servers.contains(&ServerId(9)), "set-up");
-    shop.read(ITEMS);
+    shop
 }
 
 #[test]
