@@ -171,3 +171,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [163](163-a-new-cell-begins-twice.md) | In one wide seed, a new cell begins twice | **open** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | **open** |
 | [165](165-a-stopped-old-pair-stays-joined.md) | In two wide seeds, a pair of old disks that the third has stopped still counts as joined | **open** |
+| [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |

@@ -12,7 +12,8 @@ use anyhow::Context;
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::net::{AddressFamily, SocketType, bind, socket, sockopt};
 
-const RANGE: Range<u16> = 10_000..32_768;
+/// It starts above 10080, the last of the ports that browsers refuse: one may be a dashboard's.
+const RANGE: Range<u16> = 10_081..32_768;
 
 /// The ports that one cluster has taken. They are released when this is dropped.
 pub struct Ports {
@@ -69,4 +70,14 @@ impl Ports {
 /// A port as `HOST:PORT`.
 pub fn loopback(port: u16) -> String {
     format!("127.0.0.1:{port}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_port_is_one_that_browsers_refuse() {
+        assert!(Ports { next: RANGE.start, ..Ports::default() }.any().unwrap() > 10_080);
+    }
 }
