@@ -161,9 +161,8 @@ impl Coordinator {
 
     /// Takes a cell's word that it was overridden. Only the leader acts on it.
     pub fn handle_overridden(&mut self, now: Time, from: ServerId, cell: CellId, news: &Override) {
-        let is_own_log_whole = self.replica.override_count() == 0;
         if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_overridden(&mut context, from, (cell, news), is_own_log_whole);
+            leader.handle_overridden(&mut context, from, (cell, news));
         }
     }
 
@@ -286,6 +285,7 @@ impl Coordinator {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
+            history: self.replica.override_count(),
             next_index: self.replica.last_index() + 1,
             hosts_caught_up: self.replica.holders_in_step(now),
             config: &self.config,

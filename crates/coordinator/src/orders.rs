@@ -40,6 +40,8 @@ pub(crate) struct Observations<'a> {
     pub permits_taken: u64,
     /// The committed map, if it is spread.
     pub spread: Option<&'a Map>,
+    /// See [`SeatAssigner::is_own_log_whole`].
+    pub is_own_log_whole: bool,
 }
 
 impl<'a> Observations<'a> {
@@ -98,7 +100,7 @@ impl<'a> Observations<'a> {
     }
 
     pub fn assigner(self, layout: &'a Layout) -> SeatAssigner<'a> {
-        let Self { now, asked_at, hosts_caught_up, liveness, .. } = self;
+        let Self { now, asked_at, hosts_caught_up, liveness, is_own_log_whole, .. } = self;
         SeatAssigner {
             now,
             asked_at,
@@ -107,6 +109,7 @@ impl<'a> Observations<'a> {
             replaced: &layout.replaced,
             liveness,
             needs_data_port: true,
+            is_own_log_whole,
         }
     }
 

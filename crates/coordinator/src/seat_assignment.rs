@@ -61,6 +61,8 @@ pub(crate) struct SeatAssigner<'a> {
     pub liveness: &'a Liveness,
     /// Whether a spare must have answered at its data address.
     pub needs_data_port: bool,
+    /// Whether the coordinator has never been rebuilt or overridden.
+    pub is_own_log_whole: bool,
 }
 
 impl<'a> SeatAssigner<'a> {
@@ -93,12 +95,25 @@ impl<'a> SeatAssigner<'a> {
                     && self.is_relied_on(server.id, wanted))
             {
                 Some("still has another cell's disk".to_owned())
+            } else if wanted
+                .is_some_and(|it| heartbeat.disks.contains(&it) && !self.trusts_disk(server.id, it))
+            {
+                let reason = "has a disk that may be of another cell with this number: stop that \
+                              server, and move its folder aside";
+                Some(reason.to_owned())
             } else {
                 self.liveness.data_port_problem(server).filter(|_| self.needs_data_port)
             };
             Some((server, obstacle))
         };
         self.map.servers.iter().filter(|it| !seated.contains(&it.id)).filter_map(judge).collect()
+    }
+
+    /// Whether a spare's disk is surely `group`'s. After a rebuild or an override, two cells may have
+    /// had one number, and the other's terms and seats could outrank this one's.
+    fn trusts_disk(self, spare: ServerId, group: Group) -> bool {
+        self.is_own_log_whole
+            || self.map.seats(group).is_some_and(|seats| seats.seat_left_by(spare).is_some())
     }
 
     /// Whether another cell than `wanted` has given the server's seat to one that isn't ready. Its last

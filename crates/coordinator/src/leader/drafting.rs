@@ -92,6 +92,7 @@ impl Leader {
             bids,
             permits_taken,
             spread: is_spread.then_some(&*committed.map),
+            is_own_log_whole: context.history == 0,
         };
         self.pending_orders.confirm_settings(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);

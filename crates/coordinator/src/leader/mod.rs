@@ -48,6 +48,8 @@ pub(crate) struct Context<'a> {
     /// Whether the replica holds its lease. No later leader exists then, unless its clock stood still.
     pub leased: bool,
     pub seats: Seats,
+    /// Rises with each rebuild or override of the coordinator, from zero.
+    pub history: u64,
     /// The index that the next proposal gets.
     pub next_index: u64,
     /// The hosts that are running and hold the whole log.
@@ -233,7 +235,6 @@ impl Leader {
         context: &mut Context<'_>,
         from: ServerId,
         (cell, news): (CellId, &Override),
-        is_own_log_whole: bool,
     ) {
         let seats = context.state.map().and_then(|map| map.seats(Group::Cell(cell)));
         if seats.is_none_or(|it| !it.servers.contains(&from))
@@ -242,7 +243,8 @@ impl Leader {
             return;
         }
         let answer = self.overrides.handle(context.now, cell, news, context.state);
-        if is_own_log_whole && self.overrides.may_clear(context.now, cell, news, context.state) {
+        if context.history == 0 && self.overrides.may_clear(context.now, cell, news, context.state)
+        {
             let message = CellMessage::Clear { mark: news.mark };
             context.send(from, PeerMessage::Cell { cell, message });
         }

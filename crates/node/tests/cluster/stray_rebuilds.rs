@@ -100,19 +100,16 @@ fn a_stray_rebuild_undoes_no_write_off_and_forgets_no_cell_that_was_added_since(
 
 #[test]
 fn the_disk_of_a_cell_that_a_stray_rebuild_added_unseats_no_cell_of_that_number() {
-    seat_a_spare_with_a_stray_disk(0).read(ITEMS);
+    replace_beside_spares_with_stray_disks(0);
 }
 
-// Expected to fail: bug 164.
 #[test]
-#[should_panic(expected = "the cell is down")]
 fn nor_does_one_of_a_cell_that_held_elections() {
-    let shop = seat_a_spare_with_a_stray_disk(5);
-    assert!(shop.leader_of(CellId(3)).is_some(), "the cell is down");
+    replace_beside_spares_with_stray_disks(5);
 }
 
 /// The stray cell's servers restart `restarts` times while they are cut off.
-fn seat_a_spare_with_a_stray_disk(restarts: usize) -> Shop {
+fn replace_beside_spares_with_stray_disks(restarts: usize) {
     let mut shop = Shop::open(15, 9);
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 15);
     cut_off(&mut shop, 6..12);
@@ -138,10 +135,20 @@ fn seat_a_spare_with_a_stray_disk(restarts: usize) -> Shop {
     shop.restart_router(Options::default());
     shop.write(ITEMS);
 
+    let answer = order(&mut shop, Order::Replace(ServerId(12)));
+    shop.run(seconds(20));
+    assert!(shop.leader_of(CellId(3)).is_some(), "the cell is down");
+    shop.read(ITEMS);
+    let reason = answer.unwrap_err();
+    assert!(reason.contains("server 9 has a disk that may be of another cell"), "{reason}");
+
+    shop.wipe(9);
+    shop.start(9);
+    shop.run(seconds(10));
     order(&mut shop, Order::Replace(ServerId(12))).unwrap();
     shop.run(seconds(20));
-    assert!(shop.map().cells[3].seats.servers.contains(&ServerId(9)), "set-up");
-    shop
+    assert!(shop.map().cells[3].seats.servers.contains(&ServerId(9)));
+    shop.read(ITEMS);
 }
 
 #[test]
