@@ -72,6 +72,16 @@ def spoil(catalogue, session, gateway, rng):
             break
 
 
+def load(run, *words):
+    """Restores or imports. If it names keys that moved while their writes were in doubt, it is run again."""
+    for _ in range(3):
+        result = run.huddle(*words, "--json")
+        if result.returncode != 1 or "may or may not have been written" not in result.stderr:
+            break
+        run.count("runs that left keys in doubt")
+    return result
+
+
 def restores(run):
     """A backup is restored again and again over changed keys, while items move and everything fails."""
     run.start("--servers", 12)
@@ -82,7 +92,7 @@ def restores(run):
 
     def restorer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = run.huddle("restore", "--gateway", gateway(), "--from", path, "--json")
+        result = load(run, "restore", "--gateway", gateway(), "--from", path)
         run.expect("a restore goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("a restore brings back every item, with its type and expiry")
         run.count("restores")
@@ -113,7 +123,7 @@ def imports(run):
 
     def importer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = run.huddle("import", "--gateway", gateway(), "--from", url, "--json")
+        result = load(run, "import", "--gateway", gateway(), "--from", url)
         run.expect("an import goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("an import brings every item, with its type and expiry")
         counts = [json.loads(result.stdout or "{}").get(field) for field in ("written", "skipped")]

@@ -110,13 +110,13 @@ fn a_write_that_may_have_lost_to_another_is_no_success() {
 }
 
 #[test]
-fn a_move_beside_a_write_in_doubt_neither_loses_it_nor_repeats_it() {
+fn a_move_beside_a_write_in_doubt_neither_hides_its_loss_nor_repeats_it() {
     let cluster = TestCluster::start(12);
     for earlier in [None, Some(5)] {
         let (output, value) =
             restore(&cluster, REPLACE, earlier, false, |it| move_away(&cluster, it));
-        assert!(succeeds(output).contains("had moved"));
-        assert_eq!(value, Some(100));
+        fails_saying(output, "\"k\" in database 0");
+        assert_eq!(value, earlier);
     }
     let (_, value) = restore(&cluster, REPLACE, Some(5), true, |redis| {
         increment(redis);
@@ -125,14 +125,17 @@ fn a_move_beside_a_write_in_doubt_neither_loses_it_nor_repeats_it() {
     assert_eq!(value, Some(101));
 }
 
-// Expected to fail: bug 155. This looks just like a move of a key that the write never reached.
+/// This looks just like a move of a key that the write never reached.
 #[test]
-#[should_panic(expected = "the delete was undone")]
 fn nor_if_the_key_was_put_back_as_it_had_been() {
-    let cluster = TestCluster::start(6);
-    let (_, value) = restore(&cluster, REPLACE, None, true, |redis| {
-        delete(redis);
-        move_away(&cluster, redis);
-    });
-    assert_eq!(value, None, "the delete was undone");
+    let cluster = TestCluster::start(12);
+    for (words, earlier) in [(REPLACE, None), (REPLACE, Some(5)), (ONLY_MISSING, None)] {
+        let (output, value) = restore(&cluster, words, earlier, true, |redis| {
+            delete(redis);
+            earlier.into_iter().for_each(|value| redis.set("k", value).unwrap());
+            move_away(&cluster, redis);
+        });
+        assert_eq!(value, earlier, "the client's write was undone");
+        fails_saying(output, "\"k\" in database 0");
+    }
 }

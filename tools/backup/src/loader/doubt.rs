@@ -11,43 +11,31 @@ use huddle_wire::guard::Version;
 /// How many keys a report names. Guessed: a screenful.
 const NAMES_MAX: usize = 20;
 
-/// A key just before a try. The digest was read after the version.
-#[derive(Clone, Copy)]
-pub struct Before {
-    pub version: Version,
-    pub digest: Digest,
-}
-
 pub enum Verdict {
     /// The write hasn't been applied yet. Of all that are sent with this version, only one can be.
     Untouched,
     /// The key holds the entry. Whoever wrote that, writing it now would change nothing.
     Written,
-    /// Another cell has the key, with what it held before. So the write is taken to have missed it,
-    /// though a client may have put the earlier item back before the move.
-    Moved,
-    /// A client's write or an expiry came either after the write, or in its place. A key that
-    /// was missing all along looks so too after a minute, when its placeholder is gone.
+    /// A client's write, an expiry or a move came either after the write, or in its place. Even a key
+    /// that holds what it did before may have been written, and put back. A key that was missing all
+    /// along looks so too after a minute, when its placeholder is gone.
     Unsettled,
 }
 
-impl Before {
-    /// Compares it with the key as it is `now`, and with the entry that was `sent`.
-    pub fn judge(self, now: Self, sent: impl FnOnce() -> Digest) -> Verdict {
-        if now.version == self.version {
-            Verdict::Untouched
-        } else if now.digest == sent() {
-            Verdict::Written
-        } else if now.digest == self.digest && now.version.cell != self.version.cell {
-            Verdict::Moved
-        } else {
-            Verdict::Unsettled
-        }
+/// Judges an `entry` that was `sent` with a version, by its key's version `now`, and the digest
+/// that was read after that.
+pub fn judge(entry: Entry, sent: Version, now: Version, digest: Digest) -> Verdict {
+    if now == sent {
+        Verdict::Untouched
+    } else if digest == entry.into_digest() {
+        Verdict::Written
+    } else {
+        Verdict::Unsettled
     }
 }
 
 /// A count of keys, and the first few.
-#[derive(Default, serde::Serialize)]
+#[derive(Default)]
 pub struct Named {
     pub count: u64,
     examples: Vec<String>,

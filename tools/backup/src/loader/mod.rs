@@ -6,7 +6,7 @@
 //! An entry whose outcome is unknown is sent again, and the first try may still arrive at any time. So
 //! each try first asks for the key's version, as `WATCH` does, and applies only to that. A late one
 //! then undoes nothing. If one that had to go without a version is left in doubt, the load fails.
-//! Nor is an entry sent with a second version, unless `doubt` finds that the first did nothing.
+//! Nor is an entry ever sent with a second version, if the first may have been applied (`doubt`).
 //!
 //! An absent key's version is kept in a placeholder, which may be larger than its item. So a batch that
 //! finds no room is tried again alone, and at last without the versions that don't fit.
@@ -21,9 +21,10 @@ use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use huddle_wire::dump::{Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
+use huddle_wire::guard::Version;
 use huddle_wire::item::{Contents, Item};
 
-use self::doubt::{Before, Named};
+use self::doubt::Named;
 use self::sending::{Outcome, send};
 use crate::link::{Cluster, Link};
 
@@ -53,8 +54,6 @@ pub struct Totals {
     expired: u64,
     /// Sendings whose outcome was unknown.
     sent_again: u64,
-    /// Keys that moved after such a sending, still held what they had before, and were sent anew.
-    moved_in_doubt: Named,
     /// Keys that may have changed after such a sending, and were left as they are.
     #[serde(skip)]
     unsettled: Named,
@@ -66,11 +65,10 @@ struct Unsaved {
     /// The same without its value.
     stub: Vec<u8>,
     races_lost: u8,
-    /// What its key was before the latest try that had a version.
-    before: Option<Before>,
+    /// Its key's, before the latest try.
+    version: Option<Version>,
     /// Whether a try with that version has had an unknown outcome.
     is_in_doubt: bool,
-    has_moved_in_doubt: bool,
 }
 
 impl Unsaved {
@@ -113,9 +111,8 @@ impl Sink {
             encoded,
             stub,
             races_lost: 0,
-            before: None,
+            version: None,
             is_in_doubt: false,
-            has_moved_in_doubt: false,
         });
         Ok(())
     }
@@ -212,9 +209,6 @@ impl Totals {
     fn settle(&mut self, batch: Batch, outcomes: Vec<Outcome>) -> anyhow::Result<Batch> {
         let mut left = Batch::new();
         for (mut entry, outcome) in batch.into_iter().zip(outcomes) {
-            if std::mem::take(&mut entry.has_moved_in_doubt) {
-                self.moved_in_doubt.add(&entry.entry());
-            }
             let Some(outcome) = outcome else {
                 self.unsettled.add(&entry.entry());
                 continue;
@@ -245,10 +239,6 @@ impl Display for Totals {
             (self.sent_again, "were sent again after a failure"),
         ];
         let mut others = others.into_iter().filter(|(count, _)| *count > 0);
-        others.try_for_each(|(count, what)| write!(output, "; {count} {what}"))?;
-        if self.moved_in_doubt.count > 0 {
-            write!(output, "; {} had moved meanwhile, and seemed unwritten", self.moved_in_doubt)?;
-        }
-        Ok(())
+        others.try_for_each(|(count, what)| write!(output, "; {count} {what}"))
     }
 }

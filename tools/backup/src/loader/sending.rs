@@ -1,10 +1,10 @@
-//! One try at writing a batch: it asks for the keys' versions and digests, and then sends the entries.
+//! One try at writing a batch: it asks for the keys' versions, and then sends the entries.
 
 use anyhow::{Context, anyhow, ensure};
 use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded, decode_versions, encode_versions};
 use huddle_wire::guard::Version;
 
-use super::doubt::{Before, Verdict};
+use super::doubt::{Verdict, judge};
 use super::{Batch, Effort, Unsaved};
 use crate::link::{Link, Tried};
 
@@ -83,7 +83,7 @@ fn prepare(
     let (versions, outcomes) =
         (decode_versions(&versions, count)?, decode_outcomes(outcomes, count)?);
     let is_read = |entry: &Unsaved, version: Option<Version>| {
-        version.is_some_and(|it| it.exists && (entry.is_in_doubt || if_exists == IfExists::Replace))
+        entry.is_in_doubt && version.is_some_and(|it| it.exists)
     };
     let read = batch.iter().zip(&versions).filter(|(entry, version)| is_read(entry, **version));
     let mut digests = match digests(link, &read.map(|it| &it.0.stub[..]).collect::<Vec<_>>())? {
@@ -93,28 +93,27 @@ fn prepare(
     let found = batch.iter_mut().zip(versions).zip(outcomes);
     let plans = found.map(|((entry, version), outcome)| {
         let digest = is_read(entry, version).then(|| digests.next()).flatten().unwrap_or(ABSENT);
-        plan(entry, Before { version: version.ok_or(Some(outcome))?, digest }, if_exists)
+        plan(entry, version.ok_or(Some(outcome))?, digest, if_exists)
     });
     Ok((plans.collect(), reason))
 }
 
-/// What to do with an entry whose key is as `now` says.
-fn plan(entry: &mut Unsaved, now: Before, if_exists: IfExists) -> Plan {
-    let is_kept = now.version.exists && if_exists == IfExists::Keep;
-    if let Some(before) = entry.before.filter(|_| entry.is_in_doubt) {
-        match before.judge(now, || entry.entry().into_digest()) {
-            Verdict::Untouched => return Ok(Some(now.version)),
+/// What to do with an entry whose key has this version `now`. Its `digest` matters only in doubt.
+fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) -> Plan {
+    let is_kept = now.exists && if_exists == IfExists::Keep;
+    if let Some(sent) = entry.version.filter(|_| entry.is_in_doubt) {
+        match judge(entry.entry(), sent, now, digest) {
+            Verdict::Untouched => return Ok(Some(now)),
             Verdict::Written => return Err(Some(Loaded::Written)),
-            _ if is_kept => {}
-            Verdict::Moved => (entry.is_in_doubt, entry.has_moved_in_doubt) = (false, true),
+            Verdict::Unsettled if is_kept => {}
             Verdict::Unsettled => return Err(None),
         }
     }
     if is_kept {
         return Err(Some(Loaded::Kept));
     }
-    entry.before = Some(now);
-    Ok((entry.races_lost < RACES_LOST_MAX).then_some(now.version))
+    entry.version = Some(now);
+    Ok((entry.races_lost < RACES_LOST_MAX).then_some(now))
 }
 
 /// Reads what these entries' keys hold. The inner error may pass.
