@@ -20,11 +20,11 @@ Still open:
   But a pair of 0.5 that would have stopped as a fork was then never told, and stayed joined (seeds 647 and 712 with `--wide`), so we undid it. Left to try: tell such a peer, and keep the suspicion until it has stopped.
 - The third may meet an upgraded one of such a pair first, or for over 9 s only one whose partner is excluded and whose log isn't the later. That one passes for one backup, which must not stall the cell. The histories then merge, and reads can alternate.
   `old_programs::so_it_does_if_it_hears_the_upgraded_…` and `…_the_excluded_one_stays_away` are expected to fail.
-- If such a pair gave the third's seat to an old program, no departure is recorded. The pair goes on, and after the upgrade it releases the last sound disk, which is deleted. `old_programs::the_third_keeps_its_disk_if_…` is expected to fail.
-  **No fix has been tried.** To try: never release a disk that was readmitted, and lost its seat below format 7 without seeing that in its own log.
+- If such a pair gave the third's seat to an old program, no departure is recorded, and the pair goes on. The successor's readmission has raised the seat's count to the third's own,
+  as if a sound pair had replaced it before they had excluded it. So the third [only keeps its disk](../rejoining.md#releases), which used to be deleted when the upgrade ended. A third that runs an old program deletes it by itself.
 
 **Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
-Beside old programs, `old_programs::` and the case `two_old_disks_of_0_3_meet_the_third`.
+Beside old programs, `old_programs::` and the cases `two_old_disks_of_0_3_meet_the_third` and `two_old_disks_of_0_3_give_the_thirds_seat_away`.
 The case `two_old_disks_split_a_cell_for_good` gives the third server 10 s to start, so it is listed as `timed`. It failed once beside a thousand servers that were restarting. A start makes over 30 syncs
 ([bug 102](102-copied-folder-is-not-synced.md)): with each delayed by 0.3 s it fails in the same way, also at `c2a76fd`, and the pair stops as soon as the third is up. With the usual disk it passed 60 runs of 60.
 
@@ -36,6 +36,8 @@ One sound backup may be taken for a fork: if it was made after a pair's start du
 Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to an old program.
 One backup from its exclusion may wait 9 s more beside a dead partner.
 Two backups of which only one runs an old program wait for the operator too.
+A sound server that was replaced before the upgrade had ended keeps its disk for the operator too, if its seat was ever readmitted, and no successor of 0.5 recorded its departure and lived to tell.
+If it gets a seat in that group again it waits, and the other two have no server to spare. A lineage is up to a few bytes longer.
 During an upgrade each milestone takes a greeting and its answer first.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended

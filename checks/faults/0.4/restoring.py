@@ -49,6 +49,27 @@ def two_old_disks_of_0_3_meet_the_third(cluster):
     require(found == b"new", f"b'new' was confirmed, and GET gave {found}: the third's disk was trusted")
 
 
+def two_old_disks_of_0_3_give_the_thirds_seat_away(cluster):
+    """The spare runs 0.3 too. The third's disk must outlast the upgrade, and the guide's way back must work."""
+    cluster.programs = dict.fromkeys([*range(7), 51], PREVIOUS)
+    client = cluster.found(6, spares=[6])
+    [key] = client.keys_of(1, 1, cells=2)
+    assert saves(client, key, "old")
+    cluster.stop(5), time.sleep(10), cluster.back_up(3), cluster.back_up(4), cluster.start(5)
+    time.sleep(5)
+    assert saves(client, key, "new")
+    time.sleep(1), cluster.stop(3, 4, 5), cluster.restore(3), cluster.restore(4), cluster.start(3, 4)
+    assert saves(client, key, "forked", seconds=40)
+    assert within(30, lambda: client("HUDDLE.ADMIN", "REPLACE", 5) == "OK")
+    time.sleep(8), cluster.stop(*cluster.processes), cluster.programs.clear(), cluster.start(*range(7))
+    client = cluster.gateway(range(7))
+    assert within(40, lambda: (client.status() or {}).get("format_version") == 7)
+    time.sleep(15)
+    require(os.path.exists(f"{cluster.data(5)}/cell-1"), "the last sound disk is deleted")
+    require("it keeps its disk" in open(f"{cluster.folder}/5.log").read(), "the last sound disk isn't named")
+    put_kept_disk_back(cluster, client, key)
+
+
 def leader_of_0_3_cuts_a_transaction(cluster):
     """As `transaction_is_cut_during_an_upgrade`, but only a follower has been upgraded."""
     cluster.programs = dict.fromkeys([0, 1, 2, 51], PREVIOUS)
@@ -76,7 +97,10 @@ def kept_disk_is_put_back(cluster):
     assert within(30, lambda: client("HUDDLE.ADMIN", "REPLACE", 5) == "OK")
     time.sleep(8), cluster.start(5)
     assert within(40, lambda: "it keeps its disk" in open(f"{cluster.folder}/5.log").read())
+    put_kept_disk_back(cluster, client, key)
 
+
+def put_kept_disk_back(cluster, client, key):
     cluster.stop(3, 4, 5, 6)
     for holder in (3, 4, 6): shutil.move(f"{cluster.data(holder)}/cell-1", cluster.data(f"aside-{holder}"))
     shutil.move(f"{cluster.data(5)}/cell-1", f"{cluster.data(6)}/cell-1")
@@ -86,7 +110,8 @@ def kept_disk_is_put_back(cluster):
     require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
 
 
-CASES = [paused_server_of_0_3_returns_beside_its_successor, two_old_disks_of_0_3_meet_the_third, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
+CASES = [paused_server_of_0_3_returns_beside_its_successor, two_old_disks_of_0_3_meet_the_third, two_old_disks_of_0_3_give_the_thirds_seat_away,
+         leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

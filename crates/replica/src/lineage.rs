@@ -51,6 +51,7 @@ pub(crate) fn starting_above(count: u64, generation: u64) -> Lineage {
         taken_up: generation,
         eras: std::array::from_fn(era),
         pair_starts: [Some(PairStart { readmissions: count, era: Era::default() }); 3],
+        lives_since: Some(0),
         ..Lineage::default()
     }
 }
@@ -85,6 +86,17 @@ pub(crate) fn is_disproved(known: &Lineage, server: ServerId, standing: Standing
     })
 }
 
+/// Whether two old disks may have given this disk's seat to a program that records no departure.
+pub(crate) fn may_hide_departure(known: &Lineage, server: ServerId, standing: Standing) -> bool {
+    let is_recorded = known.departures.iter().flatten().any(|it| {
+        (it.server, it.seat) == (server, standing.seat)
+            && it.generation == standing.generation.saturating_add(1)
+    });
+    standing.readmissions > 0
+        && known.lives_since.is_none_or(|it| standing.generation < it)
+        && !is_recorded
+}
+
 /// Whether the group knows the era of a former holder's disk, and has forgotten no departure since.
 pub(crate) fn remembers(known: &Lineage, standing: Standing) -> bool {
     let oldest = known.departures[DEPARTURES_KEPT - 1];
@@ -116,5 +128,6 @@ pub(crate) fn merge(own: &Lineage, other: &Lineage) -> Lineage {
         eras: latest(own.eras.into_iter().chain(other.eras)),
         pair_starts: [0, 1, 2].map(|seat| own.pair_starts[seat].max(other.pair_starts[seat])),
         departures: latest(own.departures.into_iter().chain(other.departures)),
+        lives_since: own.lives_since.max(other.lives_since),
     }
 }

@@ -15,6 +15,8 @@ pub enum Wait {
     LastSoundDisk(ServerId),
     /// This peer's disk is from before the replica's readmission, and may have gone on under an old program.
     OldDisk(ServerId),
+    /// It has a seat again, and lost its last during an upgrade, perhaps to two old disks.
+    KeptDisk,
     /// It is a seat's new holder, and can't tell what this former holder had saved.
     FormerDisk(ServerId),
     /// A peer's seat has changed hands, and this former holder may not know.
@@ -44,6 +46,10 @@ impl fmt::Display for Wait {
                 formatter,
                 "server {server} has an old disk, which may have served under an earlier release, \
                  and may lack writes that only this one has"
+            ),
+            Self::KeptDisk => formatter.write_str(
+                "it keeps its disk from an earlier seat, since no servers have shown that they have \
+                 all its writes: see \"A disk that is kept\" in operating.md",
             ),
             Self::FormerDisk(server) => write!(
                 formatter,

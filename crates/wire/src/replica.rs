@@ -144,6 +144,8 @@ pub struct Lineage {
     pub pair_starts: [Option<PairStart>; 3],
     /// The latest departures, the greatest first.
     pub departures: [Option<Departure>; DEPARTURES_KEPT],
+    /// The generation of seats in which lives began. Until then a successor may have recorded no departure.
+    pub lives_since: Option<u64>,
 }
 
 /// How many departures are remembered. Guessed: most groups never have one.

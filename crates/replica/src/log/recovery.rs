@@ -11,11 +11,11 @@ use huddle_wire::{Seats, ServerId, probe};
 use serde::{Deserialize, Serialize};
 
 use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
-use crate::Config;
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::consensus::Vote;
 use crate::exclusion::Records;
 use crate::lineage::{self, NO_NAME};
+use crate::{Config, Seat};
 
 /// The table's key for the last entry applied to it.
 pub(crate) const APPLIED_KEY: &[u8] = &[0];
@@ -93,13 +93,8 @@ impl HardState {
     /// A disk stays trusted for the seat that it was written in, and for that seat's successor.
     pub fn change_seats(&mut self, me: ServerId, seats: Seats, records: Records) {
         let seat = self.seats.seat_of(me);
-        let standing = seat.filter(|_| self.trusted).map(|seat| Standing {
-            generation: self.seats.generation,
-            seat: seat as u8,
-            readmissions: records[seat].readmissions,
-            overrides: self.term / OVERRIDE_TERM_GAP,
-            era: self.written_era,
-        });
+        let standing = (seat.filter(|_| self.trusted))
+            .map(|seat| self.standing_in(seat, self.seats.generation, records));
         // It may get its own seat back without ever having heard that it had lost it.
         let is_successor = seats.change.is_some_and(|change| change.successor == me);
         self.trusted &=
@@ -120,6 +115,16 @@ impl HardState {
             self.carry_untold_era();
         }
         (self.seats, self.floor, self.is_new_holder) = (seats, None, false);
+    }
+
+    fn standing_in(&self, seat: Seat, generation: u64, records: Records) -> Standing {
+        Standing {
+            generation,
+            seat: seat as u8,
+            readmissions: records[seat].readmissions,
+            overrides: self.term / OVERRIDE_TERM_GAP,
+            era: self.written_era,
+        }
     }
 
     /// A successor may die unheard, so two changes of one seat count as one: see `replica::untold_eras`.
@@ -198,6 +203,11 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let empty = HardState::empty(config.seats, trusted);
     let mut state = saved_state.map_or(empty, |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
+    if let Some(seat) = state.seats.seat_left_by(config.me).filter(|_| state.trusted) {
+        // It may have lost its seat under a release that saved no standing.
+        let left_in = state.seats.generation.saturating_sub(1);
+        state.standing.get_or_insert(state.standing_in(seat, left_in, exclusions));
+    }
     if config.seats.generation > state.seats.generation {
         state.change_seats(config.me, config.seats, exclusions);
     }

@@ -4,7 +4,8 @@
 //! Old disks go on without a seated server only by a [`PairStart`]. A successor that finds one in the
 //! exclusion of its former holder records a [`Departure`]. If the former holder was readmitted more
 //! often than that says, both disks were old, and the group stops. If its past is merely unknown to
-//! the group, its disk is kept.
+//! the group, its disk is kept. So it is if it was ever readmitted, and left before the upgrade had ended
+//! with no departure on record: its successor may have run a program that records none.
 
 use huddle_wire::replica::{
     Departure, ExclusionStage as Stage, Lineage, PairStart, ReplicaMessage, Standing,
@@ -21,6 +22,8 @@ pub(super) struct Farewells {
     /// By seat.
     released_by: [Option<ServerId>; 3],
     next_at: Time,
+    /// Whether it has a seat again, and the last welcome was no reason to give up its disk.
+    pub keeps_disk: bool,
 }
 
 /// As a former holder.
@@ -64,6 +67,14 @@ impl Replica {
     /// Whether it has got a seat again, in a group that went on from older disks than this one.
     pub(super) fn disproves(&self, theirs: &Lineage) -> bool {
         self.state.standing.is_some_and(|it| lineage::is_disproved(theirs, self.config.me, it))
+    }
+
+    /// Whether it has got a seat again, and catching up could overwrite the last sound disk. During an
+    /// upgrade no peer can show otherwise.
+    pub(super) fn must_keep_disk(&self, theirs: Option<Lineage>) -> bool {
+        let (known, me) = (theirs.unwrap_or_default(), self.config.me);
+        let standing = self.state.standing.filter(|_| self.is_seated() && !self.state.trusted);
+        standing.is_some_and(|it| lineage::may_hide_departure(&known, me, it))
     }
 }
 
@@ -125,6 +136,7 @@ impl Replica {
         } else if self.joined()
             && self.state.seats.generation > standing.generation
             && lineage::remembers(known, standing)
+            && !lineage::may_hide_departure(known, from, standing)
         {
             self.events.push_back(Event::Send(from, ReplicaMessage::Release(standing)));
         }

@@ -216,6 +216,12 @@ impl Replica {
         if lineage.is_some_and(|it| self.disproves(&it)) && !answer.status.overrides {
             return self.send_farewell(self.server(peer));
         }
+        if peer != self.seat {
+            self.farewells.keeps_disk = self.must_keep_disk(lineage) && !answer.status.overrides;
+        }
+        if self.farewells.keeps_disk {
+            return probe::hit("replica: it keeps the disk of its former seat");
+        }
         if let Some(lineage) = lineage.filter(|_| answer.status.trusted) {
             self.note_former_life(peer, &lineage);
         }

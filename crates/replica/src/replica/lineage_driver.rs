@@ -31,6 +31,7 @@ impl Replica {
         let latest = known.lives[self.seat].max(self.state.seats.generation);
         let life = lineage::next_life(latest, &mut self.random);
         (known.lives[self.seat], self.life) = (life, Some(life));
+        known.lives_since.get_or_insert(self.state.seats.generation);
         if answers.could_be_from_an_old_group(own) {
             lineage::begin_era(known, self.state.seats.generation, self.random.random());
             self.note_pair_start(&answers);

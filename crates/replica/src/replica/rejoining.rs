@@ -109,6 +109,7 @@ impl Replica {
         let suspect = suspect.map(|it| Wait::OldDisk(self.server(it)));
         let answers = match &self.phase {
             Phase::Forked => return Some(Wait::Forked),
+            Phase::Asking(_) if self.farewells.keeps_disk => return Some(Wait::KeptDisk),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
             Phase::Joined if self.leader().is_none() => {
                 let former = self.state.contested_by.into_iter().flatten().next();

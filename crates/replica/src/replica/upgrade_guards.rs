@@ -121,6 +121,7 @@ impl Replica {
     }
 
     pub(super) fn take_first_life(&mut self) {
+        self.state.lineage.lives_since.get_or_insert(self.state.seats.generation);
         let known = &mut self.state.lineage.lives[self.seat];
         *known = lineage::FIRST_LIFE.max(*known);
         (self.life, self.guards.solitude_ends) = (Some(*known), Time::NEVER);

@@ -4,8 +4,8 @@
 //! isn't told of the readmission. The case `two_old_disks_of_0_3_meet_the_third` has the real ones.
 
 use huddle_replica::{Position, Wait};
-use huddle_wire::ServerId;
 use huddle_wire::version::FormatVersion;
+use huddle_wire::{SeatChange, ServerId};
 
 use crate::forks::{go_on_apart, with_two_old_disks};
 use crate::group::Group;
@@ -206,11 +206,9 @@ fn so_it_does_if_the_excluded_one_stays_away() {
     assert_eq!(group.leader(), None, "two histories serve as one");
 }
 
-// Expected to fail: bug 9.
-#[test]
-#[should_panic(expected = "the last sound disk is released")]
-fn the_third_keeps_its_disk_if_the_pair_gave_its_seat_to_an_old_program() {
-    let (mut group, _) = with_unmarked_pair(|group| write_to_all(group, 5));
+/// Server 2 is still down.
+fn with_thirds_seat_given_to_an_old_program() -> (Group, u64) {
+    let (mut group, sound_last) = with_unmarked_pair(|group| write_to_all(group, 5));
     group.heal();
     let successor = group.hand_over_by(2, Position::default());
     group.servers[successor].is_unchecked = true;
@@ -220,12 +218,74 @@ fn the_third_keeps_its_disk_if_the_pair_gave_its_seat_to_an_old_program() {
     group.wipe(successor);
     group.start(successor);
     group.wait_until("it serves again", |group| group.may_read(successor));
+    (group, sound_last)
+}
 
+#[test]
+fn the_third_keeps_its_disk_if_the_pair_gave_its_seat_to_an_old_program() {
+    let (mut group, _) = with_thirds_seat_given_to_an_old_program();
     group.start(2);
     group.run(5000);
     group.end_upgrade();
     group.run(20_000);
     assert!(!group.replica(2).is_released(), "the last sound disk is released");
+}
+
+#[test]
+fn so_it_does_if_it_gets_a_seat_there_again() {
+    for ends_first in [false, true] {
+        let (mut group, sound_last) = with_thirds_seat_given_to_an_old_program();
+        if ends_first {
+            group.end_upgrade();
+            group.run(1000);
+        }
+        give_seat_back(&mut group);
+        group.run(10_000);
+        group.end_upgrade();
+        group.run(10_000);
+        let found = group.servers[2].disk.last_synced_index();
+        assert_eq!(found, sound_last, "the third has given up its log");
+        assert_eq!(group.replica(2).wait(), Some(Wait::KeptDisk));
+
+        group.wipe(2);
+        group.start(2);
+        group.wait_until("it serves", |group| group.may_read(2));
+    }
+}
+
+/// Server 3 dies, and server 2 succeeds it.
+fn give_seat_back(group: &mut Group) {
+    group.crash(3);
+    let (former, successor) = (ServerId(3), ServerId(2));
+    group.seats.change = Some(SeatChange { former, successor, entry: Position::default() });
+    group.seats.generation += 1;
+    group.seats.servers[2] = successor;
+    group.servers[2].config.seats = group.seats;
+    group.start(2);
+}
+
+#[test]
+fn a_readmitted_server_whose_successor_ran_this_program_gives_its_disk_up_after_the_upgrade() {
+    for gets_seat_back in [false, true] {
+        let mut group = Group::started_in(FORMAT);
+        group.crash(2);
+        group.run(10_000);
+        group.start(2);
+        write_to_all(&mut group, 5);
+        group.run(1000);
+        group.crash(2);
+        group.run(10_000);
+        group.hand_over_by(2, Position::default());
+        write_to_all(&mut group, 5);
+        group.end_upgrade();
+        group.run(1000);
+        match gets_seat_back {
+            true => give_seat_back(&mut group),
+            false => group.start(2),
+        }
+        let is_done = |group: &Group| group.replica(2).is_released() || group.may_read(2);
+        group.wait_until("it gives its disk up", is_done);
+    }
 }
 
 /// All three start on 0.5.
