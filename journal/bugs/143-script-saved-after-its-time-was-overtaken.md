@@ -1,6 +1,6 @@
 # 143. A script is saved after its key has changed and changed back, with the time from before
 
-**Fixed in part.** Found by a tester of the commands. It needs no fault. It remains for a gateway of 0.4, and until the servers' upgrade has ended.
+**Fixed in part.** Found by a tester of the commands. It needs no fault. It remains under a leader of 0.4, and for scripts that change nothing on a gateway of 0.4.
 
 **How it showed.** Through four gateways, a limiter with windows of 20 ms gave 48 of 832 counts twice, and 235 of 484 leases of a slow script's lock overlapped.
 With a lock whose token is its `TIME`, 146 of 871 holders got an earlier one than the holder before.
@@ -14,7 +14,7 @@ which keys (`crates/cell/src/overtaking.rs`). Its verdict is in the entry, so re
 A batch that reads `TIME` and changes nothing is logged as well. It fails if a write came between, and fails the writers that began before it.
 So that such readers starve no slow writer, its turn holds them back for up to a second.
 
-**Test.** `crates/node/tests/cluster/scripts.rs`, where `so_does_one_on_a_gateway_of_0_4` is expected to fail; the tests in `crates/cell/src/turns.rs`; `each_holder_of_a_lock_sees_a_later_time`, in
+**Test.** `crates/node/tests/cluster/scripts.rs`, where `nor_if_that_one_ran_on_a_gateway_of_0_4` is expected to fail; the tests in `crates/cell/src/turns.rs`; `each_holder_of_a_lock_sees_a_later_time`, in
 `huddle/tests/cluster/script_times.rs`; and the simulation's `--workload scripts`, which catches `--plant SwapOvertakenItem`.
 
 **Cost.** Version 7 has a new question, answer and write. A leader keeps 256 KiB, and hashes each written key once more.
@@ -27,8 +27,17 @@ Keys share the leader's notes, so on a busy cell such a script may run once more
 The leader's notes alone: clients that wait for a lock with `SET NX` would starve its holder's script.
 Refusing an item that is due already: it misses a lock that is freed, and a script that is slower than its lease would never end.
 
-**What is left.** A swap of 0.4 says neither when it read nor whether it used the time. A leader could fail every first try of such a gateway, and judge the second by that entry.
-We haven't built that: all of that gateway's scripts would run twice, and upgrading it is the cure.
+**In 0.4's formats** a swap says neither when it read nor whether it used the time. But a gateway runs one batch on a key at a time. So the leader notes when it gave each connection
+a snapshot of each key (`crates/cell/src/given_snapshots.rs`), and judges every such swap as if it had used the time of the oldest since that connection's last swap. If that was overtaken, or is forgotten, it logs a read
+of the snapshot instead. That yields just what a failed swap does, so no format changes. Before version 7, a gateway of 0.5 logs a script that only reads `TIME` as a swap that puts the same item back.
+`so_does_one_on_a_gateway_of_0_4` shows it, with the three tests after it. To fail every first try lost: all scripts would run twice, and a swap that follows one that timed out would pass for a second try.
+
+That costs a leader up to 2 MB. Such scripts now pay the costs above even if they ignore the time, and one may run once more because an earlier one on its key changed nothing.
+Before version 7, a script that only reads `TIME` is a write: it ends watches of its key, and can starve a writer of over 50 ms.
+
+**What is left.** A leader of 0.4 runs none of this code, and nor does a gateway of 0.4. With such a leader, a gateway of 0.5 could use `WATCH`'s versions, which lost above; that was not built.
+A gateway of 0.4 answers a script that changes nothing from its read alone, and that read looks like the one that begins any script. If each of them failed the writers before it, two gateways would fail each other's first tries,
+and a polling reader every try, since reads wait for no turn.
 A plain read doesn't see a script's write until it is saved, which is after the `TIME` that the script saw.
 
 ## Found by a tester of the fix

@@ -80,7 +80,13 @@ impl Cell {
             _ if request.cell != self.context.state.id => {
                 self.context.refuse(requester, Refusal::WrongCell)
             }
-            RequestBody::Read(read) => self.reading().read(now, requester, read),
+            RequestBody::Read(read) => {
+                if let Some(leader) = &mut self.leader {
+                    let applied = self.context.replica.applied();
+                    leader.overtaking.given.note_read(connection, &read, applied);
+                }
+                self.reading().read(now, requester, read)
+            }
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
             RequestBody::WriteInTerm(writer, term, writes) => {
                 let requester = Requester { writer: Some(writer), ..requester };

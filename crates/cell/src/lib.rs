@@ -95,6 +95,7 @@ mod expiry;
 mod feed;
 mod fences;
 mod fetching;
+mod given_snapshots;
 mod hints;
 mod inputs;
 mod inspect;

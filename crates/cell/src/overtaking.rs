@@ -5,17 +5,22 @@
 //! shows a change, but nothing in the table shows the rest. So the leader remembers which entries of its
 //! own log dealt with which keys, and puts its verdict in the swap's entry.
 //!
+//! A swap of 0.4 doesn't say whether it has used the time, so each is judged as if it had.
+//!
 //! Invariant: what it doesn't know counts as overtaken. That costs a script one more try.
 
 use std::collections::VecDeque;
 
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::guard::{Basis, Place};
-use huddle_wire::item::Operation;
+use huddle_wire::item::{Operation, Projection};
 use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, KeyHash, SeededMap, probe};
 
-use crate::state::{Command, Touched};
+use crate::context::Context;
+use crate::given_snapshots::GivenSnapshots;
+use crate::proposal::Requester;
+use crate::state::{Command, Header, ItemKey, State, Touched};
 
 /// Guessed: at 50,000 writes a second, another key fails one in a hundred first tries of 3 ms.
 const BUCKETS: usize = 16_384;
@@ -33,6 +38,7 @@ pub(crate) struct Overtaking {
     followed: SeededMap<KeyHash, Marks>,
     /// The same keys, oldest first.
     in_order: VecDeque<KeyHash>,
+    pub given: GivenSnapshots,
 }
 
 /// Indexes of the log.
@@ -47,9 +53,9 @@ struct Marks {
 impl Overtaking {
     /// For a leader whose log ends at `last_index`.
     pub fn new(cell: CellId, last_index: u64) -> Self {
-        let (followed, in_order) = Default::default();
+        let (followed, in_order, given) = Default::default();
         let buckets = vec![Marks::default(); BUCKETS];
-        Self { cell, floor: last_index, buckets, followed, in_order }
+        Self { cell, floor: last_index, buckets, followed, in_order, given }
     }
 
     /// Takes note of the log's next entry.
@@ -79,11 +85,18 @@ impl Overtaking {
     }
 
     /// Fails a swap that has been overtaken. It is to be the log's next entry.
-    pub fn judge(&mut self, write: &mut Write) {
+    pub fn judge(&mut self, context: &Context, requester: Requester, write: &mut Write) {
+        match write.edit {
+            Edit::Swap(_) => self.judge_unplaced(context, requester, write),
+            _ => self.judge_placed(write),
+        }
+    }
+
+    fn judge_placed(&mut self, write: &mut Write) {
         let Edit::PlacedSwap(placed) = &mut write.edit else { return };
         let Basis::Time { place: Place { cell, index }, existed } = placed.basis else { return };
         let item = KeyHash::of(&write.key);
-        let marks = self.followed.get(&item).copied().unwrap_or(self.buckets[bucket_of(item)]);
+        let marks = self.marks(item);
         // Scripts that change nothing can be in any order among themselves.
         let shown = if placed.swap.is_some() { marks.shown } else { 0 };
         // An item's version is judged when the swap is applied, and ignores writes that did nothing.
@@ -94,6 +107,33 @@ impl Overtaking {
             (placed.basis, placed.swap) = (Basis::Overtaken, None);
             self.follow(item, marks);
         }
+    }
+
+    fn judge_unplaced(&mut self, context: &Context, requester: Requester, write: &mut Write) {
+        let key = ItemKey::new(&write.key);
+        let marks = self.marks(key.hash);
+        // Once they are applied, an item's version shows whether the writes did anything.
+        let is_intact_since = |index| {
+            marks.changed <= context.replica.applied()
+                && State::header(context.replica.table(), key)
+                    .and_then(Header::owned)
+                    .is_some_and(|item| item.exists && item.version <= index)
+        };
+        let is_current = self.given.index_for(requester, key.hash).is_some_and(|index| {
+            index >= self.floor.max(marks.shown)
+                && (index >= marks.changed || is_intact_since(index))
+        });
+        if !is_current {
+            probe::hit("cell: a snapshot of 0.4 may have been overtaken");
+            self.given.note(requester.connection, key.hash, context.replica.last_index());
+            self.follow(key.hash, marks);
+            // It yields just what a failed swap does, and a replica of 0.4 can apply it.
+            write.edit = Edit::Run(vec![Operation::Read(Projection::Snapshot)]);
+        }
+    }
+
+    fn marks(&self, item: KeyHash) -> Marks {
+        self.followed.get(&item).copied().unwrap_or(self.buckets[bucket_of(item)])
     }
 
     fn mark(&mut self, item: KeyHash, change: impl Fn(&mut Marks)) {

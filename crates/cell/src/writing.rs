@@ -38,6 +38,10 @@ pub(crate) struct Writing<'a> {
 impl Writing<'_> {
     pub fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
+        if let Some(Leader { overtaking, .. }) = self.leader.as_deref_mut() {
+            let claim = |(write, &item)| overtaking.given.claim(requester, write, item);
+            writes.iter().zip(&items).for_each(claim);
+        }
         match self.admit_writes(now, &writes, &items) {
             Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),
             Err(refusal) => self.context.refuse(requester, refusal),
@@ -198,7 +202,7 @@ impl Writing<'_> {
         let Some(Leader { screening, overtaking, .. }) = self.leader.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
-        writes.iter_mut().for_each(|write| overtaking.judge(write));
+        writes.iter_mut().for_each(|write| overtaking.judge(self.context, requester, write));
         let withheld = screening.screen(self.context, self.pending, &mut writes, wall_time);
         let command = Command::Write { writes, room_bytes, wall_time };
         let proposed =

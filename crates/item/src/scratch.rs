@@ -77,13 +77,15 @@ impl Scratch {
     }
 
     /// The write that ends operations which began from this snapshot. None if they need none.
-    /// A snapshot has no place while the cluster is in 0.4's formats.
+    /// A snapshot has no place while the cluster is in 0.4's formats. Those can log that the time
+    /// was read only by a swap that puts the same item back.
     pub fn into_edit(
-        self,
+        mut self,
         snapshot: &Snapshot,
         place: Option<Place>,
         time_use: TimeUse,
     ) -> Option<Edit> {
+        self.is_changed |= place.is_none() && time_use == TimeUse::Clock;
         let swap = self.into_swap(snapshot);
         let Some(place) = place else { return swap.map(|swap| Edit::Swap(swap.into())) };
         let basis = match time_use {

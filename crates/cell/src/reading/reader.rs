@@ -11,7 +11,7 @@
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
+//! leader for a copy or for a snapshot of 0.4, or finds an expired item there. So is one that needs a staged item, or must
 //! wait: for a pending write, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
@@ -19,6 +19,7 @@ use std::sync::Arc;
 
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
+use huddle_wire::item::Projection;
 use huddle_wire::policy::Summary;
 use huddle_wire::{
     CellId, KeyHash, MoveId, RequestId, SeededSet, ServerId, Time, WallClock, probe,
@@ -140,7 +141,10 @@ impl Reader {
         if read.mode == ReadMode::Witness {
             return Some((reply(Vec::new()), Served::default()));
         }
-        if self.authority.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
+        if self.authority.leads
+            && (read.lookups.iter().any(|lookup| lookup.wants_copy)
+                || read.projections.iter().any(|asked| asked.contains(&Projection::Snapshot)))
+        {
             return None;
         }
         let pending = self.pending.as_ref()?;

@@ -77,9 +77,8 @@ fn a_script_that_read_the_time_runs_again_if_its_key_has_come_and_gone() {
     assert_overtaken(&mut shop, &start, take_with_time);
 }
 
-// Expected to fail: bug 143. Its swap doesn't say when it read, or that it used the time.
+/// Its swap doesn't say when it read, or that it used the time.
 #[test]
-#[should_panic(expected = "had been overtaken")]
 fn so_does_one_on_a_gateway_of_0_4() {
     let mut shop = Shop::open(3, 3);
     let start = read_as(&mut shop, Projection::Snapshot);
@@ -88,7 +87,60 @@ fn so_does_one_on_a_gateway_of_0_4() {
 }
 
 #[test]
-fn so_does_one_whose_key_has_changed_and_changed_back() {
+fn in_the_formats_of_0_4_a_script_runs_again_only_if_its_key_has_changed() {
+    let mut shop = Shop::open(3, 3);
+    let add = |by| vec![Change::run(key(LOCK), vec![Operation::Increment(by)])];
+    for _absent_and_then_present in 0..2 {
+        let start = read_as(&mut shop, Projection::Snapshot);
+        assert_eq!(run(&mut shop, &start, take_with_time), None);
+    }
+    let start = read_as(&mut shop, Projection::Snapshot);
+    let edit = Edit::Replace { value: Some("1".into()), condition: Condition::Absent };
+    shop.try_change(vec![Change { key: key(LOCK), edit }]);
+    assert_eq!(run(&mut shop, &start, take_with_time), None);
+
+    let start = read_as(&mut shop, Projection::Snapshot);
+    shop.try_change(add(1));
+    shop.try_change(add(-1));
+    // Such as a repeat of the read, whose answer comes second.
+    read_as(&mut shop, Projection::Snapshot);
+    assert_overtaken(&mut shop, &start, take_with_time);
+}
+
+#[test]
+fn a_new_leader_takes_no_swap_of_0_4_whose_snapshot_it_did_not_give() {
+    let mut shop = Shop::open(3, 3);
+    let start = read_as(&mut shop, Projection::Snapshot);
+    take_and_free(&mut shop);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.run(Duration::from_secs(5));
+    assert_overtaken(&mut shop, &start, take_with_time);
+}
+
+#[test]
+fn a_swap_of_0_4_does_not_follow_a_script_that_read_a_later_time() {
+    for projection in [Projection::PlacedSnapshot, Projection::Snapshot] {
+        let mut shop = Shop::open(3, 3);
+        let writer = read_as(&mut shop, Projection::Snapshot);
+        let reader = read_as(&mut shop, projection);
+        assert_eq!(run(&mut shop, &reader, look_at_time), None);
+        assert_overtaken(&mut shop, &writer, take_with_time);
+    }
+}
+
+// Expected to fail: bug 143. A gateway of 0.4 ends a script that changes nothing with its read.
+#[test]
+#[should_panic(expected = "had been overtaken")]
+fn nor_if_that_one_ran_on_a_gateway_of_0_4() {
+    let mut shop = Shop::open(3, 3);
+    let writer = read(&mut shop);
+    read_as(&mut shop, Projection::Snapshot);
+    assert_overtaken(&mut shop, &writer, take_with_time);
+}
+
+#[test]
+fn a_script_that_read_the_time_runs_again_if_its_key_has_changed_and_changed_back() {
     let mut shop = Shop::open(3, 3);
     let add = |by| vec![Change::run(key(LOCK), vec![Operation::Increment(by)])];
     shop.try_change(add(1));
