@@ -16,13 +16,19 @@ Slow chunks and scripts stop if [their early replies](158-silent-pipeline.md) br
 - A flush that failed after that byte answered `+ UNKNOWN` and closed the connection. redis-py then sent its pipeline again, and an `INCR` was applied twice. No part of a reply goes ahead now.
 - The waits for a reset added up: see [bug 158](158-silent-pipeline.md).
 
-**Still open.** Nothing shows that a client has left if its machine vanishes, if a proxy keeps the connection open, or if its hang-up waits behind more than the gateway reads ahead: 32 MiB, and less when memory is scarce. Its flush goes on.
+**The third fix.** A hang-up can wait behind more than the gateway reads ahead: 32 MiB, and less when memory is scarce. So a slow flush also stops once its input is full and more is waiting.
+And while a flush runs, TCP probes a silent client every second, and gives up after three probes, where it used to take 13 minutes to notice a machine that had vanished.
+
+**Still open.** A flush goes on for those 4 s, or for longer if an earlier reply was still unacknowledged, since TCP then doesn't probe. It goes on to its end if a proxy keeps the connection open.
+The gateway then gets the very same packets as from a client that waits, so no rule can stop the one flush and finish the other. Only a flush that spares younger keys would be harmless: see below.
 What had been sent when a client left may still be applied, as after any broken connection. So may one more batch or chunk, if the reset takes longer than the wait for it.
 
 **Options that lost.** Urgent data would probe without touching the reply, but some firewalls turn it into ordinary data.
 Deleting only what is older than the flush would close the rest, but needs a time of writing that items keep when they move, which is a new format. None was built.
+An item's version won't do, since a move renews it, and the flush would then leave an old key. To end every flush after one deadline would leave no way to empty a large database with one command.
 
-**Test.** `huddle/tests/cluster/hanging_up.rs`. `a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead` is expected to fail.
+**Test.** `huddle/tests/cluster/hanging_up.rs`. `a_flush_stops_if_its_client_hangs_up_behind_a_proxy_that_stays` is expected to fail.
 
 **Cost.** A client that closes its sending half, as `echo FLUSHDB | nc -N` does, can't have a long flush: it gets `UNKNOWN`, and the commands on keys that it had sent behind it get `UNAVAILABLE`. A client that sends a flush and closes without waiting gets only 250 ms of it, so with
 redis-py's default timeout a large database is emptied only in part. While the input has ended or is piling up, a slow chunk waits for a reset after it sends replies: a twentieth of the time worked since the last wait, and at most 250 ms.
+A bulk load of over 32 MiB that begins with a slow flush now fails in the same way, and a client that is cut off for 4 s during a flush loses its connection.

@@ -20,12 +20,15 @@ The tester also found a hole. In `INCR n`, `GET n` and 700 `HINCRBY`s, the `GET`
 Now a chunk ends before more than 32 writes, other than `SET`s and increments of strings, go in an earlier phase than a step before them (`a_reply_waits_for_few_later_writes_that_may_be_slow`).
 So a pipeline that reads back each such write takes a sync for every 32 of them.
 
-**Still open.** One command can still be silent for longer: `KEYS`, `DBSIZE` or a flush of a large database, `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
-So can a reply that waits for later writes, if those 32, or plain `SET`s over large items, take several batches.
+**Commands on a whole database** can't be answered in parts. If the connection has sent a write since it last had every reply, `KEYS`, `DBSIZE` and a flush now fail after one deadline, and say to send them alone
+(`crates/gateway/src/silence.rs`). A flush first ends its batch. That costs patient clients too, and those that share one connection among many callers.
+
+**Still open.** Such a command that arrives only after the writes before it were answered looks as if it were alone. Other single commands can still be silent for longer: `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
+So can a reply that waits for later writes, if those 32, or plain `SET`s over large items, take several batches. To refuse those after one batch would bring bug 73 back, and was not built.
 The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
 
 **Test.** `a_slow_chunk_answers_what_is_finished_before_it_goes_on` and `so_do_scripts_that_take_several_deadlines`, in `huddle/tests/cluster/hanging_up.rs`, and `the_oldest_write_does_not_hold_back_every_reply_for_another_deadline`.
-`a_command_on_a_large_database_keeps_no_pipeline_silent` is expected to fail.
+`a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent` is beside them. `no_reply_waits_for_more_than_one_batch_of_later_writes`, in `crates/gateway/src/chunk/tests.rs`, is expected to fail.
 
 **Cost.** A phase's second batch waits for that phase's reads. The oldest write fails as `UNAVAILABLE` if its cell didn't come to it within a deadline, where it used to get another while other cells worked.
 A command that answers an early `UNKNOWN` while its chunk still runs is refused as in doubt.

@@ -44,6 +44,7 @@ mod script;
 mod serve;
 mod session;
 mod setbacks;
+mod silence;
 mod slow_log;
 mod step;
 mod task;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::TcpKeepalive;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
 
@@ -49,6 +50,15 @@ pub enum Presence {
     Gone,
 }
 
+/// How soon TCP finds that a silent client's machine has gone.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Probing {
+    /// Guessed: it begins after two minutes, and goes on as Linux does by default.
+    Usual,
+    /// Guessed: within 4 s, before most clients would give up, and in spite of two lost packets.
+    Quick,
+}
+
 /// The client's end of a connection, as a chunk sees it.
 pub trait Link {
     /// Writes what the socket takes.
@@ -60,6 +70,9 @@ pub trait Link {
     /// What it keeps of replies that have left the outbox.
     fn held_bytes(&self) -> usize;
     fn presence(&self) -> Presence;
+    /// Whether it reads no further ahead.
+    fn is_input_full(&self) -> bool;
+    fn set_probing(&self, probing: Probing);
 }
 
 pub struct Outlet<'a, L> {
@@ -90,6 +103,19 @@ impl Presence {
     }
 }
 
+impl Probing {
+    pub fn keepalive(self) -> TcpKeepalive {
+        let (idle_seconds, interval_seconds, probes) = match self {
+            Self::Usual => (120, 75, 9),
+            Self::Quick => (1, 1, 3),
+        };
+        TcpKeepalive::new()
+            .with_time(Duration::from_secs(idle_seconds))
+            .with_interval(Duration::from_secs(interval_seconds))
+            .with_retries(probes)
+    }
+}
+
 impl<'a, L: Link> Outlet<'a, L> {
     pub fn new(link: L, outbox: &'a mut Outbox, chunk_started: Instant) -> Self {
         Self { outbox, has_ended: false, link, chunk_started, working_since: chunk_started }
@@ -101,6 +127,15 @@ impl<'a, L: Link> Outlet<'a, L> {
 
     pub fn presence(&self) -> Presence {
         self.link.presence()
+    }
+
+    /// Whether a hang-up would wait behind input for which there is no room.
+    pub fn is_blind(&self) -> bool {
+        self.link.is_input_full() && self.presence() == Presence::Hidden
+    }
+
+    pub fn set_probing(&self, probing: Probing) {
+        self.link.set_probing(probing);
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -162,6 +197,12 @@ mod tests {
         fn presence(&self) -> Presence {
             Presence::Finished
         }
+
+        fn is_input_full(&self) -> bool {
+            false
+        }
+
+        fn set_probing(&self, _: Probing) {}
     }
 
     /// How long a chunk waits in all, if it has 200 batches of 20 ms.

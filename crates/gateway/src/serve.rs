@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use huddle_client::{Client, Options};
 use huddle_net::{Call, Listener, Security, StrangerLimits, Stream};
-use socket2::{SockAddr, SockRef, TcpKeepalive};
+use socket2::{SockAddr, SockRef};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Record;
+use crate::outlet::Probing;
 use crate::session::Passwords;
 use crate::{Args, allocator, connection, observe};
 
@@ -30,8 +31,6 @@ use crate::{Args, allocator, connection, observe};
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// The first attempt to reach the cluster is short, so that a mistake is reported at once. Guessed.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
-/// A client whose machine has gone is noticed after about this long. Guessed.
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(120);
 
 const SEED_ADVICE: &str = "each seed must be a server's --peer-listen address, and --certs must be given if the servers have it";
 
@@ -192,7 +191,7 @@ async fn serve_client(call: Call, id: u64, worker: Arc<Worker>) -> std::io::Resu
     let ip = |address: SockAddr| address.as_socket().ok_or(ErrorKind::Unsupported);
     let record = Record::new(id, ip(socket.peer_addr()?)?, ip(socket.local_addr()?)?);
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_IDLE))?;
+    socket.set_tcp_keepalive(&Probing::Usual.keepalive())?;
     let login = Login { deadline, stranger };
     match stream {
         Stream::Plain(socket) => {

@@ -140,6 +140,11 @@ impl Task {
         matches!(self, Self::Keys(_) | Self::CountKeys | Self::FlushDatabase | Self::FlushAll)
     }
 
+    /// Whether it may write keys that its command names, so that a repeat could do harm.
+    pub fn may_write_keys(&self) -> bool {
+        matches!(self, Self::Watched(..) | Self::Load(..) | Self::Script(_))
+    }
+
     /// Whether it reads or writes keys that its command doesn't name.
     pub fn may_touch_any_key(&self) -> bool {
         use Task::{CountKeys, Dump, FlushAll, FlushDatabase, Keys, Load, Scan};

@@ -16,6 +16,7 @@ use crate::outlet::{Link, Outlet};
 use crate::queue::Queue;
 use crate::resp::Reply;
 use crate::setbacks::IN_DOUBT;
+use crate::silence::Silence;
 use crate::step::Task;
 use crate::{dump, flush, info, scan_cursor, script};
 
@@ -33,6 +34,7 @@ pub async fn run(
     database: Database,
     task: &Task,
     queue: &Queue,
+    silence: Silence,
     outlet: &mut Outlet<'_, impl Link>,
 ) -> usize {
     let outbox = &mut *outlet.outbox;
@@ -44,10 +46,10 @@ pub async fn run(
         Task::Info(sections) => info::run(chunk.worker, sections).await.write(outbox),
         Task::SlowLog(request) => chunk.worker.gateway.slow_log.answer(*request).write(outbox),
         Task::FlushDatabase | Task::FlushAll => {
-            let result = attempt_flush(chunk, database, task, outlet).await;
+            let result = attempt_flush(chunk, database, task, silence, outlet).await;
             reply_to(chunk, task, result.map(|()| Reply::OK)).write(outlet.outbox);
         }
-        _ => reply_to(chunk, task, attempt(chunk, database, task).await).write(outbox),
+        _ => reply_to(chunk, task, attempt(chunk, database, task, silence).await).write(outbox),
     }
     1
 }
@@ -70,16 +72,24 @@ async fn attempt_flush(
     chunk: &Chunk<'_>,
     database: Database,
     task: &Task,
+    silence: Silence,
     outlet: &mut Outlet<'_, impl Link>,
 ) -> Result<(), Error> {
     let client = client_for(chunk, database, task).await?;
     match task {
-        Task::FlushAll => flush::run(chunk, client.admin().begin_flush_all(), outlet).await,
-        _ => flush::run(chunk, client.begin_flush(), outlet).await,
+        Task::FlushAll => {
+            flush::run(chunk, client.admin().begin_flush_all(), silence, outlet).await
+        }
+        _ => flush::run(chunk, client.begin_flush(), silence, outlet).await,
     }
 }
 
-async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<Reply, Error> {
+async fn attempt(
+    chunk: &Chunk<'_>,
+    database: Database,
+    task: &Task,
+    silence: Silence,
+) -> Result<Reply, Error> {
     let client = &client_for(chunk, database, task).await?;
     let json = |value: Value| Reply::bulk(value.to_string());
     Ok(match task {
@@ -93,9 +103,13 @@ async fn attempt(chunk: &Chunk<'_>, database: Database, task: &Task) -> Result<R
         }
         Task::ScanNothing => empty_page(),
         Task::Keys(pattern) => {
-            list_keys(client, pattern, chunk.reservation, chunk.other_bytes).await?
+            let keys = list_keys(client, pattern, chunk.reservation, chunk.other_bytes);
+            silence.bound(keys, Error::Unavailable).await?
         }
-        Task::CountKeys => Reply::Integer(run_errand(chunk, client.key_count(), 0).await? as i64),
+        Task::CountKeys => {
+            let count = silence.bound(client.key_count(), Error::Unavailable);
+            Reply::Integer(run_errand(chunk, count, 0).await? as i64)
+        }
         Task::FlushDatabase
         | Task::FlushAll
         | Task::Info(_)

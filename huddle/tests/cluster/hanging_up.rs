@@ -1,7 +1,7 @@
 //! Clients that give up on slow commands: what keeps them waiting, and what is still run once they have left.
 
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::ops::Range;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -198,7 +198,6 @@ fn so_do_scripts_that_take_several_deadlines() {
 
 /// The end of the input waits behind what the gateway has no room to read.
 #[test]
-#[should_panic(expected = "the flush went on")]
 fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead() {
     let (cluster, mut talk) = patient_cluster(3);
     // A flush may also fail for the freeze.
@@ -209,19 +208,49 @@ fn a_flush_stops_if_its_client_hangs_up_behind_more_than_the_gateway_reads_ahead
     }
 }
 
-/// The protocol has no way to say that a reply is coming.
+/// To the gateway, this is a client that still waits.
 #[test]
-#[should_panic(expected = "redis-py would send the pipeline again")]
-fn a_command_on_a_large_database_keeps_no_pipeline_silent() {
+#[should_panic(expected = "the flush went on")]
+fn a_flush_stops_if_its_client_hangs_up_behind_a_proxy_that_stays() {
     let (cluster, mut talk) = patient_cluster(3);
-    for thousands in [200, 800, 3200] {
-        (0..thousands).for_each(|it| set_keys(&mut talk, it * 1000..(it + 1) * 1000));
-        let mut hasty = Talk::open(cluster.address());
-        hasty.0.get_ref().set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-        hasty.send("INCR n\r\nFLUSHDB\r\n");
-        let replies = hasty.0.read_exact(&mut [0; ":1\r\n+OK\r\n".len()]);
-        replies.expect("redis-py would send the pipeline again");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    // A flush may also fail for the freeze.
+    for _ in 0..5 {
+        freeze(&cluster, &[0, 1, 2]);
+        TcpStream::connect(proxy.local_addr().unwrap()).unwrap().write_all(b"FLUSHDB\r\n").unwrap();
+        let mut far = Talk::open(cluster.address());
+        std::io::copy(&mut proxy.accept().unwrap().0, far.0.get_mut()).unwrap();
+        sleep(SLOW);
+        signal(&cluster, &[0, 1, 2], Signal::CONT);
+        far.reply();
+        assert_ne!(talk.ask("GET k"), "$-1", "the flush went on");
     }
+}
+
+/// The protocol has no way to say that a reply is coming, and its client might send the write again.
+#[test]
+fn a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=500".into());
+    });
+    let (mut talk, mut thousands) = (Talk::open(cluster.address()), 0..3200);
+    for command in ["KEYS none", "DBSIZE", "FLUSHDB"] {
+        let behind_a_write = |talk: &mut Talk| {
+            talk.send(format!("INCR n\r\n{command}\r\n"));
+            [talk.reply(), talk.reply()]
+        };
+        while !behind_a_write(&mut talk)[1].contains("send it alone") {
+            assert!(!thousands.is_empty(), "{command} was never given up");
+            let more = thousands.by_ref().take(50);
+            more.for_each(|it| set_keys(&mut talk, it * 1000..(it + 1) * 1000));
+        }
+        wait_until("it succeeds alone", || {
+            let reply = talk.ask(command);
+            assert!(!reply.contains("send it alone"));
+            !reply.starts_with('-')
+        });
+    }
+    wait_until("the flush has left nothing", || talk.ask("DBSIZE") == ":0");
 }
 
 fn set_keys(talk: &mut Talk, numbers: Range<usize>) {

@@ -38,6 +38,7 @@ use crate::outlet::{EARLY_BYTES_MAX, Link, Outlet};
 use crate::queue::Queue;
 use crate::resp::Outbox;
 use crate::setbacks::Setbacks;
+use crate::silence::Silence;
 use crate::slow_log::Cost;
 use crate::step::Step;
 use crate::task;
@@ -64,6 +65,8 @@ pub struct ChunkHistory {
     query_number: u64,
     /// Whether commands have been sent while a chunk was running, since the client last caught up.
     is_backlog: bool,
+    /// Whether it has sent a write since then.
+    has_written: bool,
     /// Whether the cluster may still refuse what 0.4 added.
     is_upgrading: bool,
     /// Whether a write of the present pipeline has ended as unknown.
@@ -97,7 +100,7 @@ impl ChunkHistory {
     /// The client has had every reply, so whatever it sends next is another query.
     pub fn end_query(&mut self) {
         self.query_number += 1;
-        self.is_backlog = false;
+        (self.is_backlog, self.has_written) = (false, false);
     }
 
     /// The client has sent more without waiting for the replies of the chunk that has just run.
@@ -151,7 +154,9 @@ impl Chunk<'_> {
         outlet: &mut Outlet<'_, impl Link>,
     ) -> usize {
         if let Some(Step::Task(database, task)) = queue.iter().next() {
-            return Box::pin(task::run(self, *database, task, queue, outlet)).await;
+            let silence = Silence::from_now(history.has_written, self.worker.gateway.deadline());
+            history.has_written |= task.may_write_keys();
+            return Box::pin(task::run(self, *database, task, queue, silence, outlet)).await;
         }
         if history.dropped_steps == 0 {
             history.splits_multi_gets = history.is_backlog;
@@ -161,6 +166,7 @@ impl Chunk<'_> {
         let (mut has_waited, mut began) = (false, Instant::now() - self.waited);
         loop {
             let mut plan = Plan::new(queue.iter().take(self.steps_max), history);
+            history.has_written |= plan.has_writes;
             let value_bytes = AtomicUsize::new(0);
             let results = self.send(queue, &mut plan, &value_bytes, began, history, outlet).await;
             if outlet.has_ended {

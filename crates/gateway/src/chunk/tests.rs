@@ -87,6 +87,18 @@ fn a_reply_waits_for_few_later_writes_that_may_be_slow() {
     assert_eq!(steps_left("INCR n, GET n", ", SET k# 1"), 0);
 }
 
+// Expected to fail: bug 158. On large items each of these writes may take a batch, and a deadline.
+#[test]
+#[should_panic(expected = "the read's reply waits for later writes")]
+fn no_reply_waits_for_more_than_one_batch_of_later_writes() {
+    let writes: String = (0..32).map(|it| format!(", HINCRBY h{it} f 1")).collect();
+    let queue = queue_of(&format!("INCR n, GET n{writes}"));
+    let plan = Plan::new(queue.iter(), &ChunkHistory::default());
+    let before_the_read = plan.phases.iter().take_while(|phase| phase.queries.is_empty());
+    let runs: usize = before_the_read.map(|phase| phase.runs.len()).sum();
+    assert_eq!(runs, 1, "the read's reply waits for later writes");
+}
+
 #[test]
 fn but_a_pipeline_that_has_met_a_silent_cell_is_not_cut_into_many_chunks() {
     let pairs = Vec::from_iter((0..600).map(|it| format!("HINCRBY h{it} f 1, HGET h{it} f")));

@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
 use super::TLS_UNSENT_BYTES_MAX;
 use super::input::Input;
 use crate::gateway::Worker;
-use crate::outlet::{Link, Presence};
+use crate::outlet::{Link, Presence, Probing};
 use crate::resp::{Limits, Outbox};
 
 /// Gives the socket under a stream, if it has one.
@@ -35,6 +36,12 @@ pub(super) struct Output<'a, S> {
 pub(super) fn tls_bytes(worker: &Worker, is_flushed: bool) -> usize {
     let has_tls = worker.gateway.args.tls_certificate.is_some();
     if has_tls && !is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 }
+}
+
+impl<S> Output<'_, S> {
+    fn input_bytes_max(&self) -> usize {
+        self.input.bytes_max(self.worker.gateway.memory.read_ahead_bytes(), self.limits)
+    }
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
@@ -65,8 +72,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
     }
 
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
-        let read_ahead_bytes = self.worker.gateway.memory.read_ahead_bytes();
-        let bytes_max = self.input.bytes_max(read_ahead_bytes, self.limits);
+        let bytes_max = self.input_bytes_max();
         let count = ready!(self.input.poll_read(context, self.stream, bytes_max))?;
         self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
         Poll::Ready(Ok(self.input.held_bytes()))
@@ -85,6 +91,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
             // TLS can end the input without the socket showing it.
             Presence::Present | Presence::Hidden if self.input.has_ended => Presence::Finished,
             presence => presence,
+        }
+    }
+
+    fn is_input_full(&self) -> bool {
+        self.input.bytes.len() >= self.input_bytes_max()
+    }
+
+    fn set_probing(&self, probing: Probing) {
+        if let Some(socket) = (self.socket_of)(self.stream) {
+            // It fails only on a socket that has ended, which `presence` shows.
+            _ = SockRef::from(&socket).set_tcp_keepalive(&probing.keepalive());
         }
     }
 }
