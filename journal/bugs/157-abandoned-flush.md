@@ -18,6 +18,7 @@ Slow chunks and scripts stop if [their early replies](158-silent-pipeline.md) br
 
 **The third fix.** A hang-up can wait behind more than the gateway reads ahead: 32 MiB, and less when memory is scarce. So a slow flush also stops once its input is full and more is waiting.
 And while a flush runs, TCP probes a silent client every second, and gives up after three probes, where it used to take 13 minutes to notice a machine that had vanished.
+With its client's packets dropped, a flush of 700,000 keys ended after 3.9 s. That was run by hand, and has no test.
 
 **Still open.** A flush goes on for those 4 s, or for longer if an earlier reply was still unacknowledged, since TCP then doesn't probe. It goes on to its end if a proxy keeps the connection open.
 The gateway then gets the very same packets as from a client that waits, so no rule can stop the one flush and finish the other. Only a flush that spares younger keys would be harmless: see below.
