@@ -257,3 +257,14 @@ fn set_keys(talk: &mut Talk, numbers: Range<usize>) {
     let pairs: String = numbers.map(|it| format!(" key{it} 1")).collect();
     wait_until("they are set", || talk.ask(&format!("MSET{pairs}")) == "+OK");
 }
+
+/// redis-py reads nothing until it has sent everything, and sends it again if that stalls (bug 167).
+#[test]
+fn a_slow_pipeline_is_taken_long_before_it_has_run() {
+    const PAIRS: usize = 1_600_000;
+    let (cluster, mut other) = patient_cluster(3);
+    let mut sender = Talk::open(cluster.address());
+    sender.send("INCR n\r\nGET n\r\n".repeat(PAIRS));
+    let done = eventually("the cell answers", || other.ask("INCRBY n 0")[1..].parse::<usize>().ok());
+    assert!(done < PAIRS / 4, "{done}");
+}

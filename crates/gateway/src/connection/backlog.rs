@@ -39,6 +39,8 @@ const BULK_WITHIN: Duration = Duration::from_millis(50);
 const UNREAD_FOR: Duration = Duration::from_millis(100);
 /// This much of that may still be on its way when the client begins to read. Guessed: two sockets' buffers.
 const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
+/// Input is left in its socket for this long. Guessed: far less than any client waits to send.
+const HELD_BACK_FOR: Duration = Duration::from_millis(250);
 
 /// One connection's unparsed commands: when they came, and whether reads among them are refused.
 #[derive(Debug, Default)]
@@ -97,6 +99,12 @@ impl Backlog {
     /// Whether the last read may have left something in the socket.
     pub fn set_held_back(&mut self, is_held_back: bool) {
         self.held_back_since = is_held_back.then(|| self.held_back_since.unwrap_or(self.latest_at));
+    }
+
+    /// Whether the rest of a pipeline may have been left in the socket for long. A stream that is being
+    /// refused had better wait.
+    pub fn keeps_sender_waiting(&self, now: impl FnOnce() -> Time) -> bool {
+        !self.was_refused && self.held_back_since.is_some_and(|it| now() >= it + HELD_BACK_FOR)
     }
 
     /// The socket takes no more replies.

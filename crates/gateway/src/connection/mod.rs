@@ -281,11 +281,25 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             if !self.reservation.set(self.held_bytes()) {
                 return Err(self.cut_off());
             }
+            self.read_on_if_slow().await?;
             self.stop_if_abandoned(started).await;
             // Commands that need no server would otherwise never let other connections run.
             tokio::task::coop::consume_budget().await;
         }
         Ok(false)
+    }
+
+    /// A client that can't send for long takes its call for failed, and may send it all again.
+    async fn read_on_if_slow(&mut self) -> io::Result<()> {
+        while self.input.backlog.keeps_sender_waiting(huddle_net::clock::now)
+            && !self.session.is_unauthenticated()
+            && poll_fn(|context| Poll::Ready(self.poll_read(context))).await?.is_ready()
+        {
+            if !self.reservation.set(self.held_bytes()) {
+                return Err(self.cut_off());
+            }
+        }
+        Ok(())
     }
 
     /// The replies of a slow chunk show whether its client has given up meanwhile. If it has, the rest of
