@@ -265,6 +265,7 @@ fn a_slow_pipeline_is_taken_long_before_it_has_run() {
     let (cluster, mut other) = patient_cluster(3);
     let mut sender = Talk::open(cluster.address());
     sender.send("INCR n\r\nGET n\r\n".repeat(PAIRS));
-    let done = eventually("the cell answers", || other.ask("INCRBY n 0")[1..].parse::<usize>().ok());
+    let done =
+        eventually("the cell answers", || other.ask("INCRBY n 0")[1..].parse::<usize>().ok());
     assert!(done < PAIRS / 4, "{done}");
 }

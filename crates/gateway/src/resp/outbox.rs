@@ -3,6 +3,7 @@
 //! It encodes them into a [`SendBuffer`]. So large values stay where the router received them until
 //! they reach the socket, unless they have to wait.
 
+use std::borrow::Cow;
 use std::io::IoSlice;
 
 use bytes::{Buf, Bytes};
@@ -36,18 +37,25 @@ impl Outbox {
         self.line(b'+', status);
     }
 
+    /// A status that a script made, of any bytes.
+    pub fn simple_bytes(&mut self, status: &[u8]) {
+        self.line(b'+', on_one_line(status));
+    }
+
     /// An error. `message` starts with a word in capitals.
     pub fn error(&mut self, message: &str) {
-        let word = message.split(' ').next().unwrap_or_default();
+        self.error_bytes(message.as_bytes());
+    }
+
+    /// The same, of any bytes.
+    pub fn error_bytes(&mut self, message: &[u8]) {
+        let word = message.split(|&it| it == b' ').next().unwrap_or_default();
+        let word = String::from_utf8_lossy(word);
         match self.errors.last_mut() {
-            Some((last, count)) if last == word => *count += 1,
-            _ => self.errors.push((word.to_owned(), 1)),
+            Some((last, count)) if *last == word => *count += 1,
+            _ => self.errors.push((word.into_owned(), 1)),
         }
-        if message.contains('\r') || message.contains('\n') {
-            self.line(b'-', &message.replace(['\r', '\n'], " "));
-        } else {
-            self.line(b'-', message);
-        }
+        self.line(b'-', on_one_line(message));
     }
 
     /// A number.
@@ -89,7 +97,7 @@ impl Outbox {
     /// A whole reply that another outbox of the same protocol has made.
     pub fn encoded(&mut self, reply: &[u8]) {
         match reply {
-            [b'-', message @ .., b'\r', b'\n'] => self.error(&String::from_utf8_lossy(message)),
+            [b'-', message @ .., b'\r', b'\n'] => self.error_bytes(message),
             _ => self.buffer.put(reply),
         }
     }
@@ -139,9 +147,9 @@ impl Outbox {
         }
     }
 
-    fn line(&mut self, marker: u8, text: &str) {
+    fn line(&mut self, marker: u8, text: impl AsRef<[u8]>) {
         self.buffer.put(&[marker]);
-        self.buffer.put(text.as_bytes());
+        self.buffer.put(text.as_ref());
         self.buffer.put(b"\r\n");
     }
 
@@ -149,6 +157,13 @@ impl Outbox {
     fn header(&mut self, marker: u8, number: impl itoa::Integer) {
         self.line(marker, itoa::Buffer::new().format(number));
     }
+}
+
+fn on_one_line(text: &[u8]) -> Cow<'_, [u8]> {
+    if !text.contains(&b'\r') && !text.contains(&b'\n') {
+        return text.into();
+    }
+    text.iter().map(|&it| if matches!(it, b'\r' | b'\n') { b' ' } else { it }).collect()
 }
 
 impl Buf for Outbox {

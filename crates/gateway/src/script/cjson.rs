@@ -198,11 +198,11 @@ impl Encoder<'_> {
         self.text.push(b'"');
     }
 
-    /// The highest key, if all keys are whole numbers from 1 on. Otherwise zero.
+    /// The highest key, if all keys are whole numbers from 1 on that fit in C's `int`. Otherwise zero.
     fn array_length(&self, table: &Table) -> mlua::Result<i64> {
         let (mut highest, mut count) = (0, 0);
         for pair in table.pairs::<Value, Value>() {
-            let Value::Integer(index @ 1..) = pair?.0 else { return Ok(0) };
+            let Value::Integer(index @ 1..=0x7fff_ffff) = pair?.0 else { return Ok(0) };
             (highest, count) = (highest.max(index), count + 1);
         }
         if highest > 10.max(2 * count) {

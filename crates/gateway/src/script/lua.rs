@@ -166,14 +166,25 @@ fn prepare(
 /// All of `redis` that doesn't need the item.
 fn redis_table(lua: &Lua) -> mlua::Result<Table> {
     let redis = lua.create_table()?;
-    redis.set("sha1hex", lua.create_function(|_, text: mlua::BString| Ok(sha1(&text)))?)?;
+    // Redis takes all but strings and numbers for the empty string, such as an absent value.
+    let digest = |lua: &Lua, values: mlua::Variadic<Value>| match &values[..] {
+        [value] => {
+            Ok(lua.coerce_string(value.clone())?.map_or(sha1(b""), |it| sha1(&it.as_bytes())))
+        }
+        _ => Err(Error::runtime("wrong number of arguments")),
+    };
+    redis.set("sha1hex", lua.create_function(digest)?)?;
     let status = |lua: &Lua, text: mlua::BString| lua.create_table_from([("ok", text)]);
     redis.set("status_reply", lua.create_function(status)?)?;
     let error = |lua: &Lua, text: Value| {
-        let text = text_of(&text);
-        let text = text.strip_prefix('-').unwrap_or(&text);
-        let code = if text.contains(' ') { "" } else { "ERR " };
-        lua.create_table_from([("err", format!("{code}{}", text.trim_end_matches(['\r', '\n'])))])
+        let text =
+            text.as_string().map_or_else(|| text_of(&text).into(), |it| it.as_bytes().to_vec());
+        let mut text = text.strip_prefix(b"-").unwrap_or(&text);
+        let code: &[u8] = if text.contains(&b' ') { b"" } else { b"ERR " };
+        while let [rest @ .., b'\r' | b'\n'] = text {
+            text = rest;
+        }
+        lua.create_table_from([("err", lua.create_string([code, text].concat())?)])
     };
     redis.set("error_reply", lua.create_function(error)?)?;
     // A script is never replicated, and may run more than once, so its log would mislead.
@@ -276,10 +287,8 @@ fn write_reply(value: &Value, depth: usize, outbox: &mut Outbox) -> mlua::Result
         }
         Value::Number(number) => outbox.integer(*number as i64),
         Value::Table(table) => match (table.raw_get("err")?, table.raw_get("ok")?) {
-            (Value::String(error), _) => outbox.error(&error.to_string_lossy()),
-            (_, Value::String(status)) => {
-                outbox.simple(&status.to_string_lossy().replace(['\r', '\n'], " "))
-            }
+            (Value::String(error), _) => outbox.error_bytes(&error.as_bytes()),
+            (_, Value::String(status)) => outbox.simple_bytes(&status.as_bytes()),
             _ if stands_for_resp3_type(table) => {
                 return Err(Error::runtime("Huddle has no RESP3 types in a script's reply"));
             }

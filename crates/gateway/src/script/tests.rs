@@ -270,3 +270,25 @@ fn a_seed_gives_the_numbers_that_it_gives_in_redis() {
         "math.randomseed(42) return {math.random(1000), math.random(-5, 5), math.random() * 1e6}";
     assert_eq!(reply(text).0, "*3 :745 :-2 :111085");
 }
+
+#[test]
+fn an_absent_value_has_a_digest() {
+    let digest = reply("return redis.sha1hex(redis.call('GET', 'k'))").0;
+    assert_eq!(digest, "$40 da39a3ee5e6b4b0d3255bfef95601890afd80709");
+}
+
+#[test]
+fn a_large_number_is_a_name_in_json() {
+    assert_eq!(reply("return cjson.encode({[5551234567] = 1})").0, r#"$16 {"5551234567":1}"#);
+}
+
+#[test]
+fn a_status_or_an_error_keeps_its_bytes() {
+    for (kind, expected) in [("status", &b"+\xff\r\n"[..]), ("error", b"-ERR \xff\r\n")] {
+        let ending = run(&format!("return redis.{kind}_reply(ARGV[1])"));
+        assert!(
+            matches!(&ending, Ending::Replied { reply, .. } if reply == expected),
+            "{ending:?}"
+        );
+    }
+}

@@ -133,7 +133,8 @@ impl Source {
         let number = |line: &str| line.strip_prefix("db")?.split_once(":keys=")?.0.parse().ok();
         let mut numbers: Vec<usize> = match only {
             Some(number) => vec![number],
-            None if self.info.contains("# Keyspace") => {
+            // A gateway's list lacks what its cluster didn't count in time.
+            None if self.info.contains("# Keyspace") && !self.info.contains("huddle_version:") => {
                 self.info.lines().filter_map(number).collect()
             }
             None => (0..self.database_count()?).collect(),
