@@ -230,10 +230,27 @@ impl Context {
             if override_count > 0 && self.map.format_version.is_at_least_0_5() {
                 messages.insert(0, MoveMessage::History { override_count });
             }
-            let message =
-                CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
-            self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
+            if self.outbox.take_detour(cell) && self.map.format_version.is_at_least_0_5() {
+                self.send_by_followers(cell, to, &messages);
+            }
+            self.send_frame(cell, to, messages);
         }
+    }
+
+    /// Each follower sends to another server of `cell`, so that no one server is on every way.
+    fn send_by_followers(&mut self, cell: CellId, tried: ServerId, messages: &[MoveMessage]) {
+        let me = self.config.me;
+        let Some(theirs) = self.map.cell(cell).map(|it| it.seats.servers) else { return };
+        let followers = self.replica.seats().servers.into_iter().filter(|&it| it != me);
+        for (follower, to) in followers.zip(theirs.into_iter().filter(|&it| it != tried)) {
+            self.send(follower, CellMessage::Detour { cell, to, messages: messages.to_vec() });
+        }
+    }
+
+    /// Sends to the server `to` of another cell. Its answers come back to this server.
+    pub fn send_frame(&mut self, cell: CellId, to: ServerId, messages: Vec<MoveMessage>) {
+        let message = CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
+        self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
     }
 
     /// What new bytes must fit in.

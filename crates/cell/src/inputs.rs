@@ -35,6 +35,11 @@ impl Cell {
             (message @ CellMessage::Move { sender, .. }, None) if sender == from => {
                 context.send_to_leader(message);
             }
+            (CellMessage::Detour { cell, to, messages }, None)
+                if context.replica.leader() == Some(from) =>
+            {
+                context.send_frame(cell, to, messages);
+            }
             (CellMessage::Evidence { queries, items_served }, Some(leader)) => {
                 leader.ledger.served(items_served);
                 self.traffic.meter.work.items_observed += items_served.min(u32::MAX.into());
@@ -62,7 +67,7 @@ impl Cell {
                 self.starvation.handle_starved(now, context, from, share_per_mille);
             }
             (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
-            (CellMessage::Move { .. }, _) | (_, None) => {}
+            (CellMessage::Move { .. } | CellMessage::Detour { .. }, _) | (_, None) => {}
         }
     }
 

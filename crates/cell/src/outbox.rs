@@ -7,7 +7,7 @@
 //!
 //! Which server leads another cell is a guess. A wrong one costs a hop, or a retry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_wire::moves::MoveMessage;
@@ -30,6 +30,8 @@ pub(crate) struct Outbox {
     /// No open frame is due before this.
     due: Time,
     leaders: BTreeMap<CellId, ServerId>,
+    /// The cells whose next frame also goes by way of this cell's followers.
+    detours: BTreeSet<CellId>,
 }
 
 #[derive(Debug)]
@@ -46,6 +48,7 @@ impl Default for Outbox {
             ready: Vec::new(),
             due: Time::NEVER,
             leaders: BTreeMap::new(),
+            detours: BTreeSet::new(),
         }
     }
 }
@@ -103,6 +106,15 @@ impl Outbox {
         let servers = map.cell(cell)?.seats.servers;
         let guess = self.leaders.get(&cell).filter(|guess| servers.contains(guess));
         Some(*guess.unwrap_or(&servers[0]))
+    }
+
+    /// Slots have no home until what is sent to `cell` next arrives, and this server's own links may be at fault.
+    pub fn add_detour(&mut self, cell: CellId) {
+        self.detours.insert(cell);
+    }
+
+    pub fn take_detour(&mut self, cell: CellId) -> bool {
+        self.detours.remove(&cell)
     }
 
     /// `cell` hasn't answered for the `attempt`th time: try each of its seats in turn. The attempt

@@ -150,6 +150,8 @@ pub enum CellMessage {
     Starved { share_per_mille: u16 },
     /// The answer of a follower that gets far more. From 0.5.
     OffersToLead,
+    /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own. From 0.5.
+    Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
 }
 
 /// Something for the shell to send.

@@ -350,7 +350,10 @@ impl Node {
             match self.holders.redirect(output) {
                 Some(Output::Peer(
                     _,
-                    PeerMessage::Cell { message: CellMessage::Move { .. }, .. },
+                    PeerMessage::Cell {
+                        message: CellMessage::Move { .. } | CellMessage::Detour { .. },
+                        ..
+                    },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
                 Some(Output::Reply(to, mut reply)) if matches!(reply.body, ReplyBody::Write(_)) => {

@@ -176,6 +176,9 @@ impl Arrivals {
                 context.add_step(now, step, Pace::Ordered);
             } else {
                 context.outbox.try_next_seat(&context.map, arrival.source, retry.sent);
+                if matches!(context.state.incoming[&number].staged, Staged::Slots(_)) {
+                    context.outbox.add_detour(arrival.source);
+                }
                 ask_for_release(now, context, number, retry);
             }
         }

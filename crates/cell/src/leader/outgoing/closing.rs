@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::leader::retry::Retry;
 use crate::proposal::Requester;
 use crate::round::Pace;
-use crate::state::{State, Step};
+use crate::state::{Outgoing, State, Step};
 
 /// Guessed. A longer tick puts more items in each frame to a home, and keeps more moves open.
 const TICK: Duration = Duration::from_millis(500);
@@ -49,7 +49,7 @@ impl Closing {
         order: Option<Requester>,
     ) {
         let mut retry = Retry::default();
-        retry.note_sent_lazily(now);
+        note_sent(now, context, id, &mut retry);
         if self.poll_timeout() == Time::NEVER {
             self.tick_at = now + tick(context);
         }
@@ -95,8 +95,11 @@ impl Closing {
                 continue;
             }
             context.outbox.try_next_seat(&context.map, id.target, retry.sent);
+            if context.state.outgoing[&id].is_handover() {
+                context.outbox.add_detour(id.target);
+            }
             send_decision(context, id, context.state.outgoing[&id].decision.clone());
-            retry.note_sent_lazily(now);
+            note_sent(now, context, id, retry);
         }
         without_target.into_iter().for_each(|id| self.settled(now, context, id));
     }
@@ -104,6 +107,15 @@ impl Closing {
     pub fn poll_timeout(&self) -> Time {
         let is_idle = self.unsettled.is_empty() && self.repointing.is_idle();
         if is_idle { Time::NEVER } else { self.tick_at }
+    }
+}
+
+/// A handover's slots have no home until its decision has arrived.
+fn note_sent(now: Time, context: &Context, id: MoveId, retry: &mut Retry) {
+    if context.state.outgoing.get(&id).is_some_and(Outgoing::is_handover) {
+        retry.note_sent(now);
+    } else {
+        retry.note_sent_lazily(now);
     }
 }
 
