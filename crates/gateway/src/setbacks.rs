@@ -5,8 +5,8 @@
 //! may have been sent as early, so it waits until the router has fenced the write. Where that can't
 //! be done, the connection is closed.
 //!
-//! A command that waits out its deadline makes the pipeline *late*. The rest of it then doesn't wait
-//! for the same cells again.
+//! A command that waits out its deadline makes the pipeline *late*, and so do several writes that wait in vain.
+//! The rest of it then doesn't wait for the same cells again.
 //!
 //! A setback lasts up to a *horizon*, which is a position in the connection's input. It is *open*
 //! until the connection has taken in all that had been sent. This module does no I/O.
@@ -30,6 +30,9 @@ const DEADLINE_MARGIN_DIVISOR: u32 = 10;
 /// An errand that fails after this long has run out of time. Measured: a cell gives up a move to a silent
 /// one after 1.2 s.
 const ERRAND_TIME_MAX: Duration = Duration::from_secs(1);
+/// Writes may wait in vain for one part in this many of a deadline. Derived: by default, more than for one
+/// silent leader, and less than for two.
+const WASTED_DIVISOR: u32 = 2;
 const OPEN: u64 = u64::MAX;
 
 /// Shared with the connection's scripts, which may run on another thread.
@@ -44,6 +47,8 @@ struct State {
     /// The horizon of a doubt about every key.
     all_keys: Option<u64>,
     late: Option<u64>,
+    /// How long the writes that are in doubt have waited.
+    wasted: Duration,
     /// Whether an errand has failed, since the pipeline became late.
     has_failed_errand: bool,
     /// The nearest horizon that isn't open.
@@ -100,6 +105,15 @@ impl Setbacks {
         is_late
     }
 
+    /// Some writes have ended as unknown after `took`. The router gives a silent server up well before the deadline.
+    pub fn note_wasted_time(&self, took: Duration, deadline: Duration) {
+        let state = &mut *self.lock();
+        state.wasted += took;
+        if state.wasted >= deadline / WASTED_DIVISOR {
+            (state.late, state.has_open) = (Some(OPEN), true);
+        }
+    }
+
     pub fn is_late(&self) -> bool {
         self.lock().late.is_some()
     }
@@ -143,8 +157,16 @@ impl Setbacks {
 
     /// Every command that begins before `position` has been answered. Says whether a doubt may have ended.
     pub fn pass(&self, position: u64) -> bool {
-        let State { keys, all_keys, late, has_failed_errand, nearest, unfinished_writes, .. } =
-            &mut *self.lock();
+        let State {
+            keys,
+            all_keys,
+            late,
+            has_failed_errand,
+            nearest,
+            unfinished_writes,
+            wasted,
+            ..
+        } = &mut *self.lock();
         let had_doubts = all_keys.is_some() || !keys.is_empty();
         let is_due = *unfinished_writes == 0 && nearest.is_some_and(|horizon| horizon <= position);
         if is_due {
@@ -153,6 +175,9 @@ impl Setbacks {
             all_keys.take_if(|horizon| *horizon <= position);
             late.take_if(|horizon| *horizon <= position);
             *has_failed_errand &= late.is_some();
+            if keys.is_empty() && all_keys.is_none() {
+                *wasted = Duration::ZERO;
+            }
             *nearest = keys
                 .values()
                 .chain(&*all_keys)
@@ -200,6 +225,20 @@ mod tests {
         drop(write);
         setbacks.pass(200);
         assert!(!setbacks.has_doubts());
+    }
+
+    #[test]
+    fn two_silent_leaders_make_a_pipeline_late_and_one_in_each_of_two_does_not() {
+        let setbacks = Setbacks::default();
+        let wait_in_vain = || {
+            setbacks.note_wasted_time(Duration::from_secs(1), Duration::from_secs(3));
+            setbacks.doubt(Database::default(), b"k");
+            setbacks.is_late()
+        };
+        assert!(!wait_in_vain());
+        setbacks.close(100);
+        setbacks.pass(100);
+        assert_eq!([wait_in_vain(), wait_in_vain()], [false, true]);
     }
 
     #[test]

@@ -54,6 +54,13 @@ impl Outages {
         }
     }
 
+    /// A write has been given up before its deadline. A broken connection does that at once, and shows nothing.
+    pub fn note_lost_write(&mut self, now: Time, sent_at: Time, cell: CellId) {
+        if now - sent_at >= self.deadline / TRIAL_DIVISOR {
+            self.note_miss(now, cell, Service::Writes);
+        }
+    }
+
     /// A query that began at `began_at` still waits for `cell`, while others wait for its memory.
     pub fn note_holdup(&mut self, now: Time, began_at: Time, cell: CellId) {
         if now - began_at >= self.deadline / TRIAL_DIVISOR

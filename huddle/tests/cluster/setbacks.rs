@@ -86,6 +86,27 @@ fn a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts() {
     signal(&cluster, &[0, 1, 2], Signal::CONT);
 }
 
+/// The third server names a leader, so the router gives each write up after a second.
+#[test]
+fn nor_a_second_for_each_part_while_one_server_of_the_cell_runs() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    wait_until("the cell takes writes", || talk.ask("SET k 0") == "+OK");
+    let servers = cluster.servers();
+    let follower = servers.iter().position(|it| it["role"] != "leader").unwrap() as u32;
+    let frozen = Vec::from_iter((0..3).filter(|&it| it != follower));
+    signal(&cluster, &frozen, Signal::STOP);
+    for round in 0..4 {
+        talk.send((0..6400).map(|it| format!("SPOP {round}:{it}\r\n")).collect::<String>());
+        let began = Instant::now();
+        for answered in 0..6400 {
+            talk.reply();
+            assert!(began.elapsed() < PATIENCE, "only {answered} commands have been answered");
+        }
+    }
+    signal(&cluster, &frozen, Signal::CONT);
+}
+
 #[test]
 fn nor_for_each_count_of_its_keys() {
     let cluster = TestCluster::start(3);

@@ -30,7 +30,6 @@ use std::time::Duration;
 use bytes::Buf;
 use futures_util::future::{join, join_all};
 use huddle_client::{Client, Database, Error, ServerId};
-use huddle_wire::Time;
 use tokio::time::Instant;
 
 use crate::gateway::Worker;
@@ -70,9 +69,6 @@ pub struct ChunkHistory {
     has_written: bool,
     /// Whether the cluster may still refuse what 0.4 added.
     is_upgrading: bool,
-    /// In how many chunks of the present pipeline a write has ended as unknown, and when the last did.
-    doubtful_chunks: usize,
-    unknown_at: Option<Time>,
     /// Follows `is_backlog`, but only once `dropped_steps` is zero, so that those keep their numbers.
     splits_multi_gets: bool,
     /// How many of the oldest steps have been sent in a chunk that was dropped.
@@ -120,18 +116,6 @@ impl ChunkHistory {
         self.is_backlog
     }
 
-    fn note_doubts(&mut self, setbacks: &Setbacks) {
-        let unknown_at = setbacks.unknown_at();
-        let is_new = std::mem::replace(&mut self.unknown_at, unknown_at) != unknown_at;
-        self.doubtful_chunks =
-            if setbacks.has_doubts() { self.doubtful_chunks + usize::from(is_new) } else { 0 };
-    }
-
-    /// One server's fault spoils one chunk, and the next finds another leader.
-    fn has_met_silent_cell(&self) -> bool {
-        self.doubtful_chunks > 1
-    }
-
     fn note_answered(&mut self, answers: &Answers) {
         self.cost.add_query(answers.servers.len(), answers.waits);
         if std::mem::replace(&mut self.answered_number, answers.number) != answers.number {
@@ -176,7 +160,6 @@ impl Chunk<'_> {
             history.splits_multi_gets = history.is_backlog;
         }
         history.is_upgrading = !self.worker.gateway.upgrade.is_known_complete(self.worker);
-        history.note_doubts(self.setbacks);
         let (mut has_waited, mut began) = (false, Instant::now() - self.waited);
         loop {
             let mut plan = Plan::new(queue.iter().take(self.steps_max), history);

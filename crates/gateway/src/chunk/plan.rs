@@ -326,8 +326,7 @@ impl<'a> Planner<'a> {
         if phase + 1 < self.plan.phases.len() {
             self.overtaking_writes += slow_writes;
         }
-        // Beside a silent cell, each of many short chunks would wait for it anew.
-        self.overtaking_writes <= OVERTAKING_WRITES_MAX || self.history.has_met_silent_cell()
+        self.overtaking_writes <= OVERTAKING_WRITES_MAX
     }
 
     /// Adds keys to a query. Without a projection, it asks where they are.

@@ -1,9 +1,6 @@
 //! How pipelines are cut into chunks, phases, queries and runs.
 
-use std::time::Duration;
-
 use bytes::{Buf, Bytes};
-use huddle_client::Database;
 use huddle_client::{ServerId, Value, Waits};
 
 use super::ChunkHistory;
@@ -15,7 +12,6 @@ use crate::observe::{Record, ThreadCounters};
 use crate::queue::Queue;
 use crate::resp::{Outbox, Reply, Words};
 use crate::session::Session;
-use crate::setbacks::Setbacks;
 use crate::step::Step;
 
 pub fn queue_of(pipeline: &str) -> Queue {
@@ -101,32 +97,6 @@ fn no_reply_waits_for_more_than_one_batch_of_later_writes() {
     let before_the_read = plan.phases.iter().take_while(|phase| phase.queries.is_empty());
     let runs: usize = before_the_read.map(|phase| phase.runs.len()).sum();
     assert_eq!(runs, 1, "the read's reply waits for later writes");
-}
-
-#[test]
-fn but_a_pipeline_that_has_met_a_silent_cell_is_not_cut_into_many_chunks() {
-    let pairs = Vec::from_iter((0..600).map(|it| format!("HINCRBY h{it} f 1, HGET h{it} f")));
-    let history = history_after_unknown_writes(2);
-    assert!(first_chunk(&pairs.join(", "), &history).ends_with(" +0"));
-}
-
-#[test]
-fn one_lost_leader_is_no_silent_cell() {
-    let pairs = Vec::from_iter((0..600).map(|it| format!("HINCRBY h{it} f 1, HGET h{it} f")));
-    assert!(!first_chunk(&pairs.join(", "), &history_after_unknown_writes(1)).ends_with(" +0"));
-}
-
-/// Each of `chunks` had one, and the chunk after it had none.
-fn history_after_unknown_writes(chunks: usize) -> ChunkHistory {
-    let mut history = ChunkHistory { read_keys_max: Some(600), ..ChunkHistory::default() };
-    let setbacks = Setbacks::default();
-    for _ in 0..chunks {
-        std::thread::sleep(Duration::from_millis(1));
-        setbacks.doubt(Database::default(), b"k");
-        history.note_doubts(&setbacks);
-        history.note_doubts(&setbacks);
-    }
-    history
 }
 
 #[test]

@@ -123,6 +123,9 @@ impl Writes {
         }
         let took = started.elapsed() + spent;
         worker.observe_write(took);
+        if written.iter().any(|it| matches!(it, Written::Unknown)) {
+            setbacks.note_wasted_time(took, worker.gateway.deadline());
+        }
         let is_late = setbacks.note_time(took, worker.gateway.deadline());
         self.is_late |= is_late;
         let ended = groups.into_iter().zip(forms).zip(written).collect();

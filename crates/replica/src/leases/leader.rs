@@ -16,6 +16,11 @@ use crate::{Seat, Timing};
 const HANDOVER_LEASES_MAX: u32 = 2;
 /// Guessed: one lease until a leader finds itself unheard, and two for what TCP had to send again.
 const RECENT_LEASES: u32 = 3;
+/// A leader steps down once its lease has lapsed between this many pings in a row. Guessed: more than a
+/// hiccup, and with the election still under 2 s.
+const LAPSES_MAX: u32 = 4;
+/// Lapses are in a row if no more pings than this lie between them. Guessed.
+const LAPSE_PINGS_MAX: u32 = 3;
 
 pub(crate) struct LeaderLeases {
     timing: Timing,
@@ -25,6 +30,8 @@ pub(crate) struct LeaderLeases {
     ping_due: Time,
     /// When the oldest ping was sent that neither follower has answered.
     unanswered_since: Option<Time>,
+    /// How often in a row a pong has come only after the lease had run out, and when the last did.
+    lapses: (u32, Time),
     /// What was committed one ping ago. A follower that still lacks it is lagging.
     committed_at_ping: u64,
     followers: [Follower; 3],
@@ -68,6 +75,7 @@ impl LeaderLeases {
             granted_until: Time::ZERO,
             ping_due: now,
             unanswered_since: None,
+            lapses: (0, Time::ZERO),
             committed_at_ping: 0,
             followers: [Follower::default(); 3],
             fenced: Vec::new(),
@@ -110,7 +118,12 @@ impl LeaderLeases {
     }
 
     /// Says whether it is that follower's first answer since the last regular ping.
-    pub fn note_pong(&mut self, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
+    pub fn note_pong(&mut self, now: Time, peer: Seat, sent: Time, asked: Option<Time>) -> bool {
+        if self.lease_until <= now && now < sent + self.timing.lease {
+            let (count, last_at) = self.lapses;
+            let is_in_a_row = now <= last_at + self.timing.renew * LAPSE_PINGS_MAX;
+            self.lapses = (if is_in_a_row { count + 1 } else { 1 }, now);
+        }
         self.lease_until = self.lease_until.max(sent + self.timing.lease);
         self.unanswered_since.take_if(|since| sent >= *since);
         let follower = &mut self.followers[peer];
@@ -148,9 +161,10 @@ impl LeaderLeases {
     }
 
     /// Whether it should step down. Followers that get its pings but can't answer would otherwise
-    /// never elect another.
+    /// never elect another, and nor would those whose answers take nearly a whole lease.
     pub fn is_unheard(&self, now: Time) -> bool {
         self.unanswered_since.is_some_and(|since| now >= since + self.timing.lease)
+            || self.lapses.0 >= LAPSES_MAX
     }
 
     /// Whether both followers have answered so lately that they are probably running.

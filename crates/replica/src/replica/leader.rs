@@ -130,7 +130,7 @@ impl Replica {
         if term != self.state.term || sent > self.now {
             return;
         }
-        let is_first_answer = leases.note_pong(peer, sent, asked);
+        let is_first_answer = leases.note_pong(self.now, peer, sent, asked);
         self.read_checks.note_pong(self.now, sent);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);

@@ -194,6 +194,24 @@ fn a_leader_that_went_unheard_lets_the_other_two_elect_one_of_themselves() {
     assert_ne!(group.leader(), Some(leader));
 }
 
+#[test]
+fn a_leader_whose_lease_keeps_lapsing_steps_down() {
+    let mut group = Group::started();
+    let leader = group.leader().unwrap();
+    group.isolate(leader);
+    let mut in_flight = std::collections::VecDeque::new();
+    // Its link's delay grows to 280 ms each way, so every pong comes just within a lease.
+    for millis in (0..4800).step_by(10) {
+        let due = millis + 280.min(millis / 10);
+        in_flight.extend(group.swallowed.drain(..).map(|it| (due, it)));
+        while let Some((_, packet)) = in_flight.pop_front_if(|it| it.0 <= millis) {
+            group.deliver(packet);
+        }
+        group.run(10);
+    }
+    assert!(group.leader().is_some_and(|it| it != leader));
+}
+
 // Expected to fail: bug 74. TCP delivers a lossy link's pings late, and each renews a promise.
 #[test]
 #[should_panic(expected = "nobody leads after two seconds")]

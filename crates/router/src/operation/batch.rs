@@ -292,6 +292,7 @@ impl Batch {
             }
             Failure::Lost => {
                 probe::hit("router: a write's outcome is unknown");
+                shared.outages.note_lost_write(now, sent.sent_at, sent.cell);
                 for &position in &sent.positions {
                     self.doubt(now, position as usize, shared);
                     self.fail(position as usize, Written::Unknown);
