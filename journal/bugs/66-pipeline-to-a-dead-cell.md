@@ -20,3 +20,6 @@ wait behind it, or up to 0.5 s later to a client that keeps sending.
 
 **Review.** A review sent pipelines of watched transactions, scripts, flushes and two databases to a dead cell. Each failed in 3 to 5 s. Ten `DBSIZE`s took 41 s,
 which is mended (`nor_for_each_count_of_its_keys`). It found no path by which a write that was sent is given up as not applied.
+
+**A later tester of the clients** froze a cell's leader and one follower. The third still named a leader, so the router gave each write up after a second, and no deadline was ever missed: 600 `GETEX`s took 21 s.
+Now such a write counts as a miss, and a pipeline is late once its writes have waited in vain for half a deadline in all. Those pipelines take 2 to 4 s (`nor_a_second_for_each_part_while_one_server_of_the_cell_runs`).

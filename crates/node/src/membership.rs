@@ -60,7 +60,7 @@ pub(crate) struct Membership {
     /// Peer addresses that the map lacks or may have wrong, until a map comes from a running
     /// coordinator.
     addresses: BTreeMap<ServerId, String>,
-    /// Where the command line says that the coordinator's hosts are, until each has been heard from.
+    /// Where the command line or a peer says that the coordinator's hosts are, until each has been heard from.
     /// Either that or the saved map may be out of date, so they are tried in turn.
     configured: BTreeMap<ServerId, String>,
     /// Servers that have called this one while the map lacked them. A rebuild may need them as hosts.
@@ -297,11 +297,29 @@ impl Membership {
         self.newcomers.values().cloned().collect()
     }
 
-    /// Whom a server greets while the map lacks it: those that `--coordinators` names. The map's
-    /// hosts may be lost, and nobody else knows of it.
+    /// Whom a server greets while the map lacks it or its address: those that `--coordinators` names.
+    /// The map's hosts may be lost or have moved too, and nobody else knows of it.
     pub fn sponsors(&self) -> impl Iterator<Item = ServerId> + use<> {
-        let is_unlisted = self.map.as_ref().is_some_and(|map| map.server(self.me.id).is_none());
+        let is_unlisted =
+            self.map.is_some() && self.mapped_address(self.me.id) != Some(&self.me.peer_address);
         self.founding_hosts.servers.into_iter().filter(move |_| is_unlisted)
+    }
+
+    /// What to tell `caller` if it has moved, and so have hosts. Only they can put that in the map, and
+    /// they must first find each other.
+    pub fn news_of_hosts(&self, caller: ServerId) -> Option<PeerMessage> {
+        let hosts = self.hosts().servers.into_iter().filter(|&it| it != caller);
+        let moved =
+            Vec::from_iter(hosts.filter_map(|it| Some((it, self.addresses.get(&it)?.clone()))));
+        let is_news = self.addresses.contains_key(&caller) && !moved.is_empty();
+        is_news.then_some(PeerMessage::HostAddresses(moved))
+    }
+
+    /// Hearsay is only tried in turn with the map's address, as the command line's is.
+    pub fn note_host_addresses(&mut self, addresses: Vec<(ServerId, String)>) {
+        let hosts = self.hosts().servers;
+        let is_wanted = |id: &ServerId| hosts.contains(id) && *id != self.me.id;
+        self.configured.extend(addresses.into_iter().filter(|(id, _)| is_wanted(id)));
     }
 
     pub fn forget_address(&mut self, server: ServerId) {

@@ -87,6 +87,9 @@ pub enum PeerMessage {
     /// Answers a roll call as an earlier program would, from a follower whose leader runs one. From
     /// 0.5, in any format, to a server whose handshake shows that program.
     FollowersAnswer { cell: CellId, nonce: u64, has_pass: bool },
+    /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
+    /// heard them. From 0.5, in any format, to a server whose handshake shows that program.
+    HostAddresses(Vec<(ServerId, String)>),
 }
 
 /// A leader that has answered a collector.

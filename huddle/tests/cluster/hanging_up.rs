@@ -269,3 +269,16 @@ fn a_slow_pipeline_is_taken_long_before_it_has_run() {
         eventually("the cell answers", || other.ask("INCRBY n 0")[1..].parse::<usize>().ok());
     assert!(done < PAIRS / 4, "{done}");
 }
+
+#[test]
+#[should_panic(expected = "it could not be sent")]
+fn bug_167_so_is_one_that_is_longer_than_the_gateway_reads_ahead() {
+    let (cluster, _) = patient_cluster(3);
+    let mut sender = Talk::open(cluster.address());
+    let socket = sender.0.get_mut();
+    socket.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
+    freeze(&cluster, &[0, 1, 2]);
+    let sent = socket.write_all("INCR n\r\n".repeat(20_000_000).as_bytes());
+    signal(&cluster, &[0, 1, 2], Signal::CONT);
+    sent.expect("it could not be sent");
+}

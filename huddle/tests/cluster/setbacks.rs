@@ -92,8 +92,7 @@ fn nor_a_second_for_each_part_while_one_server_of_the_cell_runs() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
     wait_until("the cell takes writes", || talk.ask("SET k 0") == "+OK");
-    let servers = cluster.servers();
-    let follower = servers.iter().position(|it| it["role"] != "leader").unwrap() as u32;
+    let follower = u32::from(cluster.leader(0) == Process::Server(0));
     let frozen = Vec::from_iter((0..3).filter(|&it| it != follower));
     signal(&cluster, &frozen, Signal::STOP);
     for round in 0..4 {

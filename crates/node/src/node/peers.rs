@@ -141,6 +141,11 @@ impl Node {
                 self.take_greeting_as_countersign(sender, map_version);
                 self.send_owed_milestones(sender);
                 self.remind_of_override_start(from);
+                if sender.versions.supported.newest.is_at_least_0_5()
+                    && let Some(news) = self.membership.news_of_hosts(from)
+                {
+                    self.send(from, news);
+                }
                 // Earlier formats have no better answer, though this may have been sent long ago.
                 if !self.uses(FormatVersion::is_at_least_0_5) {
                     self.note_map_version(now, from, map_version, None);
@@ -206,6 +211,7 @@ impl Node {
                     self.send(from, PeerMessage::Milestone { group, milestone, is_reply: true });
                 }
             }
+            PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
             PeerMessage::EarlierReleaseRuns => {
                 self.membership.identity.note_earlier_release();
                 self.replicas.update_bootstrap(&self.membership);

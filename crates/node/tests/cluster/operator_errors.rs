@@ -211,3 +211,24 @@ fn a_cluster_restarts_though_its_hosts_have_left_the_addresses_that_it_was_given
     shop.wait_until_ready();
     shop.order(Order::SetMoveBudget(70_000)).unwrap();
 }
+
+#[test]
+fn every_address_may_change_after_the_first_hosts_have_lost_their_seats() {
+    let mut shop = Shop::open(12, 9);
+    for host in (0..3).map(ServerId) {
+        shop.kill(host.0);
+        shop.run(seconds(10));
+        shop.order(Order::Replace(host)).unwrap();
+        shop.wait_until("its seats have moved", |shop| {
+            !shop.map().coordinator.servers.contains(&host) && shop.map().cell_of(host).is_none()
+        });
+        shop.start(host.0);
+        shop.wait_until_ready();
+        shop.run(seconds(10));
+    }
+    (0..12).for_each(|server| shop.kill(server));
+    shop.address_shift = 100;
+    (0..12).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert!(shop.nodes().all(|(_, it)| it.is_ready(shop.now)), "the hosts don't find each other");
+}

@@ -1,0 +1,16 @@
+# 170. A leader that is cut off from the other cells leaves slots without a home
+
+**Fixed in part.** Found by a tester of the core.
+
+**How it showed.** During a drain, a leader lost its links to the other cells, and still reached its followers and the gateways. Keys in the slots that it had just released were `UNAVAILABLE` for as long as the cut lasted. No answer was wrong.
+
+**Cause.** Only the leader sent a handover's decision, and only straight to the other cell. It first repeated it after 1.9 s.
+
+**Fix.** It repeats that after 0.4 s. Each repeat also goes by way of both followers, to the other two servers of the target, and the answers come back the same way (`send_by_followers` in `crates/cell/src/context.rs`).
+A target that asks for the decision again does the same. Moves already had to bear messages that come late or twice.
+
+**Still open.** During an upgrade, a follower may not know the new message, so none is sent. The parts of a directory that is [too large for one frame](49-crowded-slot-stops-a-drain.md) don't take the detour.
+
+**Test.** `crates/node/tests/cluster/handovers.rs`. Its last test is expected to fail.
+
+**Cost.** Version 7 has one more message. A repeat sends up to three copies of a directory.
