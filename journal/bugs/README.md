@@ -172,3 +172,9 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
 | [165](165-a-stopped-old-pair-stays-joined.md) | In two wide seeds, a pair of old disks that the third has stopped still counts as joined | **open** |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
+| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
+| [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
+| [169](169-import-from-a-gateway.md) | An import from another Huddle cluster copies only database 0, and reports success | fixed |
+| [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | **fixed in part** |
+| [171](171-lease-keeps-lapsing.md) | A leader whose round trips take nearly a lease keeps its lead, and answers little | fixed |
+| [172](172-hosts-at-new-addresses.md) | Once the coordinator's seats have moved, a cluster that restarts on new addresses never serves | fixed |
