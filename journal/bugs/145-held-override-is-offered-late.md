@@ -1,17 +1,18 @@
 # 145. An override that waited for the upgrade is offered to a peer that has since served, and writes are lost
 
-**Fixed in part.** Found by the simulation: seed 6504160 with `--wide --repairs`.
+**Fixed.** Found by the simulation: seed 6504160 with `--wide --repairs`.
 
 **How it showed.** The override on A waits for the upgrade's end. B and C then join by their own answers, and save writes while A is cut off, so that its override hasn't lapsed.
 B is restored from a backup. It went on with A alone, by the override, and without those writes.
 
 **Cause.** The override is offered only to the first process of each peer, once both have had it. But no process was noted while it was held back, so B's later one counted as its first.
 
-**Fix.** Each peer's latest process is noted during that time too.
+**Fix.** Each peer's process is noted during that time too. The offer passes to a later one only while both have shown empty disks, and neither has pulled anything: two empty disks can't join without the override.
+Once a process has been refused it, it passes no more.
 
-**Test.** `overrides::an_override_that_was_held_back_…`, in `crates/replica/tests/group`.
+**Test.** `overrides::an_override_that_was_held_back_…` and the two after it, in `crates/replica/tests/group`.
 
-**Cost.** If both peers had greeted it, and one restarts after the upgrade's end and before the cell serves, the override must be given again.
+**Cost.** The override must be given again if both peers had greeted it, and both restart before the cell serves. Restarts during the wait don't count while both are known to be empty.
 
-**What is left.** A peer that is restored while the override is still held back counts as the latest. The trusted server must then have been cut off from its peers for all the time that they served.
-`overrides::nor_is_it_offered_to_a_peer_that_was_restored_…` is expected to fail. That peer's hello is the same as after a restart for the upgrade, which must be offered the override.
+**What failed.** At first the offer passed to each peer's latest process during the wait. A peer that had served, and was restored before the wait ended, then used it. Its hello is the same as after a restart for the upgrade,
+so the rule now goes by what came before that hello.

@@ -119,7 +119,7 @@ impl Replica {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
-        status.overrides &= self.override_offers[peer] == Some(incarnation);
+        status.overrides &= self.override_offers.is_made_to(peer, incarnation);
         if status.leads {
             let Some(is_proven) = self.may_claim_lead(peer, incarnation) else { return };
             status.leads = is_proven;
@@ -200,6 +200,7 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
+        self.override_offers.note_disk(peer, !answer.status.trusted);
         if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
             return;
         }

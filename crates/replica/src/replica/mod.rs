@@ -31,9 +31,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_store::{Disk, LogEntry, Table};
-use huddle_wire::replica::{
-    Body, Exclusion, Incarnation, Milestone, Position, RaftMessage, ReplicaMessage,
-};
+use huddle_wire::replica::{Body, Exclusion, Milestone, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
@@ -63,6 +61,7 @@ use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
 use old_programs::OldPrograms;
+use overriding::OverrideOffers;
 use succession::FormerLives;
 use upgrade_guards::UpgradeGuards;
 
@@ -78,8 +77,7 @@ pub struct Replica {
     history: u64,
     is_override_held: bool,
     is_override_withdrawn: bool,
-    /// The incarnation in each seat that may use this replica's override.
-    override_offers: [Option<Incarnation>; 3],
+    override_offers: OverrideOffers,
     /// The cluster's, as far as the caller has said. It decides which messages may be sent.
     format_version: FormatVersion,
     /// The time of the latest input.
@@ -208,7 +206,7 @@ impl Replica {
             history: 0,
             is_override_held: false,
             is_override_withdrawn: false,
-            override_offers: [None; 3],
+            override_offers: OverrideOffers::default(),
         };
         replica.begin_incarnation();
         replica

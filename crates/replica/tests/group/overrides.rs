@@ -55,9 +55,7 @@ fn an_override_that_was_held_back_is_not_offered_to_a_later_process_of_a_peer_th
     group.settle();
 }
 
-// Expected to fail: bug 145.
 #[test]
-#[should_panic(expected = "an old disk has used the override")]
 fn nor_is_it_offered_to_a_peer_that_was_restored_while_it_was_held_back() {
     let mut group = Group::started();
     group.write(5);
@@ -80,4 +78,28 @@ fn nor_is_it_offered_to_a_peer_that_was_restored_while_it_was_held_back() {
     group.replica_mut(0).hold_override(false);
     group.run(5000);
     assert!(!group.joined(1), "an old disk has used the override");
+}
+
+#[test]
+fn but_it_is_offered_to_empty_peers_that_restarted_while_it_was_held_back() {
+    for gap_millis in [0, 1000] {
+        let mut group = Group::started();
+        group.write(5);
+        group.settle();
+        group.run(1000);
+        (1..3).for_each(|server| group.wipe(server));
+        group.servers[0].config.trust_own_disk = true;
+        (0..3).for_each(|server| group.start(server));
+        group.replica_mut(0).hold_override(true);
+        group.run(3000);
+        for server in 1..3 {
+            group.start(server);
+            group.run(gap_millis);
+        }
+        group.run(3000);
+        assert!((0..3).all(|it| !group.joined(it)), "set-up");
+        group.replica_mut(0).hold_override(false);
+        group.write(1);
+        group.settle();
+    }
 }
