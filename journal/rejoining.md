@@ -115,6 +115,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
 - A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
   A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
 - These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
+- An old leader makes no check for a quorum read. So beside an old program a witness first has a peer echo a number, over the token that a stand-in would have voided.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits. A partner of an earlier release shows nothing, and counts as restarted.
 - A start without a leader begins an era, even a cell's very first. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
   A replica that gives an echo before it has joined begins one too, since its peers may go on without it.
@@ -175,8 +176,7 @@ C keeps its log in both. In the second, what the pair confirmed is lost, or stay
 - *4.* The superseded machine and one peer both run an old program, and are cut off from the rest. They get the same messages as when the third is dead, and they go on then.
   To stop that peer beforehand, an upgraded server would have to tell it something as the stand-in joins. But it takes any later hello of that id, and readmits by itself. Only keeping the stand-in out would do, and an emptied server sends the same.
   This says nothing of an old program beside an upgraded peer. A fix for that has not been tried.
-- *99.* The witness is an old program, or has just woken, and the leader makes no check. An old router asks only those two. A witness that has just woken from a freeze of its clock has the same state as before it.
-  But an upgraded witness could refuse its stamps while an old program leads. That has not been tried.
+- *99.* The leader and its witness both run an old program, and make no check. An old router asks only those two.
 - *3.* The backup runs an old program, so it saved no era. Once it is upgraded, its disk and that of a backup which never served differ only as in the case above.
 
 **Bug 60's wait.** B's seat has moved, B is dead and hasn't heard, and C is excluded, or being excluded or readmitted. B's disk may say that C is excluded: B may have

@@ -18,5 +18,8 @@ The witness is still asked, since servers of earlier releases make no check.
 
 **Review.** By reading only, and it found no way round the fix. Reading threads hand a quorum read to the cell, and a listing already had its check. A leader that is deposed while it waits answers only as a checked follower would, or refuses.
 A leader of 0.4 or 0.3 still makes no check, so during an upgrade a witness of 0.5 gives no stamp while it suspects a stand-in (`stand_ins::…witnesses_no_quorum_read`).
-That leaves an old program as the witness, the first 2.4 s in which it hears no peer, and the instant in which it wakes from a pause. `stand_ins::…was_just_superseded…` shows the last, and is expected to fail. The new test doesn't cover the reading threads' part of the fix.
+That left the first 2.4 s in which it hears no peer, and the instant in which it wakes from a pause. So beside an old program it now gives its stamp only once a peer has echoed a number over its token
+(`replica/witness_checks.rs`; `stand_ins::…was_just_superseded…`, `leases::beside_an_old_leader_…`). That costs such a read one round trip. Refusing every stamp would have stopped quorum reads while the leader is the last to be upgraded.
+Still open: the leader and the witness both run an old program, so [no code of ours takes part](../rejoining.md#what-no-running-server-can-know). `stand_ins::nor_does_one_that_runs_an_old_program` is expected to fail.
+The new test doesn't cover the reading threads' part of the fix.
 Two tests in `leases.rs` now wait for the leader's answer, which no longer comes at once. Their assertions are unchanged, and they are as strict about stamps.

@@ -133,6 +133,13 @@ impl ReadChecks {
         }
     }
 
+    /// For the checks of a witness, which need only to be answered.
+    pub fn note_echo(&mut self, now: Time, check: ReadCheck) {
+        if check <= self.sent {
+            self.note_passed(now, check);
+        }
+    }
+
     /// A peer's log ended at `last` after `check` was sent.
     pub fn note_answer(&mut self, check: ReadCheck, last: Position) {
         let is_better = |(known, known_last)| known < check || known == check && last < known_last;

@@ -18,12 +18,14 @@ pub(super) struct ReadAuthority {
     lease_until: Option<Time>,
     pub leads: bool,
     joined: bool,
+    pub needs_witness_check: bool,
 }
 
 impl ReadAuthority {
     pub fn of(replica: &Replica) -> Self {
         let lease_until = replica.may_read_until();
-        Self { lease_until, leads: replica.leads(), joined: replica.joined() }
+        let needs_witness_check = replica.needs_witness_check();
+        Self { lease_until, leads: replica.leads(), joined: replica.joined(), needs_witness_check }
     }
 
     /// A read that is [`ReadMode::Checked`] or [`ReadMode::Quorum`] needs its check as well.

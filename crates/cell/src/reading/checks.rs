@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
+use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal, ReplyBody};
 use huddle_wire::item::Projection;
@@ -39,10 +39,16 @@ const EXTRA_RENEWALS_MAX: usize = 1024;
 #[derive(Debug)]
 pub(crate) enum Question {
     Read(Requester, Read),
+    /// Beside a leader that may make no check itself. It has checks of its own kind.
+    Witness(Requester),
     List(Requester, List),
     WholeList(Requester, WholeList),
     CountKeys(Requester),
-    RenewCopies { connection: ConnectionId, router: RouterId, asked_at: Time },
+    RenewCopies {
+        connection: ConnectionId,
+        router: RouterId,
+        asked_at: Time,
+    },
 }
 
 /// Oldest first, and so in the order of their checks.
@@ -67,6 +73,13 @@ struct Waiting {
 }
 
 impl Question {
+    fn request_check(&self, now: Time, replica: &mut Replica) -> Option<ReadCheck> {
+        match self {
+            Self::Witness(_) => Some(replica.request_witness_check()),
+            _ => replica.request_read_check(now),
+        }
+    }
+
     fn size_bytes(&self) -> usize {
         if let Self::Read(_, read) = self { read_bytes(read) } else { 0 }
     }
@@ -124,7 +137,7 @@ impl Reading<'_> {
         if !self.unchecked.has_room_for(&question) {
             return self.give_up(question, Refusal::Overloaded);
         }
-        match (self.context.replica.request_read_check(now), question) {
+        match (question.request_check(now, &mut self.context.replica), question) {
             (Some(check), question) => {
                 let (bytes, since, until) = (question.size_bytes(), now, now + READ_CHECK_TIMEOUT);
                 self.unchecked.bytes += bytes;
@@ -153,8 +166,13 @@ impl Reading<'_> {
             let is_turn_over = self.unchecked.is_turn_over();
             let Some(waiting) = self.unchecked.questions.front_mut() else { return };
             let replica = &mut self.context.replica;
-            let has_passed =
-                replica.has_passed(waiting.check) && self.context.countersigns.has(waiting.round);
+            let has_passed = match waiting.question {
+                Question::Witness(_) => replica.has_passed_witness_check(waiting.check),
+                _ => {
+                    replica.has_passed(waiting.check)
+                        && self.context.countersigns.has(waiting.round)
+                }
+            };
             let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
             if has_passed && is_turn_over {
                 waiting.until = now;
@@ -165,7 +183,7 @@ impl Reading<'_> {
             }
             if !has_passed && replica.may_read(now) && now - waiting.since < WAIT_MAX {
                 // The question or its answers may have been lost, and a later check does as well.
-                replica.request_read_check(now);
+                waiting.question.request_check(now, replica);
                 waiting.until = now + READ_CHECK_TIMEOUT;
                 return;
             }
@@ -186,6 +204,7 @@ impl Reading<'_> {
                     false => self.read_after_pending(now, requester, read),
                 }
             }
+            Question::Witness(requester) => self.witness(requester),
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
             Question::List(requester, list) => listing::list(self.context, requester, &list),
             Question::WholeList(requester, list) => {
@@ -205,6 +224,7 @@ impl Reading<'_> {
     fn give_up(&mut self, question: Question, refusal: Refusal) {
         match question {
             Question::Read(requester, _)
+            | Question::Witness(requester)
             | Question::List(requester, _)
             | Question::WholeList(requester, _) => {
                 self.context.refuse(requester, refusal);

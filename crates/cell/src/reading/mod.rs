@@ -137,14 +137,20 @@ impl Reading<'_> {
                 self.answer_after_check(now, Question::Read(requester, read))
             }
             (Err(refusal), _) => self.context.refuse(requester, refusal),
-            (Ok(()), ReadMode::Witness) => {
-                self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
+            (Ok(()), ReadMode::Witness) if authority.needs_witness_check => {
+                self.answer_after_check(now, Question::Witness(requester))
             }
+            (Ok(()), ReadMode::Witness) => self.witness(requester),
             (Ok(()), _) if authority.leads => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
             }
             (Ok(()), _) => self.read_after_pending(now, requester, read),
         }
+    }
+
+    /// The reply's stamp is all that counts.
+    fn witness(&mut self, requester: Requester) {
+        self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {

@@ -139,7 +139,8 @@ impl Reader {
         }
         let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
         if read.mode == ReadMode::Witness {
-            return Some((reply(Vec::new()), Served::default()));
+            let needs_check = self.authority.needs_witness_check;
+            return (!needs_check).then(|| (reply(Vec::new()), Served::default()));
         }
         if self.authority.leads
             && (read.lookups.iter().any(|lookup| lookup.wants_copy)

@@ -43,6 +43,7 @@ impl Replica {
 
     pub(super) fn handle_pulled(&mut self, peer: Seat, term: u64, pulled: Pulled) {
         self.guards.note_echo(peer, &pulled);
+        self.note_witness_echo(peer, &pulled);
         if !self.receiver.awaits(peer, &pulled) {
             return;
         }

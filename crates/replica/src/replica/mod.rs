@@ -5,7 +5,7 @@
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
 //! `farewells` when its former holder's disk may be deleted, `milestones` what
-//! servers outside the group can prove, and `upgrade_guards`, `untold_eras` and `old_programs` have the rules for a cluster that still uses an earlier format.
+//! servers outside the group can prove, and `upgrade_guards`, `untold_eras`, `old_programs` and `witness_checks` have the rules for a cluster that still uses an earlier format.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -26,6 +26,7 @@ mod rejoining;
 mod succession;
 mod untold_eras;
 mod upgrade_guards;
+mod witness_checks;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -127,6 +128,7 @@ pub struct Replica {
     stragglers: Stragglers,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
+    witness_checks: ReadChecks,
     lead_proofs: [Option<LeadProof>; 3],
     /// When it last sent a ping, in any term.
     pinged_at: Time,
@@ -162,6 +164,7 @@ impl Replica {
             phase: Phase::Unseated,
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
+            witness_checks: ReadChecks::new(fencing.incarnation()),
             lead_proofs: [None; 3],
             pinged_at: now,
             receiver: Receiver::new(fencing.incarnation()),
@@ -311,6 +314,7 @@ impl Replica {
             self.advance_follower();
         }
         self.advance_read_checks();
+        self.advance_witness_checks();
         self.send_owed_welcomes();
         self.advance_exclusions();
         let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
@@ -347,6 +351,7 @@ impl Replica {
             self.farewell_timeout(),
             self.guards.solitude_ends,
             self.read_check_timeout(),
+            self.witness_checks.timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
             self.sender.timeout(),

@@ -135,21 +135,49 @@ fn during_an_upgrade_a_superseded_machine_rejoins_though_the_peer_that_it_meets_
     group.write(1);
 }
 
-// Expected to fail: bug 99. A leader of 0.4 or 0.3 relies on that stamp alone.
-#[test]
-#[should_panic(expected = "it witnesses for a deposed leader")]
-fn during_an_upgrade_a_machine_that_was_just_superseded_witnesses_no_quorum_read() {
-    let mut group = Group::started_in(FormatVersion(6));
+/// Whether a witness that was just superseded, and meets only the deposed leader, gives that one's stamp.
+fn witnesses_for_a_deposed_leader(format: u16, is_upgraded: bool) -> bool {
+    let mut group = Group::started_in(FormatVersion(format));
     let leader = group.leader().unwrap();
     let witness = (leader + 1) % 3;
+    // An old program takes no note of what its peers run.
+    group.servers[witness].old_peers.extend(is_upgraded.then_some(ServerId(leader as u32)));
+    group.run(500);
+    let stamp = group.replica(leader).quorum_stamp();
+    assert_eq!(stamp_as_witness(&mut group, witness), stamp, "a sound witness gives none");
+
     group.start_stand_in(witness);
     group.settle();
     group.isolate(leader);
     group.wait_until("another leads", |group| group.leader().is_some_and(|it| it != leader));
     group.write(1);
     group.swap_machines(witness);
-    let [deposed, witness] = [leader, witness].map(|it| group.replica(it).quorum_stamp());
-    assert!(witness.is_none() || witness != deposed, "it witnesses for a deposed leader");
+    group.heal();
+    group.isolate((leader + 2) % 3);
+    (0..20).any(|_| stamp_as_witness(&mut group, witness) == stamp)
+}
+
+fn stamp_as_witness(group: &mut Group, server: usize) -> Option<u64> {
+    if group.replica(server).needs_witness_check() {
+        let check = group.replica_mut(server).request_witness_check();
+        group.run(50);
+        group.replica(server).has_passed_witness_check(check).then_some(())?;
+    }
+    group.replica(server).quorum_stamp()
+}
+
+#[test]
+fn during_an_upgrade_a_machine_that_was_just_superseded_witnesses_no_quorum_read() {
+    for format in [5, 6] {
+        assert!(!witnesses_for_a_deposed_leader(format, true), "it witnesses for a deposed leader");
+    }
+}
+
+// Expected to fail: bug 99. No code of ours takes part.
+#[test]
+#[should_panic(expected = "it witnesses for a deposed leader")]
+fn nor_does_one_that_runs_an_old_program() {
+    assert!(!witnesses_for_a_deposed_leader(6, false), "it witnesses for a deposed leader");
 }
 
 #[test]
