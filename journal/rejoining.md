@@ -115,6 +115,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
 - A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
   A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
 - These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
+- An old program sees no mark. So its welcome is ignored if its token had come before another of that seat.
 - An old leader makes no check for a quorum read. So beside an old program a witness first has a peer echo a number, over the token that a stand-in would have voided.
 - A token's mark also shows that its replica has joined, so only a restarted pair waits. A partner of an earlier release shows nothing, and counts as restarted.
 - A start without a leader begins an era, even a cell's very first. Its name is made of the incarnations that take part, so they agree on it without a message. Successors in format 7 can then tell a revived backup from before the upgrade.
@@ -175,7 +176,7 @@ C keeps its log in both. In the second, what the pair confirmed is lost, or stay
 
 - *4.* The superseded machine and one peer both run an old program, and are cut off from the rest. They get the same messages as when the third is dead, and they go on then.
   To stop that peer beforehand, an upgraded server would have to tell it something as the stand-in joins. But it takes any later hello of that id, and readmits by itself. Only keeping the stand-in out would do, and an emptied server sends the same.
-  This says nothing of an old program beside an upgraded peer. A fix for that has not been tried.
+  An upgraded peer refuses such a machine by its token, but only if it has had both machines' welcomes since it last began to rejoin.
 - *99.* The leader and its witness both run an old program, and make no check. An old router asks only those two.
 - *3.* The backup runs an old program, so it saved no era. Once it is upgraded, its disk and that of a backup which never served differ only as in the case above.
 

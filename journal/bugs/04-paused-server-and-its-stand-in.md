@@ -9,14 +9,19 @@
 **Fix.** Every start claims [a life](../rejoining.md#lives), which its peers save. A process that sees a later one rejoins, at whatever address.
 During an upgrade no message can carry a life, and [tokens stand in](../rejoining.md#during-an-upgrade). Of two machines that start at once, echoes let only one join.
 A superseded one is found out by its changed tokens, also beside peers that have restarted or run an old program.
-Still open: a machine that itself runs 0.4 or 0.3 does none of this. If it is one of the two, it takes any new token and votes. Its peers of 0.5 can't tell its hello from one after a late message.
-The case `paused_server_of_0_3_returns_beside_its_successor` shows that, and is expected to fail. There the peer that it meets runs 0.3 too.
+A machine that itself runs 0.4 or 0.3 does none of this: it takes any new token and votes. So an upgraded peer takes no welcome of an old program whose token it had before the stand-in's, and says so.
+Without that the two elected a leader and gave an old value, once the third had vouched for the token (the case `paused_server_of_0_3_returns_beside_an_upgraded_peer`).
+
+Still open:
+- The peer that it meets runs an old program too. The case `paused_server_of_0_3_returns_beside_its_successor` shows that, and is expected to fail.
+- An upgraded peer that has restarted or rejoined since it met the stand-in, or never had its welcome, gets a token that is new to it, as from a restarted server. It takes that once the third has answered.
 
 **Test.** In `crates/replica/tests/group`: `stand_ins::`, in formats 5 to 7, and the seeded `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
 
 **Cost.** A start takes one more round trip, and one more sync at each peer. Format 7 adds a claim and a longer welcome. During an upgrade, a server that hears no peer for 2.4 s rejoins if a peer has restarted meanwhile.
 Then a start takes one more round trip too, and a restarted peer is counted up to 0.1 s later, once the third has answered. So is a readmitted one.
-If the third dies in that time, the two wait for it or for the override, and say so (seeds 792 and 827 of `--death`).
+An old program doesn't count until it is restarted, if a stand-in has answered in its place, or if a welcome of its earlier process comes only after its own.
+If the third dies while a peer is doubted, the two wait for it or for the override, and say so (seeds 792 and 827 of `--death`).
 
 **What failed.** Checking only what a woken process *sends* wasn't enough. A leader told it to apply what its stand-in had acknowledged.
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.

@@ -8,7 +8,7 @@ import os, shutil, sys, time
 
 sys.dont_write_bytecode = True
 from known import HOSTS, PREVIOUS, passes, read, require, require_latest, saves, within
-from replicas import roles
+from replicas import roles, touch, with_sync_faults
 
 
 def paused_server_of_0_3_returns_beside_its_successor(cluster):
@@ -27,6 +27,30 @@ def paused_server_of_0_3_returns_beside_its_successor(cluster):
     assert saves(client, "k", "new")
     time.sleep(5)
     require_latest(cluster.gateway([1, 2]), "k", b"new", "both sides of the partition serve")
+
+
+def paused_server_of_0_3_returns_beside_an_upgraded_peer(cluster):
+    """Only the two machines with one id run 0.3. Server 0 has the write, and answers server 1, but its disk hangs, so it can't lead."""
+    cluster.programs = dict.fromkeys([0, 1, 2, 3, 51], PREVIOUS)
+    client = cluster.found(3)
+    assert saves(client, "k", "old")
+    with_sync_faults(cluster)
+    for server in (0, 1):
+        cluster.stop(server), cluster.programs.pop(server), cluster.start(server), client.wait_for_cells(1), time.sleep(2)
+    cluster.programs[52] = PREVIOUS
+    cluster.pause(2)
+    cluster.ids[3] = 2
+    cluster.start(3)
+    assert within(20, lambda: "cell=0 ready=true" in open(f"{cluster.folder}/3.log").read())
+    time.sleep(2)
+    cluster.separate([0, 3, 51], [1, 2, 52])
+    assert saves(client, "k", "new")
+    cluster.stop(3), touch(f"{cluster.folder}/hang-0"), time.sleep(4)
+    cluster.separate_only([0, 51], [2, 52]), time.sleep(3), cluster.resume(2), time.sleep(6)
+    require_latest(cluster.gateway([1, 2]), "k", b"new", "the superseded machine has voted", seconds=5)
+    os.remove(f"{cluster.folder}/hang-0"), cluster.heal(), cluster.stop(2), cluster.start(2)
+    found = read(cluster.gateway(HOSTS), "k", 40)
+    require(found == b"new", f"b'new' was confirmed, and GET gave {found}: it has restarted")
 
 
 def two_old_disks_of_0_3_meet_the_third(cluster):
@@ -110,8 +134,8 @@ def put_kept_disk_back(cluster, client, key):
     require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
 
 
-CASES = [paused_server_of_0_3_returns_beside_its_successor, two_old_disks_of_0_3_meet_the_third, two_old_disks_of_0_3_give_the_thirds_seat_away,
-         leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
+CASES = [paused_server_of_0_3_returns_beside_its_successor, paused_server_of_0_3_returns_beside_an_upgraded_peer, two_old_disks_of_0_3_meet_the_third,
+         two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

@@ -15,6 +15,8 @@ pub enum Wait {
     LastSoundDisk(ServerId),
     /// This peer's disk is from before the replica's readmission, and may have gone on under an old program.
     OldDisk(ServerId),
+    /// This peer runs an old program, and doesn't know that a stand-in has had its seat.
+    Superseded(ServerId),
     /// It has a seat again, and lost its last during an upgrade, perhaps to two old disks.
     KeptDisk,
     /// It is a seat's new holder, and can't tell what this former holder had saved.
@@ -46,6 +48,11 @@ impl fmt::Display for Wait {
                 formatter,
                 "server {server} has an old disk, which may have served under an earlier release, \
                  and may lack writes that only this one has"
+            ),
+            Self::Superseded(server) => write!(
+                formatter,
+                "server {server} runs an earlier release, and another machine has had its id since \
+                 it started: it doesn't count until it is restarted"
             ),
             Self::KeptDisk => formatter.write_str(
                 "it keeps its disk from an earlier seat, since no servers have shown that they have \

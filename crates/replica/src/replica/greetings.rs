@@ -200,6 +200,9 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
+        if peer != self.seat && self.refuse_superseded(peer, token) {
+            return probe::hit("replica: it ignores a superseded old program");
+        }
         self.override_offers.note_disk(peer, !answer.status.trusted);
         if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
             return;

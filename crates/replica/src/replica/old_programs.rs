@@ -10,14 +10,20 @@
 //!
 //! It leaves out a pair of which the third meets only one for long, or an upgraded one first,
 //! and a pair that has given the third's seat away.
+//!
+//! Nor does such a program rejoin when a stand-in has superseded it. Its welcome then has a token from
+//! before the stand-in's, and isn't taken. That leaves out one whose token has changed meanwhile.
 
-use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus};
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus, Token};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::exclusion::Records;
 use crate::{Seat, third_seat};
+
+/// How many of a seat's latest tokens are remembered. Guessed.
+const TOKENS_KEPT: usize = 8;
 
 /// By seat.
 #[derive(Default)]
@@ -26,6 +32,10 @@ pub(super) struct OldPrograms {
     holders: [Option<ServerId>; 3],
     /// When the peer first showed its records, since it or this replica last began to rejoin.
     pub shown_at: [Option<Time>; 3],
+    /// The tokens of its welcomes, by when they first came. The latest is first.
+    tokens: [[Option<Token>; TOKENS_KEPT]; 3],
+    /// Whether its last welcome came from a superseded process.
+    is_superseded: [bool; 3],
 }
 
 impl Replica {
@@ -39,6 +49,27 @@ impl Replica {
     /// Whether a peer does, as far as the caller has said.
     pub fn runs_old_program(&self, server: ServerId) -> bool {
         self.old_programs.holders.contains(&Some(server))
+    }
+
+    /// Takes the token of a peer's welcome, and returns whether the welcome must be ignored.
+    pub(super) fn refuse_superseded(&mut self, peer: Seat, token: Token) -> bool {
+        let is_old = self.runs_old_program(self.server(peer));
+        let known = &mut self.old_programs;
+        let tokens = &mut known.tokens[peer];
+        if !tokens.contains(&Some(token)) {
+            tokens.rotate_right(1);
+            tokens[0] = Some(token);
+        }
+        known.is_superseded[peer] = is_old && tokens[0] != Some(token);
+        known.is_superseded[peer]
+    }
+
+    /// A peer that isn't counted until it has restarted. A welcome that was only late shows none.
+    pub(super) fn superseded_peer(&self) -> Option<ServerId> {
+        let is_refused =
+            |&it: &Seat| self.old_programs.is_superseded[it] && !self.fencing.is_answered(it);
+        let peers = self.peers().into_iter().filter(is_refused);
+        peers.map(|it| self.server(it)).find(|&it| self.runs_old_program(it))
     }
 
     /// Whether the peer must neither hear this replica, nor learn that it was readmitted.

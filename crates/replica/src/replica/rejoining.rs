@@ -111,6 +111,9 @@ impl Replica {
             Phase::Forked => return Some(Wait::Forked),
             Phase::Asking(_) if self.farewells.keeps_disk => return Some(Wait::KeptDisk),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
+            Phase::Joined if self.superseded_peer().is_some() => {
+                return self.superseded_peer().map(Wait::Superseded);
+            }
             Phase::Joined if self.leader().is_none() => {
                 let former = self.state.contested_by.into_iter().flatten().next();
                 let voucher = self.peers().into_iter().find(|&it| self.guards.wants_welcome(it));

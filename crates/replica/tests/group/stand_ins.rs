@@ -2,6 +2,7 @@
 
 use huddle_replica::{Position, Wait};
 use huddle_wire::ServerId;
+use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -291,4 +292,24 @@ fn during_an_upgrade_a_superseded_machine_forms_no_quorum_with_a_successor() {
     group.heal();
     group.settle();
     group.write(1);
+}
+
+/// Such a program sees no mark in its token, so here it gets no welcome.
+#[test]
+fn a_superseded_machine_that_runs_an_old_program_does_not_count_until_it_restarts() {
+    let mut group = Group::started_in(FormatVersion(6));
+    (0..2).for_each(|server| group.servers[server].old_peers = vec![ServerId(2)]);
+    group.start_stand_in(2);
+    group.settle();
+    group.write(5);
+    group.swap_machines(2);
+    group.cut(0, 2);
+    group.run_losing(2000, (1, 2), |it| matches!(it, ReplicaMessage::Welcome { .. }));
+    assert!(group.joined(2), "set-up");
+    assert_eq!(group.replica(1).wait(), Some(Wait::Superseded(ServerId(2))));
+
+    group.heal();
+    group.start(2);
+    group.settle();
+    assert_eq!(group.replica(1).wait(), None);
 }
