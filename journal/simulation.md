@@ -129,7 +129,7 @@ These options add to `--wide`, and leave its own seeds as they are.
 
 | option | it adds | what is required |
 |---|---|---|
-| `--repairs` | Two disks are lost or away, and the third gets the override. Or the coordinator is lost or stopped, and rebuilt. Old folders come back afterwards. | Everything. The override goes only to a disk that has every applied command. |
+| `--repairs` | Two disks are lost or away, and the third gets the override. Or the coordinator is lost or stopped, and rebuilt. Old folders come back afterwards. | Everything. The override goes only to a disk that has every applied command. A cell that hadn't started by then, and whose three logs are empty, is written off. |
 | `--write-offs` | A cell is stopped or cut off, written off, and returns. | A key that it may have owned can become absent at that instant. All others keep every promise. |
 | `--freezes` | Clocks stand still, also in a plot's pauses. | Everything, but a lease may outlast a freeze, since no read relies on it alone. |
 

@@ -228,6 +228,11 @@ impl World {
         {
             rest = self.await_quiescence();
         }
+        if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
+            && self.write_off_unstarted_cells()?
+        {
+            rest = self.await_quiescence();
+        }
         match &rest {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {

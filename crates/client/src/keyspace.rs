@@ -8,7 +8,7 @@ use bytes::Bytes;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
-use huddle_wire::{CellEntry, CellId, CellStage};
+use huddle_wire::{CellEntry, CellId};
 use tokio::task::JoinSet;
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
@@ -211,9 +211,9 @@ impl Client {
     pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
         let mut asking = JoinSet::new();
         // A founding cell takes writes before this client's map shows that it has started.
-        let may_hold_keys =
-            |entry: &CellEntry| entry.stage != CellStage::New || entry.founding_slots.is_some();
-        for (cell, _) in self.map().live_cells().filter(|(_, entry)| may_hold_keys(entry)) {
+        let map = self.map();
+        let may_hold_keys = |it: &CellEntry| !it.is_being_added() || map.may_have_started(it);
+        for (cell, _) in map.live_cells().filter(|(_, entry)| may_hold_keys(entry)) {
             asking.spawn(self.clone().key_counts_of(cell));
         }
         let mut totals = [KeyCount::default(); DATABASES];

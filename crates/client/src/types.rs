@@ -161,7 +161,9 @@ impl ClusterStatus {
     /// Whether it shows every write-off and override that has made a key absent. A cell that was
     /// written off would not be ready, or another's server would have a newer map.
     pub fn shows_all_losses(&self) -> bool {
-        let mut cells = self.map.live_cells().filter(|(_, entry)| !entry.is_being_added());
+        let cells = self.map.live_cells();
+        let mut cells =
+            cells.filter(|(_, it)| !it.is_being_added() || self.map.may_have_started(it));
         !self.is_map_old && cells.all(|(cell, _)| self.replicas_of(cell).any(|it| it.ready))
     }
 

@@ -51,6 +51,7 @@ mod layout;
 mod leader;
 mod limits;
 mod liveness;
+mod memory;
 mod orders;
 mod overrides;
 mod pending_orders;
@@ -73,9 +74,11 @@ use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::version::Supported;
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings, Time};
 
 use crate::leader::{Context, Leader};
+use crate::memory::Memory;
 pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
 use crate::unconfirmed::Unconfirmed;
@@ -106,6 +109,8 @@ pub struct Coordinator {
     config: Config,
     replica: Replica,
     state: State,
+    /// False only where a rehearsal stands for an earlier release.
+    doubts_memory: bool,
     leader: Option<Leader>,
     unconfirmed: Unconfirmed,
     outputs: VecDeque<Output>,
@@ -119,6 +124,7 @@ impl Coordinator {
             config,
             replica,
             state,
+            doubts_memory: Supported::by_this_build().newest.is_at_least_0_5(),
             leader: None,
             unconfirmed: Unconfirmed::default(),
             outputs: VecDeque::new(),
@@ -259,6 +265,12 @@ impl Coordinator {
         self.leader.as_ref()?.drain_wait(now)
     }
 
+    /// If it leads: the first new cell that it keeps from starting empty, though the map may not show it.
+    pub fn cell_held_back(&self) -> Option<CellId> {
+        let map = self.map().filter(|_| self.leads())?;
+        map.live_cells().map(|(cell, _)| cell).find(|&cell| self.memory().holds_back(map, cell))
+    }
+
     /// Whether this replica leads.
     pub fn leads(&self) -> bool {
         self.leader.is_some()
@@ -279,13 +291,18 @@ impl Coordinator {
         self.replica
     }
 
+    fn memory(&self) -> Memory {
+        let history = if self.doubts_memory { self.replica.override_count() } else { 0 };
+        Memory::new(history, self.state.marked_history)
+    }
+
     fn leading(&mut self, now: Time) -> Option<(&mut Leader, Context<'_>)> {
         self.step_down_if_deposed();
         let context = Context {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
-            history: self.replica.override_count(),
+            memory: self.memory(),
             next_index: self.replica.last_index() + 1,
             hosts_caught_up: self.replica.holders_in_step(now),
             config: &self.config,
@@ -318,7 +335,7 @@ impl Coordinator {
             }
             let Some(entry) = self.replica.next_to_apply(now, u64::MAX) else { return };
             let map_before = self.state.map().cloned();
-            self.state.apply(&entry.command, self.replica.table_mut());
+            self.state.apply(entry.term, &entry.command, self.replica.table_mut());
             if let Some((leader, mut context)) = self.leading(now) {
                 leader.applied(&mut context, entry.index, map_before.as_deref());
             }

@@ -13,6 +13,7 @@ use crate::bids::Bids;
 use crate::draining;
 use crate::layout::{Draft, Layout};
 use crate::liveness::Liveness;
+use crate::memory::Memory;
 use crate::seat_assignment::SeatAssigner;
 
 /// Why an order wasn't carried out.
@@ -40,8 +41,7 @@ pub(crate) struct Observations<'a> {
     pub permits_taken: u64,
     /// The committed map, if it is spread.
     pub spread: Option<&'a Map>,
-    /// See [`SeatAssigner::is_own_log_whole`].
-    pub is_own_log_whole: bool,
+    pub memory: Memory,
 }
 
 impl<'a> Observations<'a> {
@@ -100,7 +100,7 @@ impl<'a> Observations<'a> {
     }
 
     pub fn assigner(self, layout: &'a Layout) -> SeatAssigner<'a> {
-        let Self { now, asked_at, hosts_caught_up, liveness, is_own_log_whole, .. } = self;
+        let Self { now, asked_at, hosts_caught_up, liveness, memory, .. } = self;
         SeatAssigner {
             now,
             asked_at,
@@ -109,25 +109,36 @@ impl<'a> Observations<'a> {
             replaced: &layout.replaced,
             liveness,
             needs_data_port: true,
-            is_own_log_whole,
+            memory,
         }
     }
 
-    /// A recent report from every cell that may hold anything. A rebuilt coordinator's map may
-    /// call one new that no longer is.
+    /// A recent report from every cell that may hold anything. After a rebuild or an override,
+    /// the map may call one new that no longer is.
     pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Refusal> {
         let report = |cell| {
             let unknown = || NotYet(format!("cell {cell} hasn't said lately how much it holds"));
             self.bids.recent(self.now, cell).ok_or_else(unknown)
         };
-        let cells =
-            map.live_cells().filter(|(_, cell)| cell.stage != CellStage::New || map.is_rebuilt());
+        let cells = map.live_cells().filter(|(_, cell)| {
+            cell.stage != CellStage::New
+                || map.is_rebuilt()
+                || self.memory.may_have_started(map, cell)
+        });
         cells.map(|(id, _)| report(id)).collect()
     }
 
     fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
         if draft.map.cells.len() >= usize::from(Losses::CELLS_MAX - 1) {
             return Err(Never("every cell number has been used".into()));
+        }
+        // It could not be told from one that may have started.
+        if self.memory != Memory::Whole && !draft.map.format_version.is_at_least_0_5() {
+            return Err(NotYet(
+                "a coordinator that was rebuilt or overridden adds no cell until the upgrade has \
+                 ended: start every server, on the latest release"
+                    .into(),
+            ));
         }
         self.check_no_cell_is_unknown(&draft.map)?;
         let trio = self.assigner(draft).new_trio().map_err(NotYet)?;

@@ -27,7 +27,7 @@ use crate::state::State;
 /// Writes the new coordinator's state into an empty table. The same map gives the same state.
 pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
     let permits = Permits::all_spent(map.promised.move_budget);
-    State { layout: Some(Layout::rebuild(map)), permits }.save(table);
+    State { layout: Some(Layout::rebuild(map)), permits, marked_history: 0 }.save(table);
 }
 
 /// The layout of a rebuild from the map that `stray` has strayed from. Only its hosts, its servers and

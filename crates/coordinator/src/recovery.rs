@@ -63,7 +63,11 @@ impl Observations<'_> {
                  its disk is sound, use --trust-own-disk; if not, stop it, and try again"
             )));
         }
-        let is_unstarted = |it: &CellEntry| map.lets_start_empty(it) && !it.is_being_added();
+        let is_unstarted = |it: &CellEntry| {
+            it.stage == CellStage::New
+                && !it.is_being_added()
+                && !self.memory.may_have_started(map, it)
+        };
         if map.live_cells().any(|(other, entry)| other != cell && is_unstarted(entry)) {
             return Err(NotYet("some of the cluster's first cells haven't started".into()));
         }

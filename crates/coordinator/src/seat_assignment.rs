@@ -14,6 +14,7 @@ use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
 
 use crate::draining;
 use crate::liveness::Liveness;
+use crate::memory::Memory;
 
 /// The most servers that a refusal names. Guessed.
 const REASONS_MAX: usize = 6;
@@ -61,8 +62,7 @@ pub(crate) struct SeatAssigner<'a> {
     pub liveness: &'a Liveness,
     /// Whether a spare must have answered at its data address.
     pub needs_data_port: bool,
-    /// Whether the coordinator has never been rebuilt or overridden.
-    pub is_own_log_whole: bool,
+    pub memory: Memory,
 }
 
 impl<'a> SeatAssigner<'a> {
@@ -112,7 +112,7 @@ impl<'a> SeatAssigner<'a> {
     /// Whether a spare's disk is surely `group`'s. After a rebuild or an override, two cells may have
     /// had one number, and the other's terms and seats could outrank this one's.
     fn trusts_disk(self, spare: ServerId, group: Group) -> bool {
-        self.is_own_log_whole
+        self.memory == Memory::Whole
             || self.map.seats(group).is_some_and(|seats| seats.seat_left_by(spare).is_some())
     }
 
@@ -247,14 +247,19 @@ impl<'a> SeatAssigner<'a> {
     fn is_new(self, group: Group) -> bool {
         let Group::Cell(cell) = group else { return false };
         let entry = self.map.cell(cell);
-        entry.is_some_and(|it| it.stage == CellStage::New && !self.map.may_have_started(it))
+        entry.is_some_and(|it| {
+            it.stage == CellStage::New && !self.memory.may_have_started(self.map, it)
+        })
     }
 
     /// Adds the way out for a cell that is called new, and isn't treated so.
     fn explain_doubt(self, reason: String, group: Group) -> String {
         match group {
             Group::Cell(cell)
-                if self.map.cell(cell).is_some_and(|it| self.map.may_have_started(it)) =>
+                if self
+                    .map
+                    .cell(cell)
+                    .is_some_and(|it| self.memory.may_have_started(self.map, it)) =>
             {
                 format!(
                     "{reason}. Cell {cell} may have started before a rebuild or an override: \

@@ -1,12 +1,13 @@
 //! The replicated state, and the one kind of log entry that changes it.
 //!
 //! An entry holds the leader's decisions, not the inputs that led to them, so applying it takes no
-//! judgement. The table mirrors the state under two keys.
+//! judgement. The table mirrors the state under three keys.
 
 use std::sync::Arc;
 
 use huddle_store::Table;
 use huddle_wire::Map;
+use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,12 +17,15 @@ use crate::permits::{PermitUpdate, Permits};
 
 const LAYOUT_KEY: &[u8] = b"layout";
 const PERMITS_KEY: &[u8] = b"permits";
+const MARKED_HISTORY_KEY: &[u8] = b"marked history";
 
 /// Everything that outlives a leader.
 pub(crate) struct State {
     /// None until the cluster is founded.
     pub layout: Option<Layout>,
     pub permits: Permits,
+    /// The history in which the last entry of format 7 was made: see `memory`.
+    pub marked_history: u64,
 }
 
 /// One log entry: all that one cycle decided.
@@ -43,6 +47,7 @@ impl State {
         Self {
             layout: table.get(LAYOUT_KEY).as_deref().map(decode_own),
             permits: table.get(PERMITS_KEY).as_deref().map(decode_own).unwrap_or_default(),
+            marked_history: table.get(MARKED_HISTORY_KEY).as_deref().map_or(0, decode_own),
         }
     }
 
@@ -65,7 +70,7 @@ impl State {
         self.map().map_or(Supported::by_this_build().oldest, |map| map.format_version)
     }
 
-    pub fn apply(&mut self, command: &[u8], table: &mut dyn Table) {
+    pub fn apply(&mut self, term: u64, command: &[u8], table: &mut dyn Table) {
         // A leader's first entry is empty.
         if command.is_empty() {
             return;
@@ -73,6 +78,11 @@ impl State {
         // The entry that raises the version is itself stored in the older one, since the folder's
         // version is raised only after it is applied.
         let (decisions, version): (Decisions, _) = (decode_own(command), self.format_version());
+        let history = term / OVERRIDE_TERM_GAP;
+        if version.is_at_least_0_5() && history != self.marked_history {
+            self.marked_history = history;
+            table.put(MARKED_HISTORY_KEY, encode_stored(version, &history));
+        }
         self.permits.apply(&decisions.update);
         table.put(PERMITS_KEY, encode_stored(version, &self.permits));
         if let Some(layout) = decisions.layout {

@@ -219,7 +219,7 @@ impl Map {
         map
     }
 
-    /// Marks the cells that a rebuilt map shows as being added, since it may have missed their start.
+    /// Marks the cells that are being added, since a rebuild or an override may have missed their start.
     /// Not below format 7, where an earlier coordinator would take the mark for slots.
     pub fn doubt_added_cells(&mut self) {
         if self.format_version.is_at_least_0_5() {
@@ -339,18 +339,16 @@ impl Map {
     /// Whether a cell that is called new may hold data: the map that a rebuild began from may have
     /// missed its start, and so may a coordinator's disk that an override has revived.
     pub fn may_have_started(&self, entry: &CellEntry) -> bool {
-        let is_later = entry.founding_slots.is_none() && self.rebuilt_at() & INHERITS_FLAG != 0;
-        let follows_override = self.losses.step.is_some()
-            && self.losses.written_off().count() < self.losses.cells.len();
-        entry.stage == CellStage::New && ((self.is_rebuilt() && !is_later) || follows_override)
+        let is_doubted = match entry.founding_slots {
+            Some(slots) => slots == CellEntry::IN_DOUBT || self.is_rebuilt(),
+            None => self.is_rebuilt() && !self.format_version.is_at_least_0_5(),
+        };
+        entry.stage == CellStage::New && is_doubted
     }
 
-    /// Whether a cell may start from three empty disks. After a rebuild below format 7, one that was
-    /// added later can't be told from one that may have started, so both may.
+    /// Whether a cell may start from three empty disks, once the coordinator has confirmed this map.
     pub fn lets_start_empty(&self, entry: &CellEntry) -> bool {
-        let is_doubted = (entry.founding_slots)
-            .is_some_and(|it| it == CellEntry::IN_DOUBT || self.rebuilt_at() & INHERITS_FLAG != 0);
-        entry.stage == CellStage::New && !is_doubted
+        entry.stage == CellStage::New && !self.may_have_started(entry)
     }
 
     /// Whether the coordinator has ever been rebuilt.

@@ -4,11 +4,13 @@
 //! What is written or read after that must last. All other keys keep every promise.
 
 use huddle_wire::coordination::Order;
-use huddle_wire::{Group, probe};
+use huddle_wire::{CellStage, Group, probe};
 
 use super::plots::{A, B, C, REST};
 use crate::checks::Checked;
-use crate::world::{SECOND, World};
+use crate::checks::survival::holders;
+use crate::network::Process;
+use crate::world::{Event, MILLISECOND, SECOND, World};
 
 /// A second apart. The order is refused until the cell has been silent for 10 s.
 const WRITE_OFF_TRIES: u32 = 20;
@@ -25,6 +27,44 @@ impl World {
             self.run_for(SECOND)?;
         }
         Ok(())
+    }
+
+    /// A cell that hadn't started when the coordinator was rebuilt or overridden never does. The
+    /// operator does as it says. Returns whether there was such a cell.
+    pub fn write_off_unstarted_cells(&mut self) -> Checked<bool> {
+        let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return Ok(false) };
+        let was_repaired =
+            map.is_rebuilt() || self.wide().overridden.contains_key(&Group::Coordinator);
+        let is_blank = |cell, server| {
+            self.replica(server, Group::Cell(cell)).is_some_and(|it| it.last_index() == 0)
+        };
+        let unstarted = Vec::from_iter(map.live_cells().filter(|&(cell, entry)| {
+            was_repaired
+                && entry.stage == CellStage::New
+                && (map.may_have_started(entry) || !entry.is_being_added())
+                && holders(entry.seats).into_iter().all(|server| is_blank(cell, server))
+        }));
+        for &(cell, entry) in &unstarted {
+            probe::hit("sim: a cell that may have started is written off");
+            let servers = holders(entry.seats);
+            for server in servers {
+                self.crash_server(server, MILLISECOND);
+                self.servers[server].is_kept_down = true;
+            }
+            if holders(map.coordinator).iter().filter(|it| servers.contains(it)).count() >= 2 {
+                self.run_for(2 * SECOND)?;
+                self.rebuild_coordinator()?;
+            }
+            for _ in 0..WRITE_OFF_TRIES {
+                self.give(Order::WriteOffCell(cell))?;
+                self.run_for(SECOND)?;
+            }
+            for server in servers {
+                self.servers[server].is_kept_down = false;
+                self.schedule_within(MILLISECOND, Event::Start(Process::Server(server)));
+            }
+        }
+        Ok(!unstarted.is_empty())
     }
 
     /// Its servers must be stopped, or else cut off from two other cells.

@@ -7,6 +7,7 @@ use huddle_wire::{MoveBudget, ServerEntry, ServerId, probe};
 
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
+use crate::memory::Memory;
 use crate::orders::Observations;
 use crate::overrides::Overrides;
 use crate::{SILENCE, draining, limits, rebuilding, upgrading};
@@ -60,6 +61,9 @@ impl Leader {
             self.overrides = Overrides::default();
             return Cow::Owned(rebuilding::begin_again(committed, &earlier));
         }
+        if context.memory == Memory::Unmarked && committed.map.format_version.is_at_least_0_5() {
+            draft.to_mut().map_mut().doubt_added_cells();
+        }
         self.overrides.begin_recovery(&mut draft, &self.bids);
         self.overrides.watch_handovers(context.now, committed, &self.bids);
         let earlier = self.earlier_map.take();
@@ -92,7 +96,7 @@ impl Leader {
             bids,
             permits_taken,
             spread: is_spread.then_some(&*committed.map),
-            is_own_log_whole: context.history == 0,
+            memory: context.memory,
         };
         self.pending_orders.confirm_settings(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
@@ -117,6 +121,12 @@ impl Leader {
         self.drain_wait = wait.map(|it| (since, it));
         limits::count_changes(&mut draft, &committed.map);
         upgrading::raise_version(&mut draft, now, &self.liveness);
+        // No map of format 7 may lack the marks.
+        if context.memory == Memory::Unmarked
+            && draft.map.format_version != committed.map.format_version
+        {
+            draft.to_mut().map_mut().doubt_added_cells();
+        }
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();
         }

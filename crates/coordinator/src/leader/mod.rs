@@ -23,6 +23,7 @@ use huddle_wire::{
 use crate::bids::{self, Bids};
 use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
+use crate::memory::Memory;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
@@ -48,8 +49,7 @@ pub(crate) struct Context<'a> {
     /// Whether the replica holds its lease. No later leader exists then, unless its clock stood still.
     pub leased: bool,
     pub seats: Seats,
-    /// Rises with each rebuild or override of the coordinator, from zero.
-    pub history: u64,
+    pub memory: Memory,
     /// The index that the next proposal gets.
     pub next_index: u64,
     /// The hosts that are running and hold the whole log.
@@ -243,7 +243,8 @@ impl Leader {
             return;
         }
         let answer = self.overrides.handle(context.now, cell, news, context.state);
-        if context.history == 0 && self.overrides.may_clear(context.now, cell, news, context.state)
+        if context.memory == Memory::Whole
+            && self.overrides.may_clear(context.now, cell, news, context.state)
         {
             let message = CellMessage::Clear { mark: news.mark };
             context.send(from, PeerMessage::Cell { cell, message });
@@ -322,7 +323,9 @@ impl Leader {
             committed,
             Position { term: self.term, index: context.next_index },
         );
-        if layout.is_none() && update.accounts.is_empty() && !clock_is_due {
+        let mark_is_due =
+            context.memory == Memory::Unmarked && committed.map.format_version.is_at_least_0_5();
+        if layout.is_none() && update.accounts.is_empty() && !clock_is_due && !mark_is_due {
             self.finish_cycle(context);
             return None;
         }
@@ -372,6 +375,9 @@ impl Leader {
             return;
         }
         let map = context.state.map();
+        if map.is_some_and(|map| context.memory.withholds_reply(map, heartbeat)) {
+            return;
+        }
         let discard = map.map(|map| self.liveness.unneeded_disks(context.now, heartbeat, map));
         let mut discard = discard.unwrap_or_default();
         if let Some(layout) = &context.state.layout {

@@ -28,18 +28,21 @@ impl Node {
         let is_held_back = self.map().is_some_and(|map| waits_for_format(map, self.id()));
         let is_doubted = |cell| {
             let entry = self.map().and_then(|map| Some((map, map.cell(cell)?)));
-            entry.is_some_and(|(map, it)| it.stage == CellStage::New && !map.lets_start_empty(it))
+            entry.is_some_and(|(map, it)| map.may_have_started(it))
+        };
+        let doubt = |cell| {
+            format!(
+                "cell {cell} may have started before the coordinator was rebuilt or overridden, so it \
+                 can't start empty: bring its disks back, or stop its servers and write it off"
+            )
         };
         let waits = self.replicas.each().filter_map(|(group, replica)| {
             let wait = replica.wait()?;
             Some(match group {
+                Group::Cell(cell) if is_doubted(cell) && wait == Wait::SoundDisk => doubt(cell),
                 Group::Cell(cell) if is_held_back && wait == Wait::SoundDisk => format!(
                     "cell {cell} is new, and starts once the format has been raised: start every \
                      server, on the latest release"
-                ),
-                Group::Cell(cell) if is_doubted(cell) && wait == Wait::SoundDisk => format!(
-                    "cell {cell} may have started before the coordinator was rebuilt, so it can't \
-                     start empty: bring its disks back, or stop its servers and write it off"
                 ),
                 Group::Cell(cell) => format!("its replica of cell {cell} waits: {wait}"),
                 Group::Coordinator => format!("its replica of the coordinator waits: {wait}"),
@@ -110,6 +113,7 @@ impl Node {
             .chain(kept)
             .chain(revived)
             .chain(self.stray_wait(now))
+            .chain(self.coordinator().and_then(|it| it.cell_held_back()).map(doubt))
             .chain(self.coordinator().and_then(|it| it.drain_wait(now)).map(str::to_owned))
             .collect()
     }

@@ -1,14 +1,16 @@
 //! A rebuilt coordinator forgets no cell that holds anything, and no limit that was confirmed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use huddle_node::init::Step;
 use huddle_router::{Change, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 
-use crate::harness::Packet;
+use crate::harness::{Cluster, Packet};
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
@@ -127,6 +129,8 @@ fn assert_cell_2_does_not_start_empty(mut shop: Shop) {
 
 #[cfg(debug_assertions)]
 mod below_format_7 {
+    use std::ops::Range;
+
     use huddle_wire::version::{FormatVersion, rehearsal};
 
     use super::*;
@@ -136,9 +140,7 @@ mod below_format_7 {
         forget_the_start_of_cell_2(Shop::open(12, 6))
     }
 
-    /// Bug 159.
     #[test]
-    #[should_panic(expected = "it started again, empty")]
     fn a_cell_that_a_rebuild_calls_new_does_not_start_empty_after_the_upgrade() {
         let mut shop = rebuild();
         rehearsal::support_at_most(None);
@@ -149,11 +151,53 @@ mod below_format_7 {
         assert_cell_2_does_not_start_empty(shop);
     }
 
+    #[test]
+    fn nor_does_it_beside_an_earlier_release() {
+        assert_cell_2_does_not_start_empty(rebuild());
+    }
+
     /// Bug 159.
     #[test]
     #[should_panic(expected = "it started again, empty")]
-    fn nor_does_it_beside_an_earlier_release() {
-        assert_cell_2_does_not_start_empty(rebuild());
+    fn nor_does_it_after_an_override_on_an_earlier_release() {
+        assert_cell_2_does_not_start_empty(override_beside_earlier_servers(0..0));
+    }
+
+    #[test]
+    fn nor_after_an_override_on_upgraded_hosts() {
+        assert_cell_2_does_not_start_empty(override_beside_earlier_servers(0..3));
+    }
+
+    fn override_beside_earlier_servers(upgraded: Range<u32>) -> Shop {
+        rehearsal::support_at_most(Some(FormatVersion(6)));
+        let mut shop = override_without_the_start_of_cell_2();
+        shop.servers[2].trusts_own_disk = false;
+        rehearsal::support_at_most(None);
+        upgraded.clone().for_each(|server| shop.kill(server));
+        upgraded.for_each(|server| shop.start(server));
+        rehearsal::support_at_most(Some(FormatVersion(6)));
+        shop.run(seconds(10));
+        shop
+    }
+
+    #[test]
+    fn a_rebuilt_coordinator_adds_a_cell_only_after_the_upgrade() {
+        let mut shop = rebuild();
+        (6..9).for_each(|server| shop.start(server));
+        shop.wait_until("it is active", |it| it.map().cells[2].stage == CellStage::Active);
+        rehearsal::support_at_most(None);
+        (0..11).for_each(|server| shop.kill(server));
+        (0..11).for_each(|server| shop.start(server));
+        shop.run(seconds(20));
+        let reason = order(&mut shop, Order::AddCell).unwrap_err();
+        assert!(reason.contains("until the upgrade has ended"), "{reason}");
+
+        shop.kill(11);
+        shop.start(11);
+        shop.run(seconds(20));
+        order(&mut shop, Order::AddCell).unwrap();
+        shop.wait_until("it is active", |it| it.map().cells[3].stage == CellStage::Active);
+        shop.read(ITEMS);
     }
 }
 
@@ -188,11 +232,60 @@ fn a_cell_that_only_a_revived_coordinator_calls_new_keeps_its_seats_while_it_is_
     }
 }
 
-/// Bug 159.
 #[test]
-#[should_panic(expected = "it started again, empty")]
 fn nor_does_that_one_start_from_empty_disks() {
     assert_cell_2_does_not_start_empty(override_without_the_start_of_cell_2());
+}
+
+#[test]
+fn the_recovery_waits_for_that_cell_and_one_that_is_added_later_starts() {
+    let mut shop = override_without_the_start_of_cell_2();
+    lose(&mut shop, CellId(2));
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert!(shop.map().losses.step.is_some(), "the items of cell 2 were given up");
+    assert!(says_it_may_have_started(&shop));
+
+    (6..9).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[2]);
+    // Another leader must not doubt it.
+    (9..12).for_each(|server| shop.kill(server));
+    order(&mut shop, Order::AddCell).unwrap();
+    (0..3).for_each(|host| shop.kill(host));
+    shop.servers[2].trusts_own_disk = false;
+    (0..3).for_each(|host| shop.start(host));
+    shop.run(seconds(10));
+    (9..12).for_each(|server| shop.start(server));
+    shop.wait_until("it is active", |it| it.map().cells[3].stage == CellStage::Active);
+}
+
+fn says_it_may_have_started(shop: &Shop) -> bool {
+    shop.nodes().flat_map(|(_, it)| it.waits(shop.now)).any(|it| it.contains("may have started"))
+}
+
+#[test]
+fn nor_does_one_of_the_first_cells_start_empty_if_the_revived_disk_calls_it_new() {
+    let mut shop = Shop::empty(Cluster::unfounded(6, 6, hashed()));
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { message, .. } => {
+            matches!(message, PeerMessage::Report(_) | PeerMessage::ReportWithGrants { .. })
+        }
+        _ => false,
+    });
+    shop.wait_until("it is founded", |it| matches!(it.init(Duration::ZERO), Step::Done(_)));
+    shop.run(seconds(5));
+    assert!(shop.leader_of(CellId(1)).is_some(), "set-up");
+    shop.kill(2);
+    [0, 1, 3, 4, 5].into_iter().for_each(|server| shop.wipe(server));
+    shop.loses = Box::new(|_| false);
+    shop.servers[2].trusts_own_disk = true;
+    (0..6).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert_eq!(shop.map().cells[1].stage, CellStage::New, "it started again, empty");
+    assert!(says_it_may_have_started(&shop));
+
+    (3..6).for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[1]);
 }
 
 #[test]
@@ -200,9 +293,10 @@ fn the_disks_of_a_cell_that_a_rebuild_forgot_are_never_deleted() {
     let mut shop = Shop::open(12, 6);
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
     // As beside a coordinator of 0.4, which didn't wait for other cells to hear of a new one.
-    let before = shop.map();
+    let mut before = shop.map();
     shop.order(Order::AddCell).unwrap();
     shop.trade_for(seconds(5));
+    Arc::make_mut(&mut before).inherit_settings(&shop.map());
     (6..9).for_each(|server| shop.kill(server));
     lose_coordinator(&mut shop);
     shop.run(seconds(11));

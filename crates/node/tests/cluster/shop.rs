@@ -56,9 +56,13 @@ impl Shop {
         Self::stock(Cluster::new(servers, founders, settings))
     }
 
+    pub fn empty(cluster: Cluster) -> Self {
+        Self { cluster, stock: BTreeMap::new(), writes: 0 }
+    }
+
     /// Writes every item to a cluster that serves.
     pub fn stock(cluster: Cluster) -> Self {
-        let mut shop = Self { cluster, stock: BTreeMap::new(), writes: 0 };
+        let mut shop = Self::empty(cluster);
         shop.write(ITEMS);
         shop
     }
