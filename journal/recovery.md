@@ -114,7 +114,7 @@ A server without a pass does that ever more seldom as the cluster grows, or thos
 
 An upgraded server renews its pass in every format, since 0.4 answers roll calls, and 0.3 greetings. Their leaders don't hold a recovery back, so an upgraded coordinator waits out a pass itself.
 The override of one cell among several waits for the upgrade's end.
-Earlier programs take a strayed map, so a rebuild is refused while most cells are silent, unless the operator says that they are stopped.
+Earlier programs take a strayed map, so a rebuild is refused while most cells or the old hosts are silent, unless the operator says that they are stopped.
 
 **A cell with a server that still runs 0.4 or 0.3 can't be stopped.** That program serves for as long as its cell has a leader, and its upgraded peers share its pass. Either the cell is dead, or it is cut off, and the others get the same messages in both cases.
 If it is dead, the write-off must go through, now and not after the upgrade, which that cell holds up. So it goes through in both. Nor can the coordinator know that a silent cell was upgraded, since a server may go back until the format is raised.

@@ -25,7 +25,8 @@ Until a rebuilt coordinator has reached two servers of every cell, it refuses a 
 In format 7, `capacity_serial` rises with every setting, so each costs one entry in every cell's log. A rebuild's version has one more bit set.
 
 **What failed.** Refusing every setting until the rebuilt map is spread left an operator without a budget while the old hosts' cell was down. A count alone would let orders that were never confirmed undo later ones that were.
-A new host can't refuse the rebuilt map, so it keeps later settings aside, in memory, until the coordinator has them. It has any only if they were confirmed in the moment between the rebuild's question and its order.
+A new host at first kept later settings aside, in memory, so a restart lost them. It now refuses the order, and the operator runs the rebuild again (`nor_is_a_setting_forgotten_…`, `nor_one_that_only_the_last_…`).
+It has any only if they were confirmed in the moment between the rebuild's question and its order.
 
 **Review.** A review found two holes, both mended. One server showed the stray rebuild its map, and the cut went on. A cell that was added afterwards was forgotten when the cut ended, with its items (`nor_does_one_that_has_heard_…`).
 And if that map was from the middle of the recovery, which the cells then finished, the coordinator waited for their steps for ever (`a_recovery_ends_though_…`). It now begins a new recovery, which pauses moves for 10 s more.
@@ -37,11 +38,12 @@ It now reports the last step (`so_does_a_second_one_of_which_…`).
 A tester of this fix found that below format 7 the written-off cell came back, gave old values for 3 s, and confirmed writes that were lost. The refusal was off in those formats.
 
 **Fix.** An upgraded server now refuses a strayed map in every format. An earlier program can't, and vouches from that map. So below format 7 a gateway also refuses the rebuild while more cells are silent than answer.
-If most cells really are lost, the operator says so with `--others-are-stopped`, so no upgrade waits for a coordinator that can't be rebuilt.
+It refuses too while the old coordinator may be at work: one of its hosts is silent, and fewer than two refuse connections, as a machine does whose server has stopped.
+If those really are lost, the operator says so with `--others-are-stopped`, so no upgrade waits for a coordinator that can't be rebuilt.
 
-**Test.** `a_stray_rebuild_undoes_no_write_off_among_upgraded_servers` in `crates/node/tests/cluster/write_offs_in_upgrades.rs`, and the unit test in `crates/client/src/rebuilding.rs`.
+**Test.** `a_stray_rebuild_undoes_no_write_off_among_upgraded_servers` in `crates/node/tests/cluster/write_offs_in_upgrades.rs`, and the unit tests in `crates/client/src/rebuilding.rs`.
 
-**Cost.** That refusal, and the option. If a stray rebuild's hosts run an earlier release, upgraded servers keep their own map until those hosts are stopped or upgraded.
+**Cost.** Those refusals, and the option, which is needed whenever the old hosts' machines are off. If a stray rebuild's hosts run an earlier release, upgraded servers keep their own map until those hosts are stopped or upgraded.
 Until then orders and rebuilds are refused.
 
 **A regression.** A tester of this fix found that nothing explained that wait: orders said "run rebuild-coordinator", which was refused, and the status showed the stray map without a `waits`.
@@ -51,6 +53,6 @@ The same tester found that `write_off_beside_a_stray_rebuild` checked nothing in
 
 **What stays,** each with a test that is expected to fail, in the same file:
 
-- Beside servers of 0.4 or 0.3, the write-off is still undone if the rebuild gets past the gateway: on a false word, on exactly half of the cells, or through an earlier gateway onto earlier hosts.
-  Those servers take any map with a higher version, and the cut-off side gets the same messages as if the others were dead. Refusing half as well would stop the usual repair of two cells, where a write-off rests on the operator anyway (bug 29).
-- A setting that the old coordinator confirms after a rebuild below format 7 can be forgotten. Earlier programs don't count changes of settings, so nothing says whose is the later.
+- Beside servers of 0.4 or 0.3, the write-off is still undone if the rebuild gets past the gateway: on a false word, behind a firewall that rejects connections to the old hosts, while those are stopped and start again out of reach, or through an earlier gateway onto earlier hosts.
+  Those servers take any map with a higher version, and the cut-off side gets the same messages as if the others were dead.
+- A setting that the old coordinator confirms after such a rebuild can be forgotten, also among upgraded servers. Earlier programs don't count changes of settings, so nothing says whose is the later.

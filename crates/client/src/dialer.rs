@@ -1,5 +1,6 @@
 //! Opening connections to one cluster, and getting its map for the first time.
 
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -58,6 +59,17 @@ impl Dialer {
         Err(no_map(problem))
     }
 
+    #[cfg(test)]
+    pub fn for_test() -> Self {
+        Self {
+            security: Options::default().security,
+            cluster: "test".into(),
+            cluster_id: ClusterId(1),
+            seeds: Arc::default(),
+            next_warning: Arc::new(Mutex::new(Instant::now())),
+        }
+    }
+
     /// Asks every seed once more, and returns the newest map that any has of this same cluster.
     pub async fn rediscover(self) -> Option<Arc<Map>> {
         let options = Options {
@@ -84,6 +96,12 @@ impl Dialer {
     pub async fn runs_0_5(&self, server: &ServerEntry) -> bool {
         let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;
         matches!(greeted, Ok(Ok((_, it))) if it.versions.supported.newest.is_at_least_0_5())
+    }
+
+    /// Whether the server's machine says that nothing listens at its peer port.
+    pub async fn is_stopped(&self, server: &ServerEntry) -> bool {
+        let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;
+        matches!(greeted, Ok(Err(huddle_net::Error::Io(it))) if it.kind() == ErrorKind::ConnectionRefused)
     }
 
     async fn greet(

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
+use crate::dialer::Dialer;
 use crate::{Client, Error};
 
 /// How long the new map may take to reach this client. Guessed: cells pass it on within seconds.
@@ -46,6 +47,16 @@ impl Client {
                 "most cells don't answer. If they are only out of reach, a rebuild during an \
                  upgrade can undo their write-offs and lose writes. If you are sure that their \
                  servers are stopped, give --others-are-stopped"
+                    .into(),
+            ));
+        }
+        if !are_others_stopped
+            && may_old_hosts_go_on(&self.inner.admin.dialer, &map, &running).await
+        {
+            return Err(Error::Refused(
+                "the old coordinator's servers don't answer. If they are only out of reach, a \
+                 rebuild during an upgrade can undo their orders and lose writes. If you are sure \
+                 that they are stopped, give --others-are-stopped"
                     .into(),
             ));
         }
@@ -159,6 +170,23 @@ fn may_stray_unnoticed(map: &Map, running: &[ServerId]) -> bool {
     !map.format_version.is_at_least_0_5() && reached.len() < silent.len()
 }
 
+/// Whether the old coordinator may be at work out of reach, in a format in which the rebuilt map
+/// could replace what it confirms.
+async fn may_old_hosts_go_on(dialer: &Dialer, map: &Map, running: &[ServerId]) -> bool {
+    if map.format_version.is_at_least_0_5() {
+        return false;
+    }
+    let silent = map.coordinator.servers.into_iter().filter(|it| !running.contains(it));
+    let (mut stopped, mut out_of_reach) = (0, 0);
+    for host in silent.filter_map(|it| map.server(it)) {
+        match dialer.is_stopped(host).await {
+            true => stopped += 1,
+            false => out_of_reach += 1,
+        }
+    }
+    out_of_reach > 0 && stopped < 2
+}
+
 /// Three running servers, in different domains if possible. It avoids the old hosts, whose cell may
 /// be lost too, and servers outside active cells, which may be switched off.
 fn choose_hosts<'a>(map: &'a Map, running: &[ServerId]) -> Option<[&'a ServerEntry; 3]> {
@@ -182,15 +210,16 @@ fn choose_hosts<'a>(map: &'a Map, running: &[ServerId]) -> Option<[&'a ServerEnt
 mod tests {
     use huddle_wire::version::FormatVersion;
     use huddle_wire::{CellEntry, Homes, Promised, Seats, Settings};
+    use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
 
-    fn is_refused(format: u16, cell_count: u16, running: u32) -> bool {
+    fn map_of(format: u16, cell_count: u16) -> Map {
         let seats =
             |cell: u16| Seats::new(0, [0, 1, 2].map(|it| ServerId(3 * u32::from(cell) + it)));
         let entry =
             |cell| CellEntry { seats: seats(cell), stage: CellStage::Active, founding_slots: None };
-        let map = Map {
+        Map {
             version: 1,
             format_version: FormatVersion(format),
             servers: Vec::new(),
@@ -201,8 +230,36 @@ mod tests {
             capacity_serial: 0,
             promised: Promised::at_founding(&Settings::default(), cell_count.into()),
             losses: Default::default(),
-        };
-        may_stray_unnoticed(&map, &Vec::from_iter((0..running).map(ServerId)))
+        }
+    }
+
+    fn is_refused(format: u16, cell_count: u16, running: u32) -> bool {
+        may_stray_unnoticed(
+            &map_of(format, cell_count),
+            &Vec::from_iter((0..running).map(ServerId)),
+        )
+    }
+
+    /// Each old host `a`nswers, is `s`topped, or is `o`ut of reach.
+    async fn is_refused_beside(format: u16, hosts: &str) -> bool {
+        let (mut map, mut running) = (map_of(format, 2), Vec::new());
+        let (silent, closed) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpSocket::new_v4().unwrap());
+        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        for (id, state) in (0..).map(ServerId).zip(hosts.chars()) {
+            let address = if state == 's' { closed.local_addr() } else { silent.local_addr() };
+            let (peer_address, none) = (address.unwrap().to_string(), String::new);
+            map.servers.push(ServerEntry { id, address: none(), peer_address, domain: none() });
+            running.extend((state == 'a').then_some(id));
+        }
+        may_old_hosts_go_on(&Dialer::for_test(), &map, &running).await
+    }
+
+    #[tokio::test]
+    async fn nor_may_two_of_the_old_hosts_be_at_work_out_of_reach() {
+        assert!(is_refused_beside(6, "oos").await && is_refused_beside(5, "aos").await);
+        assert!(!is_refused_beside(6, "oss").await && !is_refused_beside(6, "aas").await);
+        assert!(!is_refused_beside(7, "ooo").await);
     }
 
     #[test]

@@ -51,9 +51,6 @@ pub(crate) struct Membership {
     losses_version: u64,
     /// While a map is being synced, the version that it had before. Its heartbeats name that one.
     version_before_sync: Option<u64>,
-    /// A new host can't refuse the rebuilt map. If that lacks its settings, it keeps them here, and
-    /// names its former version in its heartbeats, until the coordinator has taken them.
-    later_settings: Option<(u64, Arc<Map>)>,
     founding_hosts: Seats,
     /// Hosts of which this server is the newest, from a peer that was quicker than the map.
     heard_hosts: Option<Seats>,
@@ -100,7 +97,6 @@ impl Membership {
             losses_version: map.as_ref().map_or(0, |map| map.version),
             map: map.map(Arc::new),
             version_before_sync: None,
-            later_settings: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
             heard_hosts: None,
             addresses: BTreeMap::new(),
@@ -142,8 +138,7 @@ impl Membership {
 
     /// The version for its heartbeats: no power cut can take that map's essentials from this server.
     pub fn synced_version(&self) -> u64 {
-        let unheeded = self.later_settings.as_ref().map(|&(version, _)| version);
-        unheeded.or(self.version_before_sync).unwrap_or(self.map_version())
+        self.version_before_sync.unwrap_or(self.map_version())
     }
 
     /// Notes that the map of `held_version` is being replaced by one that must be synced.
@@ -176,7 +171,6 @@ impl Membership {
             {
                 self.losses_version = map.version;
             }
-            self.keep_later_settings(map);
             self.map = Some(Arc::clone(map));
             self.newcomers.retain(|&id, _| map.server(id).is_none());
             // Until the coordinator has answered, the map may be from before every address changed.
@@ -187,36 +181,18 @@ impl Membership {
         is_later
     }
 
-    fn keep_later_settings(&mut self, map: &Map) {
-        self.later_settings.take_if(|(_, kept)| !map.lacks_settings_of(kept));
-        if let Some(held) = self.map.as_ref().filter(|held| map.lacks_settings_of(held)) {
-            // It carries only the settings. With this version nobody takes it for its own.
-            let mut kept = Map { version: 0, ..map.clone() };
-            kept.inherit_settings(held);
-            self.later_settings = Some((held.version, Arc::new(kept)));
-        }
-    }
-
     /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell,
     /// a loss or a setting. It then keeps its own, which may be the last that says so.
     pub fn map_that_knows_better(&self, map: &Map) -> Option<&Arc<Map>> {
         let runs_0_5 = self.identity.versions().supported.newest.is_at_least_0_5();
-        self.map
-            .as_ref()
-            .filter(|held| {
-                let is_own = |(cell, known): (CellId, &CellEntry)| {
-                    known.seats.servers.contains(&self.me.id)
-                        || map.cell_of(self.me.id) == Some(cell)
-                };
-                (map.version > held.version && map.forgotten_cells(held).any(is_own))
-                    || (runs_0_5 && map.has_strayed_from(held))
-                    || map.lacks_settings_of(held)
-            })
-            .or(self
-                .later_settings
-                .as_ref()
-                .map(|(_, kept)| kept)
-                .filter(|it| map.lacks_settings_of(it)))
+        self.map.as_ref().filter(|held| {
+            let is_own = |(cell, known): (CellId, &CellEntry)| {
+                known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
+            };
+            (map.version > held.version && map.forgotten_cells(held).any(is_own))
+                || (runs_0_5 && map.has_strayed_from(held))
+                || map.lacks_settings_of(held)
+        })
     }
 
     /// How soon `map` must be synced, by how it differs from the one held.

@@ -47,6 +47,10 @@ pub(crate) fn is_needed(
     if membership.map_version() >= map.version {
         return Err(format!("server {me} knows of a newer coordinator"));
     }
+    // Its own map may be the last that has the setting, and must stay on its disk until then.
+    if membership.map().is_some_and(|held| map.lacks_settings_of(held)) {
+        return Err(format!("server {me} has just heard of a later setting"));
+    }
     if membership.coordinator_silence(now) < SILENCE_MIN {
         let seconds = SILENCE_MIN.as_secs();
         return Err(format!("server {me} hasn't been without a coordinator for {seconds} s yet"));

@@ -301,7 +301,11 @@ impl Node {
         let has_begun_to_lead = coordinator.leads() && !led_before;
         let later = coordinator.map().filter(|map| map.version > self.membership.map_version());
         if let Some(map) = later.cloned() {
-            self.adopt(now, &map);
+            // An old host that refused the rebuild may have been caught up by the other two.
+            match self.membership.map().filter(|held| map.lacks_settings_of(held)) {
+                Some(held) => coordinator.handle_map(now, Arc::clone(held)),
+                None => self.adopt(now, &map),
+            }
         }
         // Until now it has heard little from the servers outside its groups.
         if let Some(map) = self.map().filter(|_| has_begun_to_lead).cloned() {

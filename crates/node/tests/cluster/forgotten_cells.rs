@@ -14,6 +14,9 @@ use crate::shop::{ITEMS, Shop};
 /// Rebuilds from an earlier map, as if the servers that answer had missed all later ones.
 fn rebuild_from(shop: &mut Shop, map: &Map) {
     shop.run(seconds(11));
+    // Hosts refuse a map that lacks their settings.
+    let mut map = map.clone();
+    map.inherit_settings(shop.node(3).map().unwrap());
     let map = Arc::new(map.with_new_coordinator([3, 4, 5].map(ServerId), 7));
     for host in 3..6 {
         shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });

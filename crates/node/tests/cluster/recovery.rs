@@ -10,7 +10,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::data::{Condition, Edit, Request, RequestBody, Write};
 use huddle_wire::recovery::RecoveryStep;
-use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
+use huddle_wire::{CellId, CellStage, Group, KeyHash, Map, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -40,7 +40,8 @@ pub fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, Str
 }
 
 pub fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), String> {
-    let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+    let maps = Vec::from_iter(shop.nodes().filter_map(|(_, node)| node.map().cloned()));
+    let map = Arc::new(Map::newest_of(&maps).unwrap().with_new_coordinator(hosts.map(ServerId), 7));
     let order = Control::RebuildCoordinator { id: ID, map };
     hosts.into_iter().try_for_each(|host| ask(shop, host, order.clone()).map(drop))
 }

@@ -332,18 +332,64 @@ fn settings_that_were_never_confirmed_undo_none_that_the_rebuilt_coordinator_con
 
 #[test]
 fn nor_is_a_setting_forgotten_that_only_the_new_hosts_have() {
-    let mut shop = Shop::open(3, 3);
-    let map = Arc::new(shop.map().with_new_coordinator([0, 1, 2].map(ServerId), 7));
-    assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
-    lose_coordinator(&mut shop);
-    shop.run(seconds(11));
-    for host in 0..3 {
-        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    for restarts in [false, true] {
+        let mut shop = Shop::open(3, 3);
+        let map = Arc::new(shop.map().with_new_coordinator([0, 1, 2].map(ServerId), 7));
+        assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
+        lose_coordinator(&mut shop);
+        shop.run(seconds(11));
+        for host in 0..3 {
+            shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+        }
+        if restarts {
+            shop.run(seconds(1) / 10);
+            (0..3).for_each(|host| shop.kill(host));
+            (0..3).for_each(|host| shop.start(host));
+        }
+        shop.run(seconds(11));
+        // They have refused that order, so the operator gives it again.
+        if !shop.map().is_rebuilt() {
+            rebuild_coordinator(&mut shop, [0, 1, 2]).unwrap();
+        }
+        shop.run(seconds(5));
+        let map = shop.map();
+        assert!(map.is_rebuilt() && !map.has_inherited_settings());
+        assert_eq!(map.promised.move_budget, 70_000, "a confirmed setting is forgotten");
     }
-    shop.run(seconds(5));
-    let map = shop.map();
-    assert!(map.is_rebuilt() && !map.has_inherited_settings());
-    assert_eq!(map.promised.move_budget, 70_000);
+}
+
+#[test]
+fn nor_one_that_only_the_last_of_them_has() {
+    // Server 2 is an old host too, and server 3 is not.
+    for third in [2, 3] {
+        let mut shop = Shop::open(8, 6);
+        shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 8);
+        let hosts = [6, 7, third];
+        let map = Arc::new(shop.map().with_new_coordinator(hosts.map(ServerId), 7));
+        cut_off(&mut shop, 6..8);
+        assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
+        (0..6).filter(|&it| it != third).for_each(|server| shop.kill(server));
+        shop.run(seconds(11));
+        shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Map(_), .. }));
+        for host in hosts {
+            shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+        }
+        shop.run(seconds(10));
+        shop.kill(third);
+        shop.start(third);
+        shop.loses = Box::new(|_| false);
+        shop.run(seconds(20));
+        if !shop.nodes().any(|(_, it)| it.coordinator().is_some_and(|it| it.leads())) {
+            rebuild_coordinator(&mut shop, hosts).unwrap();
+            shop.run(seconds(5));
+        }
+        for host in hosts {
+            let map = shop.node(host).map().unwrap();
+            assert!(map.is_rebuilt());
+            assert_eq!(map.promised.move_budget, 70_000, "a confirmed setting is forgotten");
+            assert!(shop.node(host).coordinator().unwrap().replica().joined());
+        }
+    }
 }
 
 #[test]
