@@ -27,7 +27,7 @@ The second fix guarded only the seats in those two cases. Now no such cell is ad
 and `the_disk_of_a_cell_that_a_stray_rebuild_added_…` in `stray_rebuilds.rs`.
 
 **Cost.** A cell that really hadn't started when the coordinator was lost or overridden never does: the operator stops its servers, writes it off, and adds another. That happened in 6 of 1,000 seeds with `--wide --repairs`.
-Until then recoveries and backups wait for it. If it has two hosts of the coordinator, that must be rebuilt first.
+Until then recoveries and backups wait for it, and after a cold start so may the other cells. If it has two hosts of the coordinator, that must be rebuilt first.
 During an upgrade, a coordinator that was ever rebuilt or overridden refuses `add-cell`. A cell that one of an earlier release adds after a rebuild doesn't start on upgraded servers, and must be written off.
 No new message or field: the mark is an empty run of founding slots. In format 7 such a coordinator has one more key in its table.
 
