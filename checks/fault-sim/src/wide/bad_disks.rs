@@ -126,15 +126,13 @@ impl World {
         Some(self.servers[server].folder.replace(backup.restore()))
     }
 
-    /// Whether some of the server's disks are bad, and the backup has the very logs of those.
+    /// Whether some of the server's disks are bad, and the backup has those very disks: their entries,
+    /// saved states and tables.
     fn has_same_bad_disks(&self, server: usize, backup: &Backup) -> bool {
         let folder = self.servers[server].folder.borrow();
         let mut bad = folder.disks.iter().filter(|it| self.went_bad(server, *it.0)).peekable();
         bad.peek().is_some()
-            && bad.all(|(group, disk)| {
-                let copy = backup.images.get(group);
-                copy.is_some_and(|it| it.log().entries == disk.image().log().entries)
-            })
+            && bad.all(|(group, disk)| backup.images.get(group) == Some(&disk.image()))
     }
 
     /// Counts a server's disks as bad from now on, unless one would be its group's second.
