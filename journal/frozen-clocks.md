@@ -48,7 +48,7 @@ The asker then claims a later map, and is greeted with the version of the other'
 
 No greeting says which question it answers. It is fresh only because it *follows* the token. 0.3 sends on one connection at a time, and a server closes the earlier one when it takes the next, so its messages can't swap places.
 
-0.3 doesn't say whether it has a pass, or has rejoined, and a coordinator of 0.3 or 0.4 doesn't wait until its write-off is spread. So two such servers of one cell that both lack the write-off would sign.
+0.3 doesn't say whether it has a pass, or has rejoined, nor does 0.4 check the latter. And a coordinator of 0.3 doesn't wait until its write-off is spread. So two such servers of one cell that both lack the write-off would sign.
 
 ### Why not half of a large cluster
 

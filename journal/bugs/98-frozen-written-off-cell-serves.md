@@ -11,10 +11,10 @@ It takes two servers in each of one cell of up to four, two of up to six, and th
 Beside 0.3 it is [a token that comes back, and then a greeting](../frozen-clocks.md#beside-03).
 
 **Still open.** Half of the cells, frozen and written off together, where [no fix exists](../recovery.md#what-no-rule-can-do). Four or more of a larger cluster, for up to 8 s: see below.
-A cell that [still runs an earlier program](../recovery.md#during-an-upgrade). And an upgraded one, for up to 8 s, if two servers of another cell run an earlier program and [both lack the write-off](../frozen-clocks.md#beside-03). No test shows that.
+A cell that [still runs an earlier program](../recovery.md#during-an-upgrade). And an upgraded one, for up to 8 s, if two servers of another cell run an earlier program and [both lack the write-off](../frozen-clocks.md#beside-03).
 
 **Test.** In `crates/node/tests/cluster/frozen_clocks.rs`: `a_cell_that_was_frozen_…`, `two_cells_that_were_frozen_…` and `nor_do_three_of_seven_or_more`. In `write_offs_in_upgrades.rs`: `upgraded_cells_that_were_frozen_…`, `nor_do_they_in_the_format_of_0_3` and `beside_0_3_neither_half_…`.
-`nor_do_half_of_the_cells` and `nor_do_four_of_nine` are expected to fail.
+`nor_do_half_of_the_cells`, `nor_do_four_of_nine` and `two_old_programs_that_have_missed_…` are expected to fail.
 Beside six real servers of 0.3, an upgraded cell was frozen, written off and thawed. Before the fix it gave an old value and confirmed a write, and now it does neither.
 
 **Cost.** Four more small messages for each signing cell, for each read check, and for each batch of writes. On a quiet machine, this and the other fixes of its time took [the rate](../frozen-clocks.md#what-it-costs) from 5,600 queries a second to 3,600.

@@ -13,6 +13,7 @@ use huddle_wire::{CellId, MoveBudget};
 use crate::frozen_clocks::{assert_answers_nothing, thaw_in};
 use crate::harness::Packet;
 use crate::recovery::{order, rebuild_coordinator};
+use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::stray_rebuilds::{
@@ -173,6 +174,35 @@ fn upgraded_cells_that_were_frozen_answer_nothing_in_the_format_of_0_4() {
 #[test]
 fn nor_do_they_in_the_format_of_0_3() {
     thaw_in(open(5, 9, 6..9), 2..3, 6..9);
+}
+
+// Expected to fail: bug 98. Server 5 was down during the write-off, and server 4 has been restored since.
+#[test]
+#[should_panic(expected = "a written-off cell answered")]
+fn two_old_programs_that_have_missed_the_write_off_do_not_sign_for_their_cell() {
+    let mut shop = open(5, 9, 6..9);
+    let (cell, frozen_at) = (CellId(2), shop.now);
+    let leader = shop.leader_of(cell).unwrap();
+    let item = ITEMS.zip(shop.locate(ITEMS)).find(|it| it.1 == cell).unwrap().0;
+    let frozen = Vec::from_iter(shop.servers[6..].iter_mut().map(|it| it.node.take()));
+    let backup = back_up(&shop, 4);
+    shop.kill(5);
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(cell)).unwrap();
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+
+    shop.kill(4);
+    shop.servers[4].folder.replace(backup);
+    cut_off(&mut shop, 4..9);
+    rehearsal::support_at_most(Some(FormatVersion(5)));
+    (4..6).for_each(|server| shop.start(server));
+    rehearsal::support_at_most(None);
+    shop.run(seconds(1));
+    let clock_lag = shop.now - frozen_at - seconds(1) / 50;
+    for (server, node) in shop.servers[6..].iter_mut().zip(frozen) {
+        (server.node, server.clock_lag) = (node, clock_lag);
+    }
+    assert_answers_nothing(&mut shop, cell, leader, item);
 }
 
 /// A greeting may be old, and a token says nothing of the map.
