@@ -72,7 +72,7 @@ Old disks can only go on by a start without a leader, so each such start draws a
 with a *pair's start*: two restarted replicas went on without the excluded third. The latest of those is remembered for each seat, however old. A disk has *forked* if it took
 entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
 
-A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead. A sound replica takes nothing from
+A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead, and so is one that [may be of an abandoned start](bugs/163-a-new-cell-begins-twice.md). A sound replica takes nothing from
 a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
 
 Two survivors that have *both* restarted first wait 6 s for the excluded third, and 3 s more in which [it may ignore their addresses](bugs/140-third-ignores-two-old-disks.md). Their disks may both be old, and it may only be cut off.
@@ -139,7 +139,7 @@ One that shows the old record is *suspect*, and C takes nothing from it. C saves
 
 One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log, once the partner has had 9 s to turn up as a second suspect.
 Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.
-A wrong suspicion ends with the next welcome.
+A wrong suspicion ends with the next welcome. C gives a suspect no echo, so an upgraded one [waits while C answers with a later log](bugs/165-a-stopped-old-pair-stays-joined.md), and leaves once it is stopped.
 
 | option | why not |
 |---|---|

@@ -1,10 +1,19 @@
-# 165. In two wide seeds, a pair of old disks that the third has stopped still counts as joined
+# 165. Two old disks join although they have heard the third
 
-**Open.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
+**Fixed.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
 
-**How it showed.** During an upgrade two backups start on an earlier program, and the upgraded third stops them by saying that both are being excluded. The judge reports that one of them takes part all the same.
+**How it showed.** During an upgrade the third stopped two backups, by saying that both are being excluded. They joined all the same, though they could form no quorum.
+A script then showed a lost write. If only one of the two hears the third, nothing stops them, and they served their old values, though the third was up and had answered with a later log.
 
-**Cause.** Traced only this far. Such a program can't be made to leave, so both stay joined, though neither counts toward a quorum. In the first seed they join again after the upgrade has ended.
-No client got a wrong answer before the runs stopped. We haven't shown that none could, so the judge is unchanged.
+**Cause.** Beside an old program the third hides its return, and sends a suspect nothing but welcomes. So it gives no [echo](../rejoining.md#during-an-upgrade).
+Its answer was dropped as a dead server's, and by the pair's own records it was excluded. And nothing read the third's stop as a reason not to join.
 
-**Test.** Those seeds, in `checks/faults/bugs.txt`. No fix has been tried.
+**Fix.** A replica doesn't go on without an excluded peer that has lately answered with a later log. One that the third has stopped leaves, and joins again only after the override, or once all three count each other
+(`held_back_by` in `crates/replica/src/replica/old_programs.rs`). The status names the third.
+
+The second seed now ends in the wait that bug 9 describes. The simulation's operator ends that as the guide says, and every answer is then checked.
+
+**Test.** `stopped_pairs::` in `crates/replica/tests/group`, and the seeds.
+
+**Cost.** If an excluded server answers with entries that both others lack, and dies at once, a restarted partner waits up to 6 s more. No new message or field.
+A stopped server that runs an old program stays joined, and is no quorum. If the third falls silent before it has stopped the two, they go on after 6 s, as in bug 9.

@@ -19,7 +19,8 @@ pub struct Config {
     pub seats: Seats,
     /// Whether the group has never held anything, so that three empty disks may start it.
     pub may_bootstrap: bool,
-    /// Whether that may be said of a group that has started before. Its start then begins an era.
+    /// Whether that may be said of a group that has started before. Its start then begins an era,
+    /// and the caller must empty a [blank fork](crate::Replica::is_blank_fork).
     pub doubts_bootstrap: bool,
     /// Whether `seats` may be from before this server was replaced. An empty disk then takes no part
     /// until a leader answers it, or [`Replica::confirm_seats`](crate::Replica::confirm_seats).

@@ -19,6 +19,8 @@ pub enum Wait {
     Superseded(ServerId),
     /// It has a seat again, and lost its last during an upgrade, perhaps to two old disks.
     KeptDisk,
+    /// This excluded peer takes the other two disks for old ones.
+    HeldBack(ServerId),
     /// It is a seat's new holder, and can't tell what this former holder had saved.
     FormerDisk(ServerId),
     /// A peer's seat has changed hands, and this former holder may not know.
@@ -57,6 +59,11 @@ impl fmt::Display for Wait {
             Self::KeptDisk => formatter.write_str(
                 "it keeps its disk from an earlier seat, since no servers have shown that they have \
                  all its writes: see \"A disk that is kept\" in operating.md",
+            ),
+            Self::HeldBack(server) => write!(
+                formatter,
+                "server {server} may have writes that this disk and its partner's lack: see that \
+                 server's status"
             ),
             Self::FormerDisk(server) => write!(
                 formatter,

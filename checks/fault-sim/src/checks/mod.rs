@@ -11,6 +11,7 @@ mod identity;
 mod limits;
 mod ownership;
 mod quiescence;
+mod starts;
 pub(crate) mod survival;
 
 use std::collections::BTreeSet;
@@ -98,6 +99,7 @@ pub(crate) struct Checks {
     /// What these cells hold no longer counts. Their answers to clients still do.
     pub written_off: BTreeSet<CellId>,
     pub ownership: ownership::Ownership,
+    starts: starts::Starts,
     limits: limits::Limits,
 }
 
@@ -111,6 +113,7 @@ impl Checks {
             seat_moves: SeatMoves::default(),
             written_off: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
+            starts: starts::Starts::default(),
             limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
     }
@@ -139,6 +142,7 @@ impl World {
         }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
+            checks.starts.note_map(map);
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.current_disks.insert((server, Group::Coordinator));
@@ -158,6 +162,7 @@ impl World {
         if cell.replica().joined() {
             checks.current_disks.insert((server, group));
         }
+        checks.durability.forget_abandoned(server, status.id, &checks.starts);
         checks.durability.check_return(
             server,
             group,
@@ -167,7 +172,12 @@ impl World {
         if !checks.ownership.has_new_entries(server, &status) {
             return Ok(None);
         }
-        checks.durability.check_applied(server, group, status.applied)?;
+        checks.durability.check_applied(
+            server,
+            group,
+            status.applied,
+            starts::blank(cell, &status),
+        )?;
         let counted = cell.count_bytes();
         let fits = counted == status.bytes && counted <= status.capacity_bytes;
         ensure(fits, Promise::Capacity, || format!("server {server} holds {counted}: {status:?}"))?;
@@ -181,6 +191,6 @@ impl World {
             },
         )?;
         self.tally.moves += checks.limits.note_replica(self.now, &status)?;
-        checks.ownership.note(cell, &status, &self.clients.keys)
+        checks.ownership.note(cell, &status, &self.clients.keys, &checks.starts)
     }
 }

@@ -77,6 +77,27 @@ impl World {
         self.spoil(server, Backup::default(), MILLISECOND).is_some()
     }
 
+    /// Two backups were restored beside an old program, so their third can't tell whether they went on,
+    /// and has stopped them. The operator does as the guide says, and keeps the third's history.
+    pub fn empty_pair_that_the_third_has_stopped(&mut self) -> bool {
+        let Some(wide) = self.wide.as_ref().filter(|_| self.scenario.older_build.is_some()) else {
+            return false;
+        };
+        let thirds = &wide.bad_disks.thirds;
+        let due = thirds.iter().find_map(|(&(_, group), &third)| {
+            let pair = Vec::from_iter(thirds.keys().filter(|it| it.1 == group).map(|it| it.0));
+            let has_stopped = matches!(self.replica(third, group)?.wait()?, Wait::OldDisk(_));
+            (has_stopped && pair.len() == 2).then_some((pair, third))
+        });
+        let Some((pair, third)) = due else { return false };
+        probe::hit("sim: the override ends the wait of a pair that its third has stopped");
+        self.wide_mut().bad_disks.thirds.retain(|key, _| !pair.contains(&key.0));
+        pair.into_iter().for_each(|server| drop(self.replace_anyway(server, Backup::default())));
+        self.crash_server(third, MILLISECOND);
+        self.servers[third].trusts_own_disk = true;
+        true
+    }
+
     fn lasting_wait(&self, group: Group) -> Option<&'static str> {
         let holders = self.holders_of(group)?;
         let in_transit = self.seat_in_transit(group);

@@ -12,7 +12,7 @@ use crate::revivals::{back_up, is_milestone, with_two_old_folders};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 
-fn replace(cluster: &mut Cluster, server: u32) {
+pub fn replace(cluster: &mut Cluster, server: u32) {
     let leads = |node: &huddle_node::Node| node.coordinator().is_some_and(|it| it.leads());
     let (host, _) = cluster.nodes().find(|(_, node)| leads(node)).unwrap();
     let order = Order::Replace(ServerId(server));

@@ -115,7 +115,7 @@ impl Replica {
     /// Answers the incarnation that last greeted from a seat.
     pub(super) fn welcome(&mut self, peer: Seat) {
         let Some(incarnation) = self.fencing.welcomed(peer) else { return };
-        if self.reason_to_keep_quiet().is_some() {
+        if self.reason_to_keep_quiet().is_some() || self.awaits_emptying() {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
@@ -266,6 +266,7 @@ impl Replica {
             }
             Phase::Asking(answers) | Phase::CatchingUp { answers, .. } if peer != self.seat => {
                 answers.note(peer, answer);
+                self.old_programs.shown_logs[peer] = (answer.status.last, self.now);
             }
             _ => {}
         }

@@ -23,6 +23,7 @@ mod proposals;
 mod queries;
 mod read_check_driver;
 mod rejoining;
+mod second_starts;
 mod succession;
 mod untold_eras;
 mod upgrade_guards;
@@ -156,6 +157,7 @@ impl Replica {
         config.trust_own_disk &= recovered.state.hard.trusted;
         let mut random = SmallRng::seed_from_u64(config.seed);
         let fencing = Fencing::new(&mut random);
+        let saved_seats = recovered.state_on_disk.map(|it| it.hard.seats);
         let mut replica = Self {
             format_version: Supported::by_this_build().oldest,
             now,
@@ -211,6 +213,7 @@ impl Replica {
             is_override_withdrawn: false,
             override_offers: OverrideOffers::default(),
         };
+        saved_seats.into_iter().for_each(|it| replica.doubt_blank_disk_after(it));
         replica.begin_incarnation();
         replica
     }

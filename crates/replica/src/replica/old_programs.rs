@@ -7,6 +7,7 @@
 //! So beside such a program a peer gets only hellos, and welcomes without that record, until it has shown
 //! its own. If that is the old one, it stays *suspect*, also once both are upgraded. One old disk learns
 //! better from its partner. Two never do, and this replica stops them: it says that both are being excluded.
+//! An upgraded one of them then takes no part. Nor does it join while the third answers with a later log.
 //!
 //! It leaves out a pair of which the third meets only one for long, or an upgraded one first,
 //! and a pair that has given the third's seat away.
@@ -14,7 +15,7 @@
 //! Nor does such a program rejoin when a stand-in has superseded it. Its welcome then has a token from
 //! before the stand-in's, and isn't taken. That leaves out one whose token has changed meanwhile.
 
-use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, ReplicaStatus, Token};
+use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, Position, ReplicaStatus, Token};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
@@ -36,6 +37,8 @@ pub(super) struct OldPrograms {
     tokens: [[Option<Token>; TOKENS_KEPT]; 3],
     /// Whether its last welcome came from a superseded process.
     is_superseded: [bool; 3],
+    /// Where the peer's log ended in its last answer, and when that came.
+    pub shown_logs: [(Position, Time); 3],
 }
 
 impl Replica {
@@ -123,6 +126,22 @@ impl Replica {
             self.welcome(peer);
         }
         self.state.suspects[peer]
+    }
+
+    /// Whether it is one of a pair that the excluded third has stopped. No quorum can then form
+    /// before all three have heard each other.
+    pub(super) fn is_stopped(&self) -> bool {
+        self.has_excluded_peer() && (0..3).all(|it| self.exclusions.stage(it) != Stage::Included)
+    }
+
+    /// The excluded peer that keeps it from joining with a log that ends at `last`. One that hides its
+    /// return gives no echo and no entries, so its answer would be dropped as a dead server's.
+    pub(super) fn held_back_by(&self, last: Position) -> Option<Seat> {
+        self.peers().into_iter().find(|&peer| {
+            let (shown, at) = self.old_programs.shown_logs[peer];
+            let is_further = shown > last && self.now < at + self.config.timing.exclude_after;
+            self.exclusions.stage(peer) == Stage::Excluded && (is_further || self.is_stopped())
+        })
     }
 
     /// Whether either peer runs an old program, or is suspect. What one is told, the other learns.

@@ -29,6 +29,7 @@ impl Replica {
             return;
         }
         self.state.change_seats(self.config.me, seats, self.exclusions.records());
+        self.doubt_blank_disk_after(former);
         // In a generation that this replica never saw, another server may have had its seat.
         if seats.generation > former.generation + 1 || !self.joined() {
             self.begin_incarnation();

@@ -45,6 +45,10 @@ impl Replica {
         if self.config.trust_own_disk && self.may_read(self.now) {
             self.config.trust_own_disk = false;
         }
+        if matches!(self.phase, Phase::CatchingUp { .. } | Phase::Joined) && self.is_stopped() {
+            probe::hit("replica: the third has stopped it, and it leaves");
+            self.begin_incarnation();
+        }
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
@@ -134,7 +138,10 @@ impl Replica {
                 false => Wait::Answer(self.server(peer)),
             }
         });
-        self.reason_to_keep_quiet().or(suspect).or(silent).or(Some(Wait::SoundDisk))
+        let third = (self.held_back_by(self.last()))
+            .filter(|&it| answers.has_answered(third_seat(self.seat, it)))
+            .map(|it| Wait::HeldBack(self.server(it)));
+        self.reason_to_keep_quiet().or(suspect).or(third).or(silent).or(Some(Wait::SoundDisk))
     }
 
     /// Whether it can't go on before [`Replica::confirm_seats`], unless a leader answers it.
@@ -194,12 +201,14 @@ impl Replica {
         // one it waits, since its claim would supersede a machine that has its id in the new history.
         let judge = |replica: &Self, answers: Answers| {
             let plan = (replica.safe_plan(answers, own))
+                .filter(|plan| replica.held_back_by(plan.target.max(own.last)).is_none())
                 .filter(|plan| plan.term / OVERRIDE_TERM_GAP >= replica.history)
                 .filter(|plan| plan.term >= floor || !replica.config.trust_own_disk);
             let is_overridden = answers.are_overridden(replica.now, own, replica.config.timing);
             (plan.is_some() || is_overridden).then_some(plan)
         };
-        if judge(self, answers).is_none() {
+        let Some(safe_plan) = judge(self, answers) else { return };
+        if safe_plan.is_some() && self.waits_for_blank_disk(&answers, own) {
             return;
         }
         if self.must_claim() {

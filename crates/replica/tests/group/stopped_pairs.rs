@@ -1,0 +1,68 @@
+//! Two old disks hear a readmitted third that hides its return from them, as in `old_programs`.
+
+use huddle_replica::Wait;
+use huddle_wire::ServerId;
+use huddle_wire::version::FormatVersion;
+
+use crate::forks::{go_on_apart, with_two_old_disks};
+use crate::group::Group;
+
+const FORMAT: FormatVersion = FormatVersion(6);
+
+/// Server 0 passes for an old program.
+fn start_third(group: &mut Group) {
+    group.heal();
+    group.servers[2].old_peers = vec![ServerId(0)];
+    group.start(2);
+}
+
+#[test]
+fn an_old_disk_waits_for_a_third_that_answers_with_a_later_log() {
+    let mut group = with_two_old_disks(FORMAT);
+    start_third(&mut group);
+    group.cuts.insert((2, 0));
+    // It hears nothing, so it joins. By itself it is no quorum.
+    group.servers[0].is_unchecked = true;
+    group.run(30_000);
+    assert_eq!((group.joined(1), group.leader()), (false, None));
+    assert_eq!(group.replica(1).wait(), Some(Wait::HeldBack(ServerId(2))));
+}
+
+#[test]
+fn two_old_disks_that_the_third_has_stopped_do_not_join() {
+    let mut group = with_two_old_disks(FORMAT);
+    start_third(&mut group);
+    group.run(2000);
+    group.crash(2);
+    group.run(30_000);
+    assert!(!group.joined(0) && !group.joined(1), "a stopped disk takes part");
+}
+
+#[test]
+fn two_that_had_gone_on_leave_and_stay_out_after_the_upgrade() {
+    let mut group = with_two_old_disks(FORMAT);
+    go_on_apart(&mut group, &[0, 1]);
+    start_third(&mut group);
+    for step in 0..3 {
+        group.run(20_000);
+        assert!(!group.joined(0) && !group.joined(1), "a stopped disk takes part");
+        assert_eq!(group.replica(1).wait(), Some(Wait::HeldBack(ServerId(2))));
+        group.servers[2].old_peers.clear();
+        match step {
+            0 => group.end_upgrade(),
+            _ => (0..3).for_each(|server| group.start(server)),
+        }
+    }
+}
+
+#[test]
+fn the_override_lets_a_stopped_pair_go_on_without_the_third() {
+    let mut group = with_two_old_disks(FORMAT);
+    go_on_apart(&mut group, &[0, 1]);
+    start_third(&mut group);
+    group.run(5000);
+    group.crash(2);
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.wait_until("both serve", |group| (0..2).all(|it| group.may_read(it)));
+}
