@@ -28,6 +28,9 @@ Those figures are for one signing cell. With three, 150 servers that were short 
 Also on paper, beside 0.3: a write-off that waits for the others' upgrade, since the frozen cell would never hear of that. Its status port would do, but needs a second kind of connection between servers.
 Sending the token and the claim together made each answer take 0.2 s, since 0.3 greets first.
 [Half of all cells, asked by one hub for everybody](../frozen-clocks.md#why-not-half-of-a-large-cluster), was built and was safe. It stopped a cluster of 150 servers that was short of CPU, and was undone.
+We then let each server ask half of the cells itself. `nor_do_four_of_nine` passed. But with 48 servers `slow_signatures_do_not_make_a_cell_call_every_server` failed, and with 1,000 each check would take 660 messages. It wasn't run on real processes.
+And we let two old programs sign only together with their third. `two_old_programs_that_have_missed_…` passed. But during an upgrade of three cells, one dead server in each of two then stopped the third, which was whole. Neither change was kept.
+Those two old servers give the same signatures whether their third is dead or knows of a write-off, so no rule for counting them does better. Left to try: a question that an old program answers from its log.
 
 **Review.** A review found four faults, all mended (`crates/node/tests/cluster/countersigns.rs`). If signatures took over 20 ms, a cell's servers asked each other for ever, even when idle, and each came to call every server of the cluster.
 A cut of 0.6 s made saved writes `UNKNOWN`. And a written-off cell that had only been paused signed for a frozen one: a signer now needs a pass. Signers' deaths beside dead cells, and growing from two cells to three and back, broke nothing.
