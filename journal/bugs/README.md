@@ -178,3 +178,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | **fixed in part** |
 | [171](171-lease-keeps-lapsing.md) | A leader whose round trips take nearly a lease keeps its lead, and answers little | fixed |
 | [172](172-hosts-at-new-addresses.md) | Once the coordinator's seats have moved, a cluster that restarts on new addresses never serves | fixed |
+| [173](173-kept-disk-after-a-plain-start.md) | One start without the override makes a kept disk unusable | fixed |
+| [174](174-new-cells-stop-a-sound-one.md) | Two new cells that can't start stop a sound one | fixed |
+| [175](175-wait-for-a-retired-server.md) | Three machines wait for a fourth that was retired long ago | **open** |

@@ -75,7 +75,9 @@ impl fmt::Display for Wait {
             ),
             Self::Confirmation => formatter.write_str(
                 "its disk is empty, its group has no leader, and no server outside the group has \
-                 confirmed that it wasn't replaced",
+                 confirmed that it wasn't replaced: start the coordinator, or if that is the group, \
+                 any other server of the map, even a retired one; if none can start, restart one \
+                 of the group that has its disk with --trust-own-disk",
             ),
             Self::Forked => formatter.write_str(
                 "its disk went on from an old state, or was in an upgrade and can't show that it \

@@ -367,6 +367,32 @@ fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
     }
 }
 
+/// Bug 173.
+#[test]
+fn a_kept_disk_outlasts_a_start_without_the_override() {
+    for (chosen, is_alone) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut shop = with_two_seats_moved();
+        let mut take_disk = |server: u32| {
+            shop.kill(server);
+            shop.servers[server as usize].folder.borrow_mut().disks.pop_last().unwrap()
+        };
+        let [(cell, kept), ..] = [5, 3, 6, 7].map(&mut take_disk);
+        shop.servers[chosen as usize].folder.borrow_mut().disks.insert(cell, kept);
+        let early = if is_alone { vec![chosen] } else { vec![3, 6, 7] };
+        early.iter().for_each(|&server| shop.start(server));
+        shop.run(seconds(3));
+        assert_eq!(shop.leader_of(CellId(1)), None, "it serves without the override");
+        early.iter().for_each(|&server| shop.kill(server));
+
+        shop.servers[chosen as usize].trusts_own_disk = true;
+        [3, 5, 6, 7].into_iter().for_each(|server| shop.start(server));
+        shop.run(seconds(40));
+        assert!(shop.leader_of(CellId(1)).is_some(), "the kept disk isn't used on {chosen}");
+        shop.restart_router(Options::default());
+        shop.read(ITEMS);
+    }
+}
+
 pub fn is_milestone(packet: &Packet) -> bool {
     matches!(packet, Packet::Peer { message: PeerMessage::Milestone { .. }, .. })
 }

@@ -105,3 +105,41 @@ fn after_a_rebuild_witnesses_of_the_old_coordinator_hold_nothing_up() {
     shop.run(seconds(10));
     assert!(shop.coordinator_leader().is_some());
 }
+
+/// Server 2 was replaced and switched off. Then all restart, and one has an empty folder.
+fn lose_a_disk_in_a_power_cut_after_a_retirement() -> Shop {
+    let mut shop = Shop::open(4, 3);
+    shop.order(Order::Replace(ServerId(2))).unwrap();
+    shop.wait_until_ready();
+    shop.run(seconds(10));
+    (0..4).for_each(|server| shop.kill(server));
+    shop.wipe(1);
+    [0, 1, 3].into_iter().for_each(|server| shop.start(server));
+    shop.run(seconds(40));
+    shop
+}
+
+// Expected to fail: bug 175. The retired server may have been given the emptied one's seat.
+#[test]
+#[should_panic(expected = "it waits for the retired server")]
+fn an_empty_disk_catches_up_after_a_power_cut_without_a_retired_server() {
+    let shop = lose_a_disk_in_a_power_cut_after_a_retirement();
+    assert!(shop.leader_of(CellId(0)).is_some(), "it waits for the retired server");
+}
+
+#[test]
+fn the_retired_server_or_the_override_ends_that_wait() {
+    for uses_override in [false, true] {
+        let mut shop = lose_a_disk_in_a_power_cut_after_a_retirement();
+        let now = shop.now;
+        assert!(shop.node(1).waits(now).iter().any(|it| it.contains("even a retired one")));
+        if uses_override {
+            shop.kill(0);
+            shop.servers[0].trusts_own_disk = true;
+        }
+        shop.start(if uses_override { 0 } else { 2 });
+        assert_both_groups_lead(&mut shop);
+        shop.restart_router(Default::default());
+        shop.read(ITEMS);
+    }
+}

@@ -68,6 +68,9 @@ pub(crate) struct HardState {
     /// The peers whose disks may have gone on without it: see `replica::old_programs`.
     #[serde(skip)]
     pub suspects: [bool; 3],
+    /// Whether it was trusted until a change of seats, and hasn't caught up since. Only the override asks.
+    #[serde(skip)]
+    pub was_trusted: bool,
 }
 
 impl HardState {
@@ -87,6 +90,7 @@ impl HardState {
             standing: None,
             moved: [false; 3],
             suspects: [false; 3],
+            was_trusted: false,
         }
     }
 
@@ -97,8 +101,11 @@ impl HardState {
             .map(|seat| self.standing_in(seat, self.seats.generation, records));
         // It may get its own seat back without ever having heard that it had lost it.
         let is_successor = seats.change.is_some_and(|change| change.successor == me);
-        self.trusted &=
+        let stays_trusted =
             seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me)) && !is_successor;
+        // A disk that was moved here from another server's folder gets no standing to show it.
+        self.was_trusted |= self.trusted && !stays_trusted;
+        self.trusted &= stays_trusted;
         let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
         self.standing = standing.filter(|_| !keeps_seat || is_successor).or(self.standing);
         self.contested_by = [0, 1, 2].map(|seat| {
@@ -147,7 +154,7 @@ impl SavedState {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
         let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
-        postcard::to_stdvec(&(all, hard.moved, hard.suspects))
+        postcard::to_stdvec(&(all, hard.moved, hard.suspects, hard.was_trusted))
             .expect("numbers always encode")
             .into()
     }
@@ -163,7 +170,8 @@ impl SavedState {
             ((past, hard.floor, hard.is_new_holder, hard.standing), rest) =
                 postcard::take_from_bytes(rest).ok()?;
             (hard.moved, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            hard.suspects = postcard::from_bytes(rest).unwrap_or_default();
+            (hard.suspects, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            hard.was_trusted = postcard::from_bytes(rest).unwrap_or_default();
             (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)
@@ -213,7 +221,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     }
     state.is_forked &= !config.trust_own_disk;
     // The operator may have moved a former holder's disk here, however long ago it lost its seat.
-    let was_sound = state.standing.is_some() || saved_state.is_some_and(|it| it.hard.trusted);
+    let was_sound = state.standing.is_some() || state.was_trusted || state.trusted;
     state.trusted |= config.trust_own_disk && was_sound && state.seats.seat_of(config.me).is_some();
     if contents.entries.first().is_some_and(|first| first.index > applied.index + 1) {
         probe::hit("replica: the table is older than the log");

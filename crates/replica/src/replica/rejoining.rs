@@ -65,7 +65,7 @@ impl Replica {
             return self.ask_again();
         }
         (self.state.trusted, self.state.floor, self.state.is_new_holder) = (true, None, false);
-        self.state.standing = None;
+        (self.state.standing, self.state.was_trusted) = (None, false);
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();

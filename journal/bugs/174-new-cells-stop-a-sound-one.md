@@ -1,0 +1,14 @@
+# 174. Two new cells that can't start stop a sound one
+
+**Fixed.** Found by a tester of the core.
+
+**How it showed.** One cell had six spares. Two died, and at once `add-cell` was ordered twice. Each new cell got one of the dead, and neither could start. Within 8 s the first cell stopped serving, until they returned. No data was lost.
+
+**Cause.** A cell needs half of all cells for its pass. New ones count, since they may be active by now, but can't vouch before they start.
+
+**Fix.** The coordinator refuses an `add-cell` after which new cells would outnumber the active ones, and a `drain` likewise (`check_few_cells_are_new` in `crates/coordinator/src/orders.rs`). The pass is unchanged.
+It doesn't refuse while no active cell reports, since a write-off may then need the new cell. A write-off is never refused for this: if it leaves most cells new, start those or write them off too.
+
+**Test.** `cells_that_cannot_start_never_outnumber_the_others`, in `crates/node/tests/cluster/rebuilds.rs`.
+
+**Cost.** A cluster can at most double before its new cells have started. Until then they still count as cells that are down, so it has fewer to spare.
