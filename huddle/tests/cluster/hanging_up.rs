@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use huddle_launch::{Process, Signal};
 
-use crate::support::{TestCluster, eventually, wait_until};
+use crate::support::{PATIENCE, TestCluster, eventually, wait_until};
 use crate::talk::Talk;
 
 /// Long enough for a chunk to count as slow.
@@ -264,7 +264,11 @@ fn a_slow_pipeline_is_taken_long_before_it_has_run() {
     const PAIRS: usize = 1_600_000;
     let (cluster, mut other) = patient_cluster(3);
     let mut sender = Talk::open(cluster.address());
-    sender.send("INCR n\r\nGET n\r\n".repeat(PAIRS));
+    let began = Instant::now();
+    for _ in 0..PAIRS / 1000 {
+        sender.send("INCR n\r\nGET n\r\n".repeat(1000));
+        assert!(began.elapsed() < PATIENCE, "it is taken only as fast as it runs");
+    }
     let done =
         eventually("the cell answers", || other.ask("INCRBY n 0")[1..].parse::<usize>().ok());
     assert!(done < PAIRS / 4, "{done}");
