@@ -217,7 +217,7 @@ impl World {
         {
             return None;
         }
-        self.checks.seat_moves.sound_former_hosts.remove(&server);
+        self.note_lost_disk(map.coordinator, me);
         self.checks.current_disks.retain(|&(at, _)| at != server);
         self.crash_server(server, down_for);
         let replaced = self.servers[server].folder.replace(backup.restore());

@@ -1,7 +1,8 @@
 //! Faults while a seat of the coordinator changes hands, and which disks count as sound meanwhile.
 //!
 //! Until the successor has caught up, the seat's disk is the former holder's. So another host may
-//! lose its disk then, and the former holder may not lose its own as well.
+//! lose its disk then, and the former holder may not lose its own as well. That ends if the successor
+//! loses a disk with which it has claimed the seat: a second loss would be a wait, which the wide mode covers.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,9 @@ pub(crate) struct SeatMoves {
     seen_generation: u64,
     /// The highest one whose successor has caught up.
     settled_generation: u64,
+    /// The highest one whose successor has claimed its seat, and the highest in which it then lost its disk.
+    claimed_generation: u64,
+    lost_generation: u64,
     /// Servers whose disk was current when they lost their seat, and hasn't been replaced since.
     pub sound_former_hosts: BTreeSet<usize>,
 }
@@ -27,11 +31,16 @@ impl World {
     pub fn follow_seat_moves(&mut self, server: usize) {
         let node = self.servers[server].node.as_ref().filter(|_| !self.is_foreign(server));
         let (Some(node), moves) = (node, &mut self.checks.seat_moves) else { return };
-        let joined = node.coordinator().map(|it| it.replica()).filter(|it| it.joined());
-        if let Some(seats) = joined.map(|replica| replica.seats())
-            && seats.change.is_some_and(|change| change.successor.0 as usize == server)
+        if let Some(replica) = node.coordinator().map(|it| it.replica())
+            && let Seats { generation, change: Some(change), .. } = replica.seats()
+            && change.successor.0 as usize == server
         {
-            moves.settled_generation = moves.settled_generation.max(seats.generation);
+            if replica.life().is_some() {
+                moves.claimed_generation = moves.claimed_generation.max(generation);
+            }
+            if replica.joined() {
+                moves.settled_generation = moves.settled_generation.max(generation);
+            }
         }
         let generation = node.map().map_or(0, |map| map.coordinator.generation);
         if generation > moves.seen_generation {
@@ -62,6 +71,15 @@ impl World {
         }
     }
 
+    pub fn note_lost_disk(&mut self, seats: Seats, server: ServerId) {
+        let is_successor = self.unsettled_change(seats).is_some_and(|it| it.successor == server);
+        let moves = &mut self.checks.seat_moves;
+        moves.sound_former_hosts.remove(&(server.0 as usize));
+        if is_successor && moves.claimed_generation == seats.generation {
+            moves.lost_generation = seats.generation;
+        }
+    }
+
     /// Whether the coordinator would have at most one bad disk if this server lost its own.
     pub fn coordinator_can_spare_disk(&self, seats: Seats, server: ServerId) -> bool {
         let change = self.unsettled_change(seats);
@@ -72,6 +90,8 @@ impl World {
         };
         let is_handed_over = |host: ServerId| {
             let former = change.filter(|change| change.successor == host).map(|it| it.former);
+            let former =
+                former.filter(|_| self.checks.seat_moves.lost_generation < seats.generation);
             let is_sound = former.is_some_and(|former| {
                 is_current(former)
                     || self.checks.seat_moves.sound_former_hosts.contains(&(former.0 as usize))
