@@ -85,6 +85,10 @@ No slot may have changed hands, or have been about to. A coordinator that was it
 The two servers that the override left out may still run. So the map counts each cell's overrides, and a server whose term shows fewer was *left behind*. The recovery outwaits its pass, as after a write-off. Moves need no pass, so each of their frames names its history, and other cells drop an old one's.
 A later override is numbered above the map's count, so any disk can still be chosen. One that acted on an older map may repeat a number: the map names the one that came first, and the other must be given again.
 
+An overridden *coordinator* may have an old map, which only its version gives away. So it logs nothing until every cell has answered without a later one, or is to be written off (`crates/coordinator/src/revival.rs`).
+Its first entry counts the budget as spent. A map of one cell has nobody to wait for, and a rebuild may begin from an overridden cell's map. So any map that lacks an active cell has strayed, too.
+The rebuild that begins again keeps the overrides that the stray map had acted on, or the two sides would refuse each other for ever.
+
 ## Written-off servers that come back
 
 A written-off cell's disks are exactly as they would be had the *others* been lost, so no rule on its own disks can tell the two apart. Some

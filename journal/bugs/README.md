@@ -181,3 +181,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [173](173-kept-disk-after-a-plain-start.md) | One start without the override makes a kept disk unusable | fixed |
 | [174](174-new-cells-stop-a-sound-one.md) | Two new cells that can't start stop a sound one | fixed |
 | [175](175-wait-for-a-retired-server.md) | Three machines wait for a fourth that was retired long ago | **open** |
+| [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | **fixed in part** |
+| [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
+| [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |

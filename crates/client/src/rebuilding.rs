@@ -30,8 +30,8 @@ impl Client {
     /// while the old one answers. No item is lost by it.
     pub(crate) async fn rebuild_coordinator(&self, are_others_stopped: bool) -> Result<(), Error> {
         // The newest map may list servers that this client's doesn't.
-        let (map, _) = self.newest_map(self.map()).await;
-        let (map, mut running) = self.newest_map(map).await;
+        let (map, ..) = self.newest_map(self.map()).await;
+        let (map, mut running, refusers) = self.newest_map(map).await;
         if self.overview().await.is_some() {
             return Err(Error::Refused("the coordinator is up".into()));
         }
@@ -64,7 +64,7 @@ impl Client {
         if running.len() < 3 {
             running.extend(self.add_newcomers(&mut map, &listed).await);
         }
-        let mut hosts = choose_hosts(&map, &running).ok_or_else(|| {
+        let mut hosts = choose_hosts(&map, &running, &refusers).ok_or_else(|| {
             Error::Refused(format!(
                 "it needs 3 servers, and {} answered: start a new one, whose --coordinators name \
                  those",
@@ -98,16 +98,20 @@ impl Client {
         Ok(())
     }
 
-    /// The newest map among `known` and its servers' maps, and the servers that answered.
-    async fn newest_map(&self, known: Arc<Map>) -> (Arc<Map>, Vec<ServerId>) {
+    /// The newest map among `known` and its servers' maps, the servers that answered, and those of
+    /// them from whose maps it has strayed.
+    async fn newest_map(&self, known: Arc<Map>) -> (Arc<Map>, Vec<ServerId>, Vec<ServerId>) {
         let answers = self.ask_each(&known.servers, Control::GetMap { known_version: 0 }).await;
         let maps = answers.into_iter().filter_map(|(server, notice)| match notice {
             Notice::Map(map) => Some((server, map)),
             _ => None,
         });
-        let (running, mut maps): (_, Vec<_>) = maps.unzip();
+        let (running, mut maps): (Vec<_>, Vec<_>) = maps.unzip();
         maps.push(known);
-        (Map::newest_of(&maps).expect("one is known"), running)
+        let newest = Map::newest_of(&maps).expect("one is known");
+        let refusers = running.iter().zip(&maps).filter(|(_, map)| newest.has_strayed_from(map));
+        let refusers = refusers.map(|(&server, _)| server).collect();
+        (newest, running, refusers)
     }
 
     /// Whether a cell has two servers that have caught up among those `running`. One of the two has
@@ -188,15 +192,21 @@ async fn may_old_hosts_go_on(dialer: &Dialer, map: &Map, running: &[ServerId]) -
 }
 
 /// Three running servers, in different domains if possible. It avoids the old hosts, whose cell may
-/// be lost too, and servers outside active cells, which may be switched off.
-fn choose_hosts<'a>(map: &'a Map, running: &[ServerId]) -> Option<[&'a ServerEntry; 3]> {
+/// be lost too, and servers outside active cells, which may be switched off. Above all it avoids
+/// the `refusers`: a host gives up its own map, from which the rebuild must begin again.
+fn choose_hosts<'a>(
+    map: &'a Map,
+    running: &[ServerId],
+    refusers: &[ServerId],
+) -> Option<[&'a ServerEntry; 3]> {
     let mut hosts: Vec<&ServerEntry> = Vec::new();
     for _ in 0..3 {
         let rank = |server: &&ServerEntry| {
             let stage = map.cell_of(server.id).and_then(|cell| map.cell(cell)).map(|it| it.stage);
             let neighbours = hosts.iter().filter(|host| host.domain == server.domain).count();
             let was_host = map.coordinator.servers.contains(&server.id);
-            (was_host, stage != Some(CellStage::Active), neighbours, server.id)
+            let is_inactive = stage != Some(CellStage::Active);
+            (refusers.contains(&server.id), was_host, is_inactive, neighbours, server.id)
         };
         let is_free =
             |server: &&ServerEntry| running.contains(&server.id) && !hosts.contains(server);
@@ -253,6 +263,15 @@ mod tests {
             running.extend((state == 'a').then_some(id));
         }
         may_old_hosts_go_on(&Dialer::for_test(), &map, &running).await
+    }
+
+    #[test]
+    fn servers_whose_maps_know_better_are_the_last_to_become_hosts() {
+        let (mut map, ids) = (map_of(7, 1), [0, 1, 2, 3, 4, 5].map(ServerId));
+        let none = String::new;
+        let entry = |id| ServerEntry { id, address: none(), peer_address: none(), domain: none() };
+        map.servers = ids.map(entry).into();
+        assert_eq!(choose_hosts(&map, &ids, &ids[3..]).unwrap().map(|it| it.id), ids[..3]);
     }
 
     #[tokio::test]

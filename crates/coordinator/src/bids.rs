@@ -35,6 +35,8 @@ struct LatestReport {
 
 #[derive(Default)]
 pub(crate) struct Bids {
+    /// Whether a cell may have been granted more than its account says.
+    pub may_lack_grants: bool,
     latest: BTreeMap<CellId, LatestReport>,
     market: Market,
     pub accounting: Accounting,
@@ -142,7 +144,7 @@ impl Bids {
                 return None;
             }
             let accounted = report.moved_total.saturating_add(report.returned_total);
-            let granted = match map.is_rebuilt() {
+            let granted = match map.is_rebuilt() || self.may_lack_grants {
                 true => before.with_earlier_grants(granted_total.unwrap_or(0).max(accounted)),
                 false => before,
             };

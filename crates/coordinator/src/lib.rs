@@ -58,6 +58,7 @@ mod pending_orders;
 mod permits;
 mod rebuilding;
 mod recovery;
+mod revival;
 mod seat_assignment;
 mod spread;
 mod state;
@@ -269,6 +270,11 @@ impl Coordinator {
     pub fn cell_held_back(&self) -> Option<CellId> {
         let map = self.map().filter(|_| self.leads())?;
         map.live_cells().map(|(cell, _)| cell).find(|&cell| self.memory().holds_back(map, cell))
+    }
+
+    /// If it leads: why it decides nothing after an override.
+    pub fn revival_wait(&self) -> Option<String> {
+        self.leader.as_ref()?.revival_wait()
     }
 
     /// Whether this replica leads.

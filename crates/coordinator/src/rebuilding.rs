@@ -30,8 +30,8 @@ pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
     State { layout: Some(Layout::rebuild(map)), permits, marked_history: 0 }.save(table);
 }
 
-/// The layout of a rebuild from the map that `stray` has strayed from. Only its hosts, its servers and
-/// its own write-offs are kept.
+/// The layout of a rebuild from the map that `stray` has strayed from. Only its hosts, its servers,
+/// its own write-offs and the overrides that it has acted on are kept.
 pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
     let mut map = Map {
         version: stray.map.version,
@@ -40,8 +40,10 @@ pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
         ..earlier.clone()
     };
     map.doubt_added_cells();
+    map.losses.keep_overrides_of(&stray.map.losses, earlier.live_cells().map(|(cell, _)| cell));
     if !stray.map.has_inherited_settings() {
-        map.capacity_serial = stray.map.version.max(stray.map.capacity_serial + 1);
+        map.capacity_serial =
+            stray.map.version.max(stray.map.capacity_serial.max(earlier.capacity_serial) + 1);
     } else if stray.map.capacity_serial > earlier.capacity_serial {
         map.inherit_settings(&stray.map);
     }

@@ -23,7 +23,7 @@ use crate::orders::Refusal::{self, Never, NotYet};
 
 /// A cell can be written off once its servers have been silent for this long. Guessed: it is far
 /// longer than any lease, and than a restart takes.
-const SILENCE_MIN: Duration = Duration::from_secs(10);
+pub(crate) const SILENCE_MIN: Duration = Duration::from_secs(10);
 
 /// Stands in for the fence of cells' leaders, which earlier programs lack.
 #[derive(Default)]

@@ -70,6 +70,16 @@ impl State {
         self.map().map_or(Supported::by_this_build().oldest, |map| map.format_version)
     }
 
+    /// Whether an entry of `term` would be the first since an override. Only format 7 keeps track.
+    pub fn is_first_since_override(&self, term: u64) -> bool {
+        let history = term / OVERRIDE_TERM_GAP;
+        self.map().is_some_and(|map| {
+            map.format_version.is_at_least_0_5()
+                && history != self.marked_history
+                && history > map.rebuilt_at() / OVERRIDE_TERM_GAP
+        })
+    }
+
     pub fn apply(&mut self, term: u64, command: &[u8], table: &mut dyn Table) {
         // A leader's first entry is empty.
         if command.is_empty() {
@@ -78,12 +88,16 @@ impl State {
         // The entry that raises the version is itself stored in the older one, since the folder's
         // version is raised only after it is applied.
         let (decisions, version): (Decisions, _) = (decode_own(command), self.format_version());
-        let history = term / OVERRIDE_TERM_GAP;
+        let (history, is_revived) = (term / OVERRIDE_TERM_GAP, self.is_first_since_override(term));
         if version.is_at_least_0_5() && history != self.marked_history {
             self.marked_history = history;
             table.put(MARKED_HISTORY_KEY, encode_stored(version, &history));
         }
         self.permits.apply(&decisions.update);
+        // The trusted disk may lack the last minute's grants.
+        if let Some(layout) = self.layout.as_ref().filter(|_| is_revived) {
+            self.permits.presume_spent(layout.map.promised.move_budget);
+        }
         table.put(PERMITS_KEY, encode_stored(version, &self.permits));
         if let Some(layout) = decisions.layout {
             table.put(LAYOUT_KEY, encode_stored(version, &layout));

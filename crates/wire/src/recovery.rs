@@ -108,6 +108,28 @@ impl Losses {
         self.step = Some(RecoveryStep::Stop);
     }
 
+    /// Takes over the overrides that `stray` has acted on, and begins a recovery if there are any. Their
+    /// cells would refuse a map without them, and may hold what the others hold too.
+    pub fn keep_overrides_of(&mut self, stray: &Self, cells: impl Iterator<Item = CellId>) {
+        if stray.step == Some(RecoveryStep::Stop) && stray.handover_count <= self.handover_count {
+            return;
+        }
+        let mut entries = Vec::new();
+        for cell in cells {
+            let lacking = self.override_count(cell)..stray.override_count(cell);
+            let last = stray.cells.iter().rposition(|&it| it == Self::history_of(cell));
+            if let Some(at) = last.filter(|_| !lacking.is_empty()) {
+                entries.extend(lacking.map(|_| Self::history_of(cell)));
+                entries.extend(stray.cells[at + 1..].iter().take(3));
+            }
+        }
+        if !entries.is_empty() {
+            self.begin_after_override(self.serial().max(stray.serial()), &[]);
+            let end = self.cells.len() - usize::from(self.is_writing_off());
+            self.cells.splice(end..end, entries);
+        }
+    }
+
     /// The cells that were written off, in order.
     pub fn written_off(&self) -> impl Iterator<Item = CellId> {
         self.cells.iter().copied().filter(|cell| cell.0 < Self::CELLS_MAX)
@@ -275,14 +297,16 @@ impl Map {
     /// Whether this map was rebuilt without a write-off or an override that every cell of `earlier`
     /// had taken up, or without a cell that was added after one, and still has one of those cells. It
     /// was then rebuilt by servers that the others had given up, and can have done nothing that needs
-    /// every cell.
+    /// every cell. A map that stems from an overridden disk has also strayed if it lacks any cell that
+    /// may hold data.
     pub fn has_strayed_from(&self, earlier: &Self) -> bool {
-        if !self.is_rebuilt() || self.version <= earlier.version {
+        if self.version <= earlier.version {
             return false;
         }
         let is_shared =
             |(cell, entry): (CellId, &CellEntry)| !entry.is_being_added() && self.has(cell, entry);
-        (self.lacks_a_loss(earlier) || self.lacks_a_later_cell(earlier))
+        let lacks_a_loss = || self.lacks_a_loss(earlier) || self.lacks_a_later_loss(earlier);
+        (self.lacks_a_cell(earlier) || (self.is_rebuilt() && lacks_a_loss()))
             && earlier.live_cells().any(is_shared)
     }
 
@@ -300,22 +324,27 @@ impl Map {
         !own.cells.starts_with(&known.cells) && was_taken_up && lacks_one()
     }
 
-    /// A stray rebuild may have begun again from one server's map, while the others went on.
-    fn lacks_a_later_cell(&self, earlier: &Self) -> bool {
-        let (own, known) = (&self.losses, &earlier.losses);
+    /// In format 7 a cell is active only once every sound disk's rebuild would know it, unless a
+    /// write-off has just made it an heir. That gets no slots before the second step.
+    fn lacks_a_cell(&self, earlier: &Self) -> bool {
         let is_missing = |(cell, entry): (CellId, &CellEntry)| {
             !entry.is_being_added()
                 && self.cell(cell).is_none_or(CellEntry::is_being_added)
                 && !self.has(cell, entry)
+                && (earlier.losses.step != Some(RecoveryStep::Stop)
+                    || earlier.homes.runs().any(|(_, home)| home == cell))
         };
-        // Otherwise a cell can be active before every rebuild would know it.
-        let is_sure =
-            earlier.format_version.is_at_least_0_5() && known.step != Some(RecoveryStep::Stop);
-        is_sure
+        earlier.format_version.is_at_least_0_5() && earlier.live_cells().any(is_missing)
+    }
+
+    /// A stray rebuild may have begun again from one server's map, while the others went on.
+    fn lacks_a_later_loss(&self, earlier: &Self) -> bool {
+        let (own, known) = (&self.losses, &earlier.losses);
+        earlier.format_version.is_at_least_0_5()
+            && known.step != Some(RecoveryStep::Stop)
             && !own.cells.is_empty()
             && known.cells.starts_with(&own.cells)
-            && (earlier.live_cells().any(is_missing)
-                || known.written_off().any(|cell| self.cell(cell).is_none()))
+            && known.written_off().any(|cell| self.cell(cell).is_none())
     }
 
     /// Whether it has `cell`, on one of the servers that `entry` gives it.

@@ -6,6 +6,7 @@
 
 mod drafting;
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
 use crate::recovery::UpgradeFence;
+use crate::revival::Revival;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
@@ -76,6 +78,9 @@ pub(crate) struct Leader {
     spread: Spread,
     overrides: Overrides,
     upgrade_fence: UpgradeFence,
+    revival: Revival,
+    /// Whether a server has shown a cell that this map lacks, though its version is higher.
+    has_forked: bool,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
@@ -116,6 +121,8 @@ impl Leader {
             spread: Spread::default(),
             overrides: Overrides::default(),
             upgrade_fence: UpgradeFence::default(),
+            revival: Revival::default(),
+            has_forked: false,
             earlier_map: None,
             drain_wait: None,
             in_flight: None,
@@ -141,7 +148,25 @@ impl Leader {
     /// has every map that left its group, unless the operator's override trusted an old disk. Its
     /// next maps would then undo what it has forgotten, so it decides nothing and counts as down.
     pub fn is_outdated(&self, now: Time, state: &State) -> bool {
-        now < self.outdated_until && self.later_map.is_some_and(|(_, it)| it > state.map_version())
+        let is_behind = self.later_map.is_some_and(|(_, it)| it > state.map_version());
+        self.has_forked || (now < self.outdated_until && is_behind)
+    }
+
+    /// Why it decides nothing after an override.
+    pub fn revival_wait(&self) -> Option<String> {
+        if self.has_forked {
+            return Some(
+                "the coordinator was overridden on a disk that lacks a cell: run \
+                 rebuild-coordinator"
+                    .into(),
+            );
+        }
+        self.revival.wait()
+    }
+
+    /// Whether nothing has been logged since an override.
+    fn is_just_revived(&self, memory: Memory, state: &State) -> bool {
+        memory == Memory::Unmarked && state.is_first_since_override(self.term)
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
@@ -262,7 +287,10 @@ impl Leader {
                 || map.lacks_settings_of(&earlier)
                 || map.forgotten_cells(&earlier).next().is_some()
         };
-        if context.state.map().is_some_and(is_news) {
+        let Some(map) = context.state.map().filter(|it| is_news(it)) else { return };
+        // Only a rebuilt coordinator can begin again from another map.
+        self.has_forked |= !map.is_rebuilt() && context.memory != Memory::Whole;
+        if map.is_rebuilt() {
             self.earlier_map = Some(earlier);
             self.schedule_cycle_soon();
         }
@@ -284,6 +312,18 @@ impl Leader {
             let reason = "the coordinator is older than the servers' map: run \
                           rebuild-coordinator, unless the status names servers to stop or upgrade";
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
+            return context.outputs.push_back(Output::Notice(connection, notice));
+        }
+        if let Some(map) = context.state.map()
+            && self.is_just_revived(context.memory, context.state)
+        {
+            if let Order::WriteOffCell(cell) = order {
+                self.revival.give_up(context.now, map, &self.liveness, cell);
+            }
+            self.revival.note_answers(context.now, map, &self.liveness);
+        }
+        if let Some(reason) = self.revival_wait() {
+            let notice = Notice::Ordered { id, result: Err(reason) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
         context.outputs.extend(self.pending_orders.add(context.now, connection, id, order));
@@ -312,8 +352,21 @@ impl Leader {
         };
         self.cycle_gap = CYCLE_GAP_MIN.max(CYCLE_GAP_PER_CELL * self.bids.reports().count() as u32);
         self.greet_silent(context, &committed.map);
+        if self.is_just_revived(context.memory, state) {
+            self.revival.note_answers(now, &committed.map, &self.liveness);
+            if self.revival.wait().is_some() {
+                return None;
+            }
+            // This entry counts the budget as spent, before any order or grant can rely on it.
+            let update = PermitUpdate { clock: self.clock(now), ..PermitUpdate::default() };
+            let mut draft = Cow::Borrowed(committed);
+            draft.to_mut().map_mut().doubt_added_cells();
+            let entry = Position { term: self.term, index: context.next_index };
+            return Some(Decisions { update, layout: layout::finish(draft, committed, entry) });
+        }
         let draft = self.update_layout(context, committed);
         let clock = self.clock(now);
+        self.bids.may_lack_grants = context.memory != Memory::Whole;
         let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);
         let logged = state.permits.clock();
         let clock_is_due =
@@ -398,6 +451,7 @@ impl Leader {
     /// counted as up, its replies would keep a rebuild refused.
     fn recall_later_map(&self, context: &mut Context<'_>) {
         if let Some((server, _)) = self.later_map
+            && context.now < self.outdated_until
             && self.outdated_until - context.now <= SILENCE / 2
         {
             context.send(server, PeerMessage::CoordinatorLeads);

@@ -74,6 +74,8 @@ pub struct Node {
     inviting: Witnesses,
     /// When a host of an earlier release last offered a map that has strayed, and that map's hosts.
     stray_offer: Option<(Time, [ServerId; 3])>,
+    /// The grants that the last directive named. An overridden coordinator may know of too few.
+    granted_as_told: u64,
     milestones: Milestones,
     override_starts: OverrideStarts,
     mirror: Mirror,
@@ -119,6 +121,7 @@ impl Node {
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
             stray_offer: None,
+            granted_as_told: u64::MAX,
             milestones,
             override_starts,
             relay: Relay::default(),
@@ -381,7 +384,8 @@ impl Node {
         }
         let (term, granted_total) = (seat.cell.replica().term(), seat.cell.granted_total());
         self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
-        let wants_grants = map.is_rebuilt() && map.format_version.is_at_least_0_5();
+        let wants_grants = (map.is_rebuilt() || self.granted_as_told < granted_total)
+            && map.format_version.is_at_least_0_5();
         if let Some(news) = seat.cell.override_news(&report) {
             self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, news });
         }

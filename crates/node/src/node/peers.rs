@@ -294,6 +294,11 @@ impl Node {
         message: CellMessage,
     ) {
         if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
+            if let CellMessage::Directive(directive)
+            | CellMessage::DirectiveWithShare { directive, .. } = &message
+            {
+                self.granted_as_told = directive.granted_total;
+            }
             seat.cell.handle_message(now, from, message);
             if seat.cell.replica().was_welcomed() {
                 self.membership.identity.note_answer(from);

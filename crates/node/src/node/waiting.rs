@@ -113,6 +113,7 @@ impl Node {
             .chain(kept)
             .chain(revived)
             .chain(self.stray_wait(now))
+            .chain(self.coordinator().and_then(|it| it.revival_wait()))
             .chain(self.coordinator().and_then(|it| it.cell_held_back()).map(doubt))
             .chain(self.coordinator().and_then(|it| it.drain_wait(now)).map(str::to_owned))
             .collect()

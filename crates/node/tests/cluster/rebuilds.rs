@@ -313,10 +313,15 @@ fn the_disks_of_a_cell_that_a_rebuild_forgot_are_never_deleted() {
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
     // As beside a coordinator of 0.4, which didn't wait for other cells to hear of a new one.
     let mut before = shop.map();
+    // It stays new. Servers that knew it to be active would refuse the rebuilt map.
+    shop.loses = Box::new(
+        |packet| matches!(packet, Packet::Peer { from, message: PeerMessage::Report(_), .. } if from.0 >= 6),
+    );
     shop.order(Order::AddCell).unwrap();
     shop.trade_for(seconds(5));
     Arc::make_mut(&mut before).inherit_settings(&shop.map());
     (6..9).for_each(|server| shop.kill(server));
+    shop.loses = Box::new(|_| false);
     lose_coordinator(&mut shop);
     shop.run(seconds(11));
     let map = Arc::new(before.with_new_coordinator([3, 4, 5].map(ServerId), 7));

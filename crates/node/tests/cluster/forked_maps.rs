@@ -1,0 +1,171 @@
+//! An override revives an old map while the servers that have the true one are down.
+
+use std::ops::Range;
+
+use huddle_router::Options;
+use huddle_wire::coordination::Order;
+use huddle_wire::version::{FormatVersion, rehearsal};
+use huddle_wire::{CellId, Group, MovePrice, ServerId, Settings};
+
+use crate::recovery::{order, rebuild_coordinator};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, hashed};
+
+/// Adds a cell while server 0 is down, and returns the items that the new cell takes.
+fn grow_without_server_0(shop: &mut Shop) -> Vec<u32> {
+    let added = CellId(shop.map().cells.len() as u16);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::AddCell).unwrap();
+    shop.trade_until("it is a home", |it| it.map().homes.runs().any(|(_, home)| home == added));
+    shop.trade_for(seconds(10));
+    shop.gather(ITEMS, added);
+    shop.write(ITEMS);
+    shop.run(seconds(2));
+    let owners = ITEMS.zip(shop.locate(ITEMS));
+    let items = Vec::from_iter(owners.filter(|it| it.1 == added).map(|it| it.0));
+    assert!(!items.is_empty(), "set-up");
+    items
+}
+
+/// A power cut, in which machines 1 and 2 die. Only cell 0 is started again.
+fn override_alone(shop: &mut Shop) {
+    (1..shop.servers.len() as u32).for_each(|server| shop.kill(server));
+    (1..3).for_each(|server| shop.wipe(server));
+    shop.servers[0].trusts_own_disk = true;
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+}
+
+/// Each order that is carried out makes a map.
+fn give_orders(shop: &mut Shop) {
+    for price in 1..30 {
+        _ = order(shop, Order::SetMovePrice(MovePrice::Hundredths(100 * price)));
+    }
+}
+
+fn start_and_rebuild(shop: &mut Shop, others: Range<u32>) {
+    others.for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    if shop.overview().is_none() {
+        rebuild_coordinator(shop, [0, 1, 2]).unwrap();
+    }
+    shop.run(seconds(40));
+}
+
+fn assert_nothing_is_lost(shop: &mut Shop, cell_count: usize, items: &[u32]) {
+    assert_eq!(shop.map().cells.len(), cell_count, "the map has forgotten a cell");
+    assert_eq!(shop.map().losses.step, None);
+    shop.restart_router(Options::default());
+    items.iter().for_each(|&item| _ = shop.read(item..item + 1));
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn an_overridden_coordinator_forgets_no_cell() {
+    let mut shop = Shop::open(12, 9);
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..12);
+    assert_nothing_is_lost(&mut shop, 4, &items);
+}
+
+#[test]
+fn nor_does_one_whose_map_has_a_single_cell() {
+    let mut shop = Shop::open(6, 3);
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..6);
+    assert_nothing_is_lost(&mut shop, 2, &items);
+}
+
+#[test]
+fn nor_does_a_rebuild_from_an_overridden_cell() {
+    let mut shop = Shop::open(12, 9);
+    let items = grow_without_server_0(&mut shop);
+    shop.servers[0].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    override_alone(&mut shop);
+    rebuild_coordinator(&mut shop, [0, 1, 2]).unwrap();
+    shop.run(seconds(5));
+    start_and_rebuild(&mut shop, 3..12);
+    assert_nothing_is_lost(&mut shop, 4, &items);
+}
+
+#[test]
+fn an_overridden_coordinator_forgets_no_setting_and_no_change_of_seats() {
+    let mut shop = Shop::open(10, 9);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::Replace(ServerId(4))).unwrap();
+    shop.order(Order::SetCapacity(1 << 40)).unwrap();
+    shop.run(seconds(5));
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..10);
+    let map = shop.map();
+    assert_eq!(map.settings.capacity_bytes, 1 << 40);
+    assert_eq!((map.cell_of(ServerId(9)), map.losses.step), (Some(CellId(1)), None));
+}
+
+#[test]
+fn write_offs_end_the_wait_of_an_overridden_coordinator() {
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(1));
+    shop.kill(0);
+    override_alone(&mut shop);
+    let (now, leader) = (shop.now, shop.coordinator_leader().unwrap());
+    assert!(shop.node(leader).waits(now).iter().any(|it| it.contains("until cell 1 has shown")));
+    let reason = order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap_err();
+    assert!(reason.contains("until cell 2 has shown"), "{reason}");
+    for cell in [2, 1] {
+        order(&mut shop, Order::WriteOffCell(CellId(cell))).unwrap();
+    }
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn an_overridden_coordinator_grants_no_budget_twice() {
+    let mut shop = Shop::open_with(9, 9, Settings { move_budget: 20.into(), ..hashed() });
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.run(seconds(3));
+    let began = shop.now;
+    assert_eq!(shop.gather(ITEMS, CellId(2)), 20);
+    for server in 1..3 {
+        shop.kill(server);
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    }
+    (1..3).for_each(|server| shop.start(server));
+    shop.run(seconds(3));
+    shop.servers[0].trusts_own_disk = true;
+    shop.start(0);
+    shop.run(seconds(8));
+    assert!(shop.overview().is_some(), "set-up");
+    let moved = shop.gather(ITEMS, CellId(0));
+    assert!(moved == 0 || shop.now - began > seconds(60), "{moved} moves pass the budget");
+    shop.run(seconds(65));
+    assert!(shop.gather(ITEMS, CellId(0)) > 0, "the budget never returns");
+}
+
+// Expected to fail: bug 176. Below format 7 the coordinator doesn't wait.
+#[test]
+#[should_panic(expected = "the capacity is forgotten")]
+fn nor_is_a_setting_forgotten_during_an_upgrade() {
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::SetCapacity(1 << 40)).unwrap();
+    shop.run(seconds(5));
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    (3..9).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    assert!(shop.map().settings.capacity_bytes == 1 << 40, "the capacity is forgotten");
+}

@@ -1,0 +1,20 @@
+# 176. An overridden coordinator overtakes the true map, and a sound cell vanishes
+
+**Fixed in part.**
+
+**How it showed.** Found by a tester of the operator's tools. A host of the coordinator was down during `add-cell`. After a power cut it had the only disk, and got the override before the other cells were back.
+All confirmed keys of the added cell were then old or absent. A write-off, a drain, a change of seats and a capacity were forgotten in the same way.
+
+**Cause.** Only its version showed that the revived map was old. Each new address, order or step of a recovery raised that, until it had passed the true map's, and every server took it.
+
+**Fix.** The coordinator logs nothing until every cell of its map has answered, or the operator has asked to write it off (`crates/coordinator/src/revival.rs`). A later map then makes it count as down, as before.
+A map of one cell has nobody to wait for. The later cell's servers [refuse it](177-rebuild-from-an-overridden-map.md), the coordinator counts as down, and a rebuild joins the two.
+
+**Still open.** Until that rebuild the one cell serves all that it had, and its writes to keys that the other cell owns are then given up ([bug 31](31-override-leaves-keys-unusable.md)).
+A disk from below format 7 doesn't wait, since nothing in its log could say that the wait is over.
+
+**Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade` is expected to fail.
+
+**Cost.** A new wait: no orders, moves or new addresses until every cell answers. If several cells are lost, all write-offs but the last are refused once, and must be repeated.
+
+**What failed.** On paper, letting it count as down meanwhile, with a rebuild as the way out: that is refused while the cell's new machines are at addresses that the map lacks.
