@@ -33,3 +33,15 @@ An item's version won't do, since a move renews it, and the flush would then lea
 **Cost.** A client that closes its sending half, as `echo FLUSHDB | nc -N` does, can't have a long flush: it gets `UNKNOWN`, and the commands on keys that it had sent behind it get `UNAVAILABLE`. A client that sends a flush and closes without waiting gets only 250 ms of it, so with
 redis-py's default timeout a large database is emptied only in part. While the input has ended or is piling up, a slow chunk waits for a reset after it sends replies: a twentieth of the time worked since the last wait, and at most 250 ms.
 A bulk load of over 32 MiB that begins with a slow flush now fails in the same way, and a client that is cut off for 4 s during a flush loses its connection.
+
+## Found by a tester of the third fix
+
+**A regression.** Beside three slow pipelines of others and 500 idle connections, a flush with 400 KB of `SET`s behind it stopped half-way, though over half of the gateway's budget was free.
+
+**Cause.** [Reading slow pipelines ahead](167-pipeline-cannot-be-sent.md) took the total over a quarter of the budget. Every connection then read only 64 KB ahead, so the flush couldn't see its client.
+
+**Fix.** That no longer counts toward the quarter. And a flush reads on until half of the budget is held, not a quarter (`crates/gateway/src/connection/output.rs`). The same case now ends with `OK`, also with 4 MB behind the flush.
+
+**Test.** `a_flush_reads_on_until_memory_is_tight`, in `crates/gateway/src/connection/tests.rs`.
+
+**Cost.** Flushes with much behind them can hold up to half of the budget.

@@ -14,4 +14,17 @@ the gateway can't tell a client's second try from a new call. Closing the connec
 
 **Test.** `a_slow_pipeline_is_taken_long_before_it_has_run`, in `huddle/tests/cluster/hanging_up.rs`. The one after it is expected to fail.
 
-**Cost.** A slow pipeline holds more of the gateway's budget, so others stop reading ahead sooner.
+**Cost.** A slow pipeline holds more of the gateway's budget.
+
+## Found by a tester of the fix
+
+**A regression.** Beside three slow pipelines of 26 MB, a default redis-py couldn't send one of 3.7 MB within 5 s, and its increments were applied twice. In 0.4 they were applied once. It also [stopped flushes](157-abandoned-flush.md).
+
+**Cause.** The first slow pipelines took the total over a quarter of the budget, and kept it there. Every connection then read ahead only an eighth of its share: 64 KB with 500 connections.
+
+**Fix.** What a slow pipeline's buffer takes beyond 4 MiB is *borrowed*, from a pool of a quarter of the budget (`crates/gateway/src/memory_budget.rs`). It is charged as before, but doesn't count when the gateway decides
+whether others may read ahead or begin a chunk. A pipeline that finds the pool empty is read as in 0.4. In the same case the increments are now applied once.
+
+**Test.** `slow_pipelines_keep_nobody_else_from_reading_ahead`, in `crates/gateway/src/connection/tests.rs`, and `a_quarter_can_be_borrowed_and_keeps_nobody_from_reading_ahead`.
+
+**Cost.** The pool is 64 MiB by default, and a buffer may be twice its contents. So the fix helps only a few long pipelines at a time, and one can take all of it. Large values have that much less room meanwhile.

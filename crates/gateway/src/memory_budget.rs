@@ -13,6 +13,9 @@
 //! - Commands can't be refused unread, so while the total is over the budget, a connection that
 //!   grows beyond its share is closed. So the total stays under twice the budget.
 //! - While a read waits for room, a connection that has over half its share and is stalled is closed.
+//!
+//! Slow pipelines may *borrow* a quarter of the budget, to be read further ahead. The first rule ignores
+//! that, or a few of them would keep everybody else from sending.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -32,6 +35,8 @@ const CROWDED_SHARE_BYTES: usize = 1 << 20;
 pub struct Memory {
     budget_bytes: usize,
     held_bytes: AtomicUsize,
+    /// The part of that which is borrowed.
+    borrowed_bytes: AtomicUsize,
     holders: AtomicUsize,
     /// Reads that are waiting for room.
     waiters: AtomicUsize,
@@ -43,6 +48,7 @@ pub struct Reservation<'a> {
     memory: &'a Memory,
     /// Only one task uses it, but several of that task's queries do at once.
     bytes: AtomicUsize,
+    borrowed_bytes: AtomicUsize,
     is_overdrawn: AtomicBool,
 }
 
@@ -51,8 +57,8 @@ struct Waiter<'a>(&'a Memory);
 
 impl Memory {
     pub fn new(budget_bytes: usize) -> Self {
-        let [held_bytes, holders, waiters] = Default::default();
-        Self { budget_bytes, held_bytes, holders, waiters }
+        let [held_bytes, borrowed_bytes, holders, waiters] = Default::default();
+        Self { budget_bytes, held_bytes, borrowed_bytes, holders, waiters }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -70,7 +76,12 @@ impl Memory {
 
     /// Whether connections should hold as few replies as they can.
     pub fn is_tight(&self) -> bool {
-        self.is_short() || self.held_bytes() > self.budget_bytes / 2
+        self.would_be_tight(0)
+    }
+
+    /// The same, if they held `more_bytes`.
+    pub fn would_be_tight(&self, more_bytes: usize) -> bool {
+        self.is_short() || self.unborrowed_bytes() + more_bytes > self.budget_bytes / 2
     }
 
     /// Whether there are so many connections that idle ones should keep no buffers.
@@ -87,13 +98,18 @@ impl Memory {
     /// after. A buffer may be twice as large as its contents, so all these come to under a half of
     /// the budget.
     pub fn read_ahead_bytes(&self) -> usize {
-        let is_plentiful = self.held_bytes() <= self.budget_bytes / 4;
+        let is_plentiful = self.unborrowed_bytes() <= self.budget_bytes / 4;
         if is_plentiful { usize::MAX } else { self.budget_bytes / self.holders().max(1) / 8 }
     }
 
     pub fn join(&self) -> Reservation<'_> {
         self.holders.fetch_add(1, Relaxed);
-        Reservation { memory: self, bytes: AtomicUsize::new(0), is_overdrawn: false.into() }
+        let [bytes, borrowed_bytes] = Default::default();
+        Reservation { memory: self, bytes, borrowed_bytes, is_overdrawn: false.into() }
+    }
+
+    fn unborrowed_bytes(&self) -> usize {
+        self.held_bytes().saturating_sub(self.borrowed_bytes.load(Relaxed))
     }
 
     fn is_within_share(&self, bytes: usize) -> bool {
@@ -116,6 +132,25 @@ impl Reservation<'_> {
         bytes <= before
             || memory.held_bytes() <= memory.budget_bytes
             || memory.is_within_share(bytes)
+    }
+
+    /// Counts at least `bytes` of what it holds, or is about to hold, as borrowed, if there is room for that.
+    pub fn try_borrow(&self, bytes: usize) -> bool {
+        let more = bytes.saturating_sub(self.borrowed_bytes.load(Relaxed));
+        let add = |total| Some(total + more).filter(|&it| it <= self.memory.budget_bytes / 4);
+        let fits = self.memory.borrowed_bytes.fetch_update(Relaxed, Relaxed, add).is_ok();
+        if fits {
+            self.borrowed_bytes.fetch_add(more, Relaxed);
+        }
+        fits
+    }
+
+    /// Counts at most `bytes` as borrowed.
+    pub fn repay_down_to(&self, bytes: usize) {
+        if let Some(less @ 1..) = self.borrowed_bytes.load(Relaxed).checked_sub(bytes) {
+            self.borrowed_bytes.store(bytes, Relaxed);
+            self.memory.borrowed_bytes.fetch_sub(less, Relaxed);
+        }
     }
 
     /// Records it only if it is within the connection's share, however much the others hold.
@@ -177,6 +212,7 @@ impl Reservation<'_> {
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.set(0);
+        self.repay_down_to(0);
         self.memory.holders.fetch_sub(1, Relaxed);
     }
 }
@@ -201,6 +237,19 @@ mod tests {
         drop(greedy);
         assert!(small.set(100));
         assert_eq!(memory.held_bytes(), 100);
+    }
+
+    #[test]
+    fn a_quarter_can_be_borrowed_and_keeps_nobody_from_reading_ahead() {
+        let memory = Memory::new(100);
+        let [slow, late, usual] = [(); 3].map(|()| memory.join());
+        assert!(slow.try_borrow(25) && slow.set(30) && usual.set(20));
+        assert!(!late.try_borrow(1));
+        assert_eq!(memory.read_ahead_bytes(), usize::MAX);
+        slow.repay_down_to(24);
+        assert!(memory.read_ahead_bytes() < 100);
+        drop(slow);
+        assert!(late.try_borrow(25));
     }
 
     #[test]

@@ -63,7 +63,7 @@ pub enum Probing {
 pub trait Link {
     /// Writes what the socket takes.
     fn poll_write(&mut self, context: &mut Context, outbox: &mut Outbox) -> Poll<io::Result<()>>;
-    /// Reads ahead, within the connection's bound. Gives the memory that its input then holds.
+    /// Reads ahead, as far as there is room. Gives the memory that its input then holds.
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>>;
     /// When the socket last took a byte.
     fn written_at(&self) -> Instant;

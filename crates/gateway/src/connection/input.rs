@@ -142,6 +142,18 @@ impl Input {
         self.allocated_bytes + self.parser.held_bytes()
     }
 
+    /// About how much the next read may add to that, since a full buffer is doubled.
+    pub fn growth_bytes(&self) -> usize {
+        let length = self.bytes.len() + READ_BYTES_MAX;
+        let fits = length <= self.bytes.capacity();
+        if fits { 0 } else { (2 * length).saturating_sub(self.allocated_bytes) }
+    }
+
+    /// How much larger its buffer is than that of any pipeline may be, if it grows by `more_bytes`.
+    pub fn excess_bytes(&self, more_bytes: usize) -> usize {
+        (self.allocated_bytes + more_bytes).saturating_sub(2 * READ_BYTES_MAX)
+    }
+
     /// Lets go of a large buffer once little of it is in use.
     pub fn shrink(&mut self) {
         if self.allocated_bytes > (self.bytes.len() * 4).max(INPUT_BYTES_USUAL) {

@@ -293,8 +293,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     async fn read_on_if_slow(&mut self) -> io::Result<()> {
         while self.input.backlog.keeps_sender_waiting(huddle_net::clock::now)
             && !self.session.is_unauthenticated()
-            && poll_fn(|context| Poll::Ready(self.poll_read(context))).await?.is_ready()
+            && self.reservation.try_borrow(self.input.excess_bytes(self.input.growth_bytes()))
         {
+            let read = poll_fn(|context| Poll::Ready(self.poll_read(context))).await?;
+            self.reservation.repay_down_to(self.input.excess_bytes(0));
+            if read.is_pending() {
+                break;
+            }
             if !self.reservation.set(self.held_bytes()) {
                 return Err(self.cut_off());
             }
@@ -361,6 +366,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         // Steps are views of the input's buffer, and keep all of it.
         if self.queue.is_empty() && self.deferred.is_none() {
             self.input.shrink();
+            self.reservation.repay_down_to(self.input.excess_bytes(0));
             if self.input.bytes.is_empty() && self.worker.gateway.memory.is_crowded() {
                 self.queue.shrink();
                 self.outbox.shrink();
@@ -429,7 +435,8 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         if self.session.has_ended() {
             return Poll::Pending;
         }
-        self.output().0.poll_read(context).map_ok(drop)
+        let bytes_max = self.input_bytes_max();
+        self.output().0.poll_read_to(context, bytes_max)
     }
 
     /// Counts it as closed for want of memory.
@@ -455,6 +462,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
         self.reservation.set(0);
+        self.reservation.repay_down_to(0);
         let linger = async {
             poll_fn(|context| self.poll_write(context)).await?;
             self.stream.shutdown().await?;

@@ -38,9 +38,24 @@ pub(super) fn tls_bytes(worker: &Worker, is_flushed: bool) -> usize {
     if has_tls && !is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 }
 }
 
-impl<S> Output<'_, S> {
+impl<S: AsyncRead + Unpin> Output<'_, S> {
+    /// Reads until the input has `bytes_max`.
+    pub fn poll_read_to(
+        &mut self,
+        context: &mut Context,
+        bytes_max: usize,
+    ) -> Poll<io::Result<()>> {
+        let count = ready!(self.input.poll_read(context, self.stream, bytes_max))?;
+        self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    /// A flush stops if it can't read on, so it may when others no longer do.
     fn input_bytes_max(&self) -> usize {
-        self.input.bytes_max(self.worker.gateway.memory.read_ahead_bytes(), self.limits)
+        let memory = &self.worker.gateway.memory;
+        let has_room = !memory.would_be_tight(self.input.growth_bytes());
+        self.input
+            .bytes_max(if has_room { usize::MAX } else { memory.read_ahead_bytes() }, self.limits)
     }
 }
 
@@ -72,9 +87,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
     }
 
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
-        let bytes_max = self.input_bytes_max();
-        let count = ready!(self.input.poll_read(context, self.stream, bytes_max))?;
-        self.worker.counters().input_bytes.fetch_add(count as u64, Relaxed);
+        ready!(self.poll_read_to(context, self.input_bytes_max()))?;
         Poll::Ready(Ok(self.input.held_bytes()))
     }
 

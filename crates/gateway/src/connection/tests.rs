@@ -145,3 +145,40 @@ async fn a_shortage_gives_no_error_to_what_may_be_an_increment_of_django_redis()
     let large = format!("*2\r\n$4\r\nECHO\r\n$999999\r\n{}", "x".repeat(500_000));
     assert_eq!(replies_in_a_shortage(&large).await, format!("-{OVERLOADED}\r\n"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_pipelines_keep_nobody_else_from_reading_ahead() {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let mut connections = Vec::new();
+    for _ in 0..4 {
+        let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
+        let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
+        it.input.backlog.set_held_back(true);
+        wait_until_its_sender_waits(&it);
+        it.read_on_if_slow().await.unwrap();
+        connections.push(it);
+    }
+    assert!(connections[0].input.bytes.len() > 16 << 20);
+    assert_eq!(worker.gateway.memory.read_ahead_bytes(), usize::MAX);
+}
+
+/// The backlog's clock is the real one.
+fn wait_until_its_sender_waits<S>(connection: &Connection<S>) {
+    while !connection.input.backlog.keeps_sender_waiting(huddle_net::clock::now) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_reads_on_until_memory_is_tight() {
+    for (eighths_held, reads_on) in [(3, true), (5, false)] {
+        let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+        let others = Vec::from_iter((0..500).map(|_| worker.gateway.memory.join()));
+        others[0].set(worker.gateway.args.buffer_bytes / 8 * eighths_held);
+        let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
+        let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
+        let (mut link, _) = it.output();
+        poll_fn(|context| link.poll_read(context)).await.unwrap();
+        assert_eq!(!link.is_input_full(), reads_on);
+    }
+}
