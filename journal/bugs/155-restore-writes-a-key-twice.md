@@ -28,3 +28,6 @@ So a restore that meets an election during a drain may have to be run again. The
 
 **A regression.** A tester of this fix met that last case: with `--retry-for 300`, no other client and a gateway that was away for 62 s, a restore failed and said that 500 missing keys had "changed".
 The failure stays, since the key looks just as after the write and a client's `DEL`. The message and the help of `--retry-for` now name this cause, and say to run it again with `--only-missing`.
+
+**A weaker test.** A later tester saw 5 of 10 restores fail in that way, with constant moves and a leader killed in each. And the audit's second run hid what the first had left.
+It now checks first that only the keys in doubt differ. It doesn't check that those had moved, since the cluster also moves items by itself.

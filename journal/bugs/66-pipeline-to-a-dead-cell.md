@@ -23,3 +23,5 @@ which is mended (`nor_for_each_count_of_its_keys`). It found no path by which a 
 
 **A later tester of the clients** froze a cell's leader and one follower. The third still named a leader, so the router gave each write up after a second, and no deadline was ever missed: 600 `GETEX`s took 21 s.
 Now such a write counts as a miss, and a pipeline is late once its writes have waited in vain for half a deadline in all. Those pipelines take 2 to 4 s (`nor_a_second_for_each_part_while_one_server_of_the_cell_runs`).
+
+**A weaker test.** A tester found that this fix's test allowed half of the chunks their second, and no longer had writes that are read back. It now allows four chunks of `UNKNOWN`, and `nor_if_each_write_is_read_back` has the other shape.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import time
 
@@ -72,13 +73,23 @@ def spoil(catalogue, session, gateway, rng):
             break
 
 
-def load(run, *words):
+def expect_only_doubts_to_differ(run, catalogue, message):
+    """The message counts the keys in doubt, and names the first few."""
+    count, found = int(re.search(r"(\d+) keys \(", message)[1]), catalogue.read()
+    named = re.findall(r'"(.*?)" in database (\d+)', message)
+    wrong = [place for place, item in catalogue.items.items() if found.get(place) != item]
+    unnamed = [(n, key) for n, key in wrong if (key.encode("unicode_escape").decode(), str(n)) not in named]
+    run.expect("a load writes every key that isn't in doubt", len(unnamed) <= count - len(named), str(unnamed[:5]))
+
+
+def load(run, catalogue, *words):
     """Restores or imports. If it names keys that moved while their writes were in doubt, it is run again."""
     for _ in range(3):
         result = run.huddle(*words, "--json")
         if result.returncode != 1 or "may or may not have been written" not in result.stderr:
             break
         run.count("runs that left keys in doubt")
+        expect_only_doubts_to_differ(run, catalogue, result.stderr)
     return result
 
 
@@ -92,7 +103,7 @@ def restores(run):
 
     def restorer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, "restore", "--gateway", gateway(), "--from", path)
+        result = load(run, catalogue, "restore", "--gateway", gateway(), "--from", path)
         run.expect("a restore goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("a restore brings back every item, with its type and expiry")
         run.count("restores")
@@ -123,7 +134,7 @@ def imports(run):
 
     def importer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, "import", "--gateway", gateway(), "--from", url)
+        result = load(run, catalogue, "import", "--gateway", gateway(), "--from", url)
         run.expect("an import goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("an import brings every item, with its type and expiry")
         counts = [json.loads(result.stdout or "{}").get(field) for field in ("written", "skipped")]

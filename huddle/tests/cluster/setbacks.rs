@@ -89,6 +89,17 @@ fn a_pipeline_does_not_wait_out_a_deadline_for_each_of_its_parts() {
 /// The third server names a leader, so the router gives each write up after a second.
 #[test]
 fn nor_a_second_for_each_part_while_one_server_of_the_cell_runs() {
+    assert_few_writes_wait_in_vain(6400, |key| format!("SPOP {key}\r\n"));
+}
+
+#[test]
+fn nor_if_each_write_is_read_back() {
+    assert_few_writes_wait_in_vain(600, |key| format!("HINCRBY {key} f 1\r\nHGET {key} f\r\n"));
+}
+
+fn assert_few_writes_wait_in_vain(keys: usize, commands_on: fn(String) -> String) {
+    /// Four chunks.
+    const UNKNOWN_MAX: usize = 4 * 32;
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
     wait_until("the cell takes writes", || talk.ask("SET k 0") == "+OK");
@@ -96,10 +107,12 @@ fn nor_a_second_for_each_part_while_one_server_of_the_cell_runs() {
     let frozen = Vec::from_iter((0..3).filter(|&it| it != follower));
     signal(&cluster, &frozen, Signal::STOP);
     for round in 0..4 {
-        talk.send((0..6400).map(|it| format!("SPOP {round}:{it}\r\n")).collect::<String>());
-        let began = Instant::now();
-        for answered in 0..6400 {
-            talk.reply();
+        let pipeline: String = (0..keys).map(|it| commands_on(format!("{round}:{it}"))).collect();
+        talk.send(&pipeline);
+        let (began, mut unknown) = (Instant::now(), 0);
+        for answered in 0..pipeline.lines().count() {
+            unknown += usize::from(talk.reply().starts_with("-UNKNOWN"));
+            assert!(unknown <= UNKNOWN_MAX, "too many of {answered} commands have waited in vain");
             assert!(began.elapsed() < PATIENCE, "only {answered} commands have been answered");
         }
     }
