@@ -61,7 +61,7 @@ In both, every server's syncs rose to between 3 and 13 s, and the server that wa
 The throttle doesn't help there: the 1 MiB a second that always passes may be 20,000 small values, each of which rewrites a page. Charging a write for its keys might. We haven't tried that.
 
 **Cost.** Version 7 has two new messages, `Behind` and `SlowCheckpoint`. While a server catches up, a flood of writes gets a quarter to a half of its usual rate, and what doesn't fit its deadline fails. A follower that is
-always slower than the load sets its cell's pace, unless it is far slower ([bug 161](161-slow-follower-starves-writers.md)). One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
+always slower than the load sets its cell's pace ([bug 161](161-slow-follower-starves-writers.md)). One that stops applying slows it for 3 s more. About 1 MiB a second of small writes, and as much of large ones, always passes.
 One gateway sends a cell at most 8 MiB for each round trip and sync.
 A write of many keys takes more entries. A leader that has just had a turn of over 0.2 s waits for 4 s of one router's silence, not 2. One whose checkpoint is slow but moving may keep a full table for 1.25 s, not 1.
 A flood that outruns the disks has 16 MiB of each table in memory, not 32. A follower whose table hangs slows large writes for 1 s. A leader whose table hangs beside slow ones

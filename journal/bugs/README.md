@@ -166,7 +166,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | **fixed in part** |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
-| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **fixed in part** |
+| [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **fixed in part** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |

@@ -3,7 +3,7 @@
 //! A leader that works flat out applies entries as fast as any follower can. So a follower says when
 //! it is behind, and how far it has got. The leader then throttles proposals whenever the gap hasn't
 //! shrunk by one entry for every two that the follower has applied. That holds whatever the entries
-//! cost. A follower that makes no progress slows nobody, nor does one that is outpaced (`pace`).
+//! cost. A follower that makes no progress slows nobody.
 //!
 //! One that is behind in *receiving* can't tell, since its pings are as late as its entries. The leader
 //! sees that it goes on asking for a lease in vain, and throttles until it has got one.
@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use huddle_wire::Time;
 
-use super::pace::{Pace, Timeline};
 use crate::Timing;
 
 /// A follower is waited for until it has applied nothing for this many times `disk_stall`. Guessed:
@@ -75,7 +74,6 @@ pub(crate) struct Laggard {
     is_too_far_behind: bool,
     reported_at: Time,
     progressed_at: Option<Time>,
-    pub pace: Pace,
 }
 
 impl Laggard {
@@ -84,12 +82,11 @@ impl Laggard {
         knew: Option<Self>,
         now: Time,
         timing: Timing,
-        timeline: &Timeline,
         leaders_index: u64,
         applied_index: u64,
     ) -> Self {
         let gap_halves = leaders_index.saturating_sub(applied_index).saturating_mul(2);
-        let knew = knew.filter(|it| it.has_lately_reported(now, timing));
+        let knew = knew.filter(|it| now - it.reported_at < patience(timing));
         let progress = knew.map_or(0, |it| applied_index.saturating_sub(it.applied_index));
         let progressed_at = (progress > 0).then_some(now).or(knew.and_then(|it| it.progressed_at));
         // What it lost before it was waited for needn't be made up at once.
@@ -97,27 +94,13 @@ impl Laggard {
             Some(knew) => knew.allowed_halves.saturating_sub(progress),
             None => gap_halves,
         };
-        let mut pace =
-            knew.map_or_else(|| Pace::in_doubt(now, timing, timeline, applied_index), |it| it.pace);
-        pace.note_index(now, timing, timeline, applied_index);
         Self {
             applied_index: applied_index.max(knew.map_or(0, |it| it.applied_index)),
             allowed_halves,
             is_too_far_behind: gap_halves > allowed_halves,
             reported_at: now,
             progressed_at,
-            pace,
         }
-    }
-
-    /// It isn't waited for, so what it has lost until now needn't be made up at once.
-    pub fn excuse(&mut self, leaders_index: u64) {
-        self.allowed_halves = leaders_index.saturating_sub(self.applied_index).saturating_mul(2);
-        self.is_too_far_behind = false;
-    }
-
-    pub fn has_lately_reported(&self, now: Time, timing: Timing) -> bool {
-        now - self.reported_at < patience(timing)
     }
 
     pub fn needs_throttle(&self, now: Time, timing: Timing) -> bool {

@@ -4,10 +4,9 @@
 //! The replica that is behind asks, one request at a time (`receiver`), and any peer answers
 //! (`sender`). `rejoin` decides how far a replica that has just started must get. A leader slows its
 //! proposals (`throttle`) for a transfer that loses ground, or a follower that does (`lag`), and
-//! before any table fills (`slow_tables`). It doesn't wait for a follower that is far too slow (`pace`).
+//! before any table fills (`slow_tables`).
 
 pub(crate) mod lag;
-pub(crate) mod pace;
 pub(crate) mod receiver;
 pub(crate) mod rejoin;
 pub(crate) mod sender;

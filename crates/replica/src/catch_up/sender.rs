@@ -151,22 +151,6 @@ impl Sender {
         })
     }
 
-    /// A peer takes entries too slowly to be waited for. If it has its table, they may pile up as
-    /// far as during the copy. Then it must start again, if it `is_long_outpaced`.
-    pub fn excuse(&mut self, peer: Seat, is_long_outpaced: bool, config: &Config, log: &MemoryLog) {
-        let Some(rebuild) = self.rebuilds[peer].as_mut().filter(|it| it.acknowledged_index > 0)
-        else {
-            return;
-        };
-        let pinned_bytes = log.bytes_after(rebuild.needed_after());
-        // Writes go on until the next ping.
-        rebuild.allowed_log_bytes = pinned_bytes + config.log_bytes_max;
-        if is_long_outpaced && pinned_bytes > config.pinned_log_bytes_max() / 2 {
-            probe::hit("replica: an outpaced peer's transfer is dropped");
-            self.rebuilds[peer] = None;
-        }
-    }
-
     /// Whether a peer is pulling pages of the table.
     pub fn is_sending_table(&self, now: Time, config: &Config) -> bool {
         self.active_rebuilds(now, config).any(|rebuild| !rebuild.transfer.is_complete())

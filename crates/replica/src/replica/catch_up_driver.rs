@@ -8,7 +8,6 @@ use huddle_wire::probe;
 use huddle_wire::replica::{Body, EntryRange, Page, Position, Pull, Pulled};
 
 use super::Replica;
-use crate::catch_up::pace::Timeline;
 use crate::catch_up::receiver::{Action, is_possible_page};
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::{Sender, Source};
@@ -127,7 +126,6 @@ impl Replica {
     fn note_table_replaced(&mut self, applied: Position) {
         probe::hit("replica: a snapshot replaces the table");
         self.applied = applied;
-        self.timeline = Timeline::default();
         self.note_written();
         self.checkpoints = Checkpoints::new(applied.index);
         self.consensus.log_mut().restart_after(applied);

@@ -12,7 +12,6 @@ use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
 use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
-use crate::catch_up::pace::Pace;
 use crate::leases::LeaderLeases;
 use crate::stragglers::Stragglers;
 use crate::{Seat, third_seat};
@@ -52,7 +51,6 @@ impl Replica {
             self.receiver.stop(&mut *self.table);
             self.stragglers = Stragglers::default();
             self.laggards = [None; 3];
-            self.receiving_paces = Default::default();
         }
         let (now, timing, peers) = (self.now, self.config.timing, self.peers());
         let leases = self.leader_leases.get_or_insert_with(|| LeaderLeases::new(now, timing));
@@ -170,7 +168,6 @@ impl Replica {
         if let Some(leases) = &mut self.leader_leases {
             leases.fence(self.now, peer);
             self.laggards[peer] = None;
-            self.receiving_paces[peer] = Pace::default();
             self.consensus.forget_progress(peer);
         }
     }
@@ -194,9 +191,7 @@ impl Replica {
         for peer in self.peers() {
             let misses_third = self.exclusions.misses_only_third(now, self.seat, peer)
                 && self.may_begin_excluding(third_seat(self.seat, peer));
-            // Every write waits for a lease's holder.
-            let may_grant = leads && !self.is_left_behind(peer);
-            let granting = self.leader_leases.as_mut().filter(|_| may_grant);
+            let granting = self.leader_leases.as_mut().filter(|_| leads);
             let ping = Ping {
                 grant: granting.and_then(|leases| leases.grant(now, peer, self.applied.index)),
                 misses_third,

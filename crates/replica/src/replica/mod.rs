@@ -41,7 +41,6 @@ use rand::rngs::SmallRng;
 
 use self::lead_proofs::LeadProof;
 use crate::catch_up::lag::{Laggard, Leaseless, OwnLag};
-use crate::catch_up::pace::{Pace, Timeline};
 use crate::catch_up::receiver::Receiver;
 use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
@@ -141,11 +140,9 @@ pub struct Replica {
     sender: Sender,
     throttle: Throttle,
     own_lag: OwnLag,
-    timeline: Timeline,
     /// Of use only while it leads.
     laggards: [Option<Laggard>; 3],
     leaseless: [Leaseless; 3],
-    receiving_paces: [Pace; 3],
     slow_tables: SlowTables,
 }
 
@@ -200,10 +197,8 @@ impl Replica {
             sender: Sender::default(),
             throttle: Throttle::default(),
             own_lag: OwnLag::default(),
-            timeline: Timeline::default(),
             laggards: [None; 3],
             leaseless: Default::default(),
-            receiving_paces: Default::default(),
             slow_tables: SlowTables::default(),
             random,
             config,
@@ -310,7 +305,6 @@ impl Replica {
         self.advance_receiver();
         self.advance_rejoin();
         self.send_hellos();
-        self.timeline.note_applied(now, self.config.timing, self.applied.index);
         if self.is_leader() {
             self.advance_leader();
         } else if self.joined() {

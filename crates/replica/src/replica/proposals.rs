@@ -8,9 +8,9 @@ use huddle_wire::replica::{Body, Position};
 use huddle_wire::{Time, probe};
 
 use super::{Replica, SLOW_DISK_PINGS};
-use crate::catch_up::lag::{Laggard, Leaseless, patience};
+use crate::catch_up::lag::{Laggard, patience};
 use crate::catch_up::throttle::is_large;
-use crate::{ProposeError, Seat, third_seat};
+use crate::{ProposeError, Seat};
 
 impl Replica {
     /// Adds a command to the log. It took effect if and only if the entry that is applied at that
@@ -87,17 +87,8 @@ impl Replica {
     pub(super) fn handle_behind(&mut self, peer: Seat, term: u64, applied_index: Option<u64>) {
         if self.is_leader() && term == self.state.term {
             let (knew, timing) = (self.laggards[peer], self.config.timing);
-            self.laggards[peer] = applied_index.map(|it| {
-                Laggard::after_report(
-                    knew,
-                    self.now,
-                    timing,
-                    &self.timeline,
-                    self.applied.index,
-                    it,
-                )
-            });
-            self.excuse_if_left_behind(peer);
+            self.laggards[peer] = applied_index
+                .map(|it| Laggard::after_report(knew, self.now, timing, self.applied.index, it));
         }
     }
 
@@ -120,7 +111,6 @@ impl Replica {
         is_crowded: bool,
     ) {
         if self.is_leader() && term == self.state.term {
-            let is_crowded = is_crowded && !self.is_left_behind(peer);
             self.slow_tables.note_report(self.now, self.config.timing, peer, delay, is_crowded);
         }
     }
@@ -140,42 +130,6 @@ impl Replica {
             && leases.wants_lease(peer)
             && log.bytes_after(held_index) > uncommitted_bytes + self.config.unheld_bytes_max();
         self.leaseless[peer].note_ping(self.now, self.config.timing, lags, held_index);
-        let pace = &mut self.receiving_paces[peer];
-        pace.note_index(self.now, self.config.timing, &self.timeline, held_index);
-        self.excuse_if_left_behind(peer);
-    }
-
-    /// Whether writes wait for nothing of this follower's. It is far slower than the load, so they
-    /// would fail. But the group must keep two servers that can lead at once.
-    pub(super) fn is_left_behind(&self, peer: Seat) -> bool {
-        let timing = self.config.timing;
-        let is_outpaced = self.receiving_paces[peer].is_outpaced(timing)
-            || self.laggard(peer).is_some_and(|it| it.pace.is_outpaced(timing));
-        is_outpaced && self.is_level(third_seat(self.seat, peer))
-    }
-
-    fn excuse_if_left_behind(&mut self, peer: Seat) {
-        if !self.is_left_behind(peer) {
-            return;
-        }
-        probe::hit("replica: an outpaced follower isn't waited for");
-        self.leaseless[peer] = Leaseless::default();
-        self.laggards[peer].iter_mut().for_each(|it| it.excuse(self.applied.index));
-        let is_long_outpaced = self.receiving_paces[peer].is_long_outpaced(self.config.timing);
-        self.sender.excuse(peer, is_long_outpaced, &self.config, self.consensus.log());
-    }
-
-    /// Whether a follower answers this leader, and keeps up with it.
-    fn is_level(&self, peer: Seat) -> bool {
-        let (now, leases) = (self.now, self.leader_leases.as_ref());
-        leases.is_some_and(|it| it.held_index_if_heard(now, peer).is_some())
-            && !self.sender.is_rebuilding(peer)
-            && !self.receiving_paces[peer].is_outpaced(self.config.timing)
-            && self.laggard(peer).is_none()
-    }
-
-    fn laggard(&self, peer: Seat) -> Option<Laggard> {
-        self.laggards[peer].filter(|it| it.has_lately_reported(self.now, self.config.timing))
     }
 
     fn takes_proposals(&self) -> bool {
