@@ -95,8 +95,8 @@ A former holder deletes its disk when the coordinator says so *and* all three pr
 
 A successor records a *departure* if its former holder has been excluded since a pair's start. Should that server then show a later readmission, the pair was old: all three holders stop, and the disk stays.
 Until a successor has come, the pair compares that with its own record. If its era is merely unknown, the disk stays, the status says so, and the group goes on. Below format 7 nobody is released.
-A successor of 0.4 or 0.3 records no departure. So the group notes the generation of seats in which lives began. A disk that was ever readmitted, and left before then, is released only if its departure is on record.
-Otherwise it stays, and if its server gets a seat there again, that waits rather than overwrite it.
+A successor of 0.4 or 0.3 records no departure. So the group notes the generation of seats in which lives began. A disk that was ever readmitted, and left before then, is never released: a departure on record may be from a later disk of such a successor.
+It stays, and if its server gets a seat there again, that waits rather than overwrite it.
 A removed cell has no holders to ask. Its disk stays if it was ever readmitted, unless its server saw the drain end.
 
 The operator [chooses a history](../docs/operating.md#when-things-break): by the override on a stopped holder, with its own disk or with the kept one.

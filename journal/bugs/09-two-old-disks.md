@@ -22,6 +22,8 @@ Still open:
   `old_programs::so_it_does_if_it_hears_the_upgraded_…` and `…_the_excluded_one_stays_away` are expected to fail.
 - If such a pair gave the third's seat to an old program, no departure is recorded, and the pair goes on. The successor's readmission has raised the seat's count to the third's own,
   as if a sound pair had replaced it before they had excluded it. So the third [only keeps its disk](../rejoining.md#releases), which used to be deleted when the upgrade ended. A third that runs an old program deletes it by itself.
+  Our first rule still released a disk whose departure was on record. A tester of the core broke that: the old successor, upgraded and then emptied, recorded one with the count that it had raised itself.
+  Asking that it knows itself to be new wouldn't do, since an old map or a backup of the spare makes it think so. `old_programs::so_it_does_if_that_successor_…` has both.
 
 **Test.** In `crates/replica/tests/group`: `forks::`, where `two_old_disks_serve_no_old_value_while_the_third_is_away` is expected to fail. For upgrades, `upgrades::…two_old_disks_that_have_restarted_again…`. In `crates/node/tests/cluster`: `revivals::…two_old_disks…` and `revivals::the_last_sound_disk…`.
 Beside old programs, `old_programs::` and the cases `two_old_disks_of_0_3_meet_the_third` and `two_old_disks_of_0_3_give_the_thirds_seat_away`.
@@ -36,7 +38,7 @@ One sound backup may be taken for a fork: if it was made after a pair's start du
 Two backups that run old programs wait for the operator even if the third is there at once. A readmitted server saves three more bytes, and takes a round trip more to talk to an old program.
 One backup from its exclusion may wait 9 s more beside a dead partner.
 Two backups of which only one runs an old program wait for the operator too.
-A sound server that was replaced before the upgrade had ended keeps its disk for the operator too, if its seat was ever readmitted, and no successor of 0.5 recorded its departure and lived to tell.
+A sound server that was replaced before the upgrade had ended, or was excluded from then on, keeps its disk for the operator too, if its seat was ever readmitted.
 If it gets a seat in that group again it waits, and the other two have no server to spare. A lineage is up to a few bytes longer.
 During an upgrade each milestone takes a greeting and its answer first.
 

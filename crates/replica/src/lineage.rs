@@ -87,14 +87,9 @@ pub(crate) fn is_disproved(known: &Lineage, server: ServerId, standing: Standing
 }
 
 /// Whether two old disks may have given this disk's seat to a program that records no departure.
-pub(crate) fn may_hide_departure(known: &Lineage, server: ServerId, standing: Standing) -> bool {
-    let is_recorded = known.departures.iter().flatten().any(|it| {
-        (it.server, it.seat) == (server, standing.seat)
-            && it.generation == standing.generation.saturating_add(1)
-    });
-    standing.readmissions > 0
-        && known.lives_since.is_none_or(|it| standing.generation < it)
-        && !is_recorded
+/// One that is on record doesn't clear it: a later disk of that successor may have noted its own count.
+pub(crate) fn may_hide_departure(known: &Lineage, standing: Standing) -> bool {
+    standing.readmissions > 0 && known.lives_since.is_none_or(|it| standing.generation < it)
 }
 
 /// Whether the group knows the era of a former holder's disk, and has forgotten no departure since.

@@ -4,8 +4,8 @@
 //! Old disks go on without a seated server only by a [`PairStart`]. A successor that finds one in the
 //! exclusion of its former holder records a [`Departure`]. If the former holder was readmitted more
 //! often than that says, both disks were old, and the group stops. If its past is merely unknown to
-//! the group, its disk is kept. So it is if it was ever readmitted, and left before the upgrade had ended
-//! with no departure on record: its successor may have run a program that records none.
+//! the group, its disk is kept. So it is if it was ever readmitted, and left before the upgrade had ended:
+//! its successor may have run a program that records none.
 
 use huddle_wire::replica::{
     Departure, ExclusionStage as Stage, Lineage, PairStart, ReplicaMessage, Standing,
@@ -72,9 +72,9 @@ impl Replica {
     /// Whether it has got a seat again, and catching up could overwrite the last sound disk. During an
     /// upgrade no peer can show otherwise.
     pub(super) fn must_keep_disk(&self, theirs: Option<Lineage>) -> bool {
-        let (known, me) = (theirs.unwrap_or_default(), self.config.me);
+        let known = theirs.unwrap_or_default();
         let standing = self.state.standing.filter(|_| self.is_seated() && !self.state.trusted);
-        standing.is_some_and(|it| lineage::may_hide_departure(&known, me, it))
+        standing.is_some_and(|it| lineage::may_hide_departure(&known, it))
     }
 }
 
@@ -136,7 +136,7 @@ impl Replica {
         } else if self.joined()
             && self.state.seats.generation > standing.generation
             && lineage::remembers(known, standing)
-            && !lineage::may_hide_departure(known, from, standing)
+            && !lineage::may_hide_departure(known, standing)
         {
             self.events.push_back(Event::Send(from, ReplicaMessage::Release(standing)));
         }

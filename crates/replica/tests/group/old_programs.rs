@@ -231,6 +231,29 @@ fn the_third_keeps_its_disk_if_the_pair_gave_its_seat_to_an_old_program() {
     assert!(!group.replica(2).is_released(), "the last sound disk is released");
 }
 
+/// A later disk of the successor finds its own exclusion, with the count that its own readmission raised.
+#[test]
+fn so_it_does_if_that_successor_is_excluded_and_returns_empty() {
+    // An old map, or a backup of the spare, makes it take itself for new.
+    for (ends_first, seems_new) in [(false, false), (false, true), (true, false)] {
+        let (mut group, _) = with_thirds_seat_given_to_an_old_program();
+        group.run(1000);
+        group.wipe(3);
+        group.run(10_000);
+        if ends_first {
+            group.end_upgrade();
+        }
+        group.servers[3].config.is_new_holder = seems_new;
+        group.start(3);
+        group.wait_until("it serves again", |group| group.may_read(3));
+        group.start(2);
+        group.run(5000);
+        group.end_upgrade();
+        group.run(20_000);
+        assert!(!group.replica(2).is_released(), "the last sound disk is released");
+    }
+}
+
 #[test]
 fn so_it_does_if_it_gets_a_seat_there_again() {
     for ends_first in [false, true] {
@@ -265,7 +288,7 @@ fn give_seat_back(group: &mut Group) {
 }
 
 #[test]
-fn a_readmitted_server_whose_successor_ran_this_program_gives_its_disk_up_after_the_upgrade() {
+fn a_readmitted_server_that_is_replaced_only_after_the_upgrade_gives_its_disk_up() {
     for gets_seat_back in [false, true] {
         let mut group = Group::started_in(FORMAT);
         group.crash(2);
@@ -273,11 +296,12 @@ fn a_readmitted_server_whose_successor_ran_this_program_gives_its_disk_up_after_
         group.start(2);
         write_to_all(&mut group, 5);
         group.run(1000);
+        group.end_upgrade();
+        group.run(5000);
         group.crash(2);
         group.run(10_000);
         group.hand_over_by(2, Position::default());
         write_to_all(&mut group, 5);
-        group.end_upgrade();
         group.run(1000);
         match gets_seat_back {
             true => give_seat_back(&mut group),
