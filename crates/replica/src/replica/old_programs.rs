@@ -23,8 +23,9 @@ use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::exclusion::Records;
 use crate::{Seat, third_seat};
 
-/// How many of a seat's latest tokens are remembered. Guessed.
-const TOKENS_KEPT: usize = 8;
+/// With this many tokens of a seat, no old program counts in it: any token that was forgotten could be
+/// a superseded machine's. Guessed: over an hour of a restart each second.
+const TOKENS_MAX: usize = 4096;
 
 /// By seat.
 #[derive(Default)]
@@ -33,8 +34,8 @@ pub(super) struct OldPrograms {
     holders: [Option<ServerId>; 3],
     /// When the peer first showed its records, since it or this replica last began to rejoin.
     pub shown_at: [Option<Time>; 3],
-    /// The tokens of its welcomes, by when they first came. The latest is first.
-    tokens: [[Option<Token>; TOKENS_KEPT]; 3],
+    /// The tokens of its welcomes to this incarnation, by when they first came.
+    pub tokens: [Vec<Token>; 3],
     /// Whether its last welcome came from a superseded process.
     is_superseded: [bool; 3],
     /// Where the peer's log ended in its last answer, and when that came.
@@ -59,11 +60,11 @@ impl Replica {
         let is_old = self.runs_old_program(self.server(peer));
         let known = &mut self.old_programs;
         let tokens = &mut known.tokens[peer];
-        if !tokens.contains(&Some(token)) {
-            tokens.rotate_right(1);
-            tokens[0] = Some(token);
+        if tokens.len() < TOKENS_MAX && !tokens.contains(&token) {
+            tokens.push(token);
         }
-        known.is_superseded[peer] = is_old && tokens[0] != Some(token);
+        let is_latest = tokens.len() < TOKENS_MAX && tokens.last() == Some(&token);
+        known.is_superseded[peer] = is_old && !is_latest;
         known.is_superseded[peer]
     }
 

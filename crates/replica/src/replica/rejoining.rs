@@ -18,6 +18,7 @@ impl Replica {
         self.fencing = Fencing::new(&mut self.random);
         self.guards.note_new_incarnation();
         self.old_programs.shown_at = [None; 3];
+        self.old_programs.tokens = Default::default();
         self.former_lives = Default::default();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {

@@ -313,3 +313,38 @@ fn a_superseded_machine_that_runs_an_old_program_does_not_count_until_it_restart
     group.settle();
     assert_eq!(group.replica(1).wait(), None);
 }
+
+#[test]
+fn nor_does_it_count_after_its_stand_in_has_restarted_many_times() {
+    let mut group = Group::started_in(FormatVersion(6));
+    (0..2).for_each(|server| group.servers[server].old_peers = vec![ServerId(2)]);
+    group.start_stand_in(2);
+    for _ in 0..50 {
+        group.start(2);
+        group.settle();
+    }
+    group.swap_machines(2);
+    group.cut(0, 2);
+    group.run_losing(2000, (1, 2), |it| matches!(it, ReplicaMessage::Welcome { .. }));
+    assert!(group.joined(2), "set-up");
+    assert_eq!(group.replica(1).wait(), Some(Wait::Superseded(ServerId(2))));
+}
+
+// Expected to fail: bug 4. To the restarted peer, the first machine's token is the later one.
+#[test]
+#[should_panic(expected = "a superseded machine counts")]
+fn nor_does_it_count_beside_a_peer_that_never_saw_both_machines() {
+    let mut group = Group::started_in(FormatVersion(6));
+    (0..2).for_each(|server| group.servers[server].old_peers = vec![ServerId(2)]);
+    group.start_stand_in(2);
+    group.settle();
+    group.start(1);
+    group.settle();
+    group.write(5);
+    group.swap_machines(2);
+    group.cut(0, 2);
+    group.run_losing(2000, (1, 2), |it| matches!(it, ReplicaMessage::Welcome { .. }));
+    assert!(group.joined(2), "set-up");
+    let wait = group.replica(1).wait();
+    assert!(wait.is_some() || !group.joined(1), "a superseded machine counts");
+}
