@@ -1,6 +1,6 @@
 # 145. An override that waited for the upgrade is offered to a peer that has since served, and writes are lost
 
-**Fixed.** Found by the simulation: seed 6504160 with `--wide --repairs`.
+**Fixed in part.** Found by the simulation: seed 6504160 with `--wide --repairs`.
 
 **How it showed.** The override on A waits for the upgrade's end. B and C then join by their own answers, and save writes while A is cut off, so that its override hasn't lapsed.
 B is restored from a backup. It went on with A alone, by the override, and without those writes.
@@ -9,10 +9,15 @@ B is restored from a backup. It went on with A alone, by the override, and witho
 
 **Fix.** Each peer's process is noted during that time too. The offer passes to a later one only while both have shown empty disks, and neither has pulled anything: two empty disks can't join without the override.
 Once a process has been refused it, it passes no more.
+A tester of the core found that it still passed while the other peer had never greeted, though that one can serve unheard. Now it then passes on only from an empty disk.
 
-**Test.** `overrides::an_override_that_was_held_back_…` and the two after it, in `crates/replica/tests/group`.
+**Still open.** The two may serve before either has shown A a disk with data. A then hears the same as from an old or empty disk beside a dead server, for which the override is meant.
+`overrides::nor_does_it_if_neither_had_greeted` is expected to fail.
+
+**Test.** `overrides::an_override_that_was_held_back_…` and those after it, in `crates/replica/tests/group`.
 
 **Cost.** The override must be given again if both peers had greeted it, and both restart before the cell serves. Restarts during the wait don't count while both are known to be empty.
+So it must if one peer had greeted it during the wait, wasn't known to be empty, and restarts.
 
 **What failed.** At first the offer passed to each peer's latest process during the wait. A peer that had served, and was restored before the wait ended, then used it. Its hello is the same as after a restart for the upgrade,
 so the rule now goes by what came before that hello.

@@ -5,6 +5,8 @@
 //!
 //! While it is held back, the upgrade may yet restart both. They may also join by their own answers,
 //! unless both are empty. So only then does the offer pass to a later process.
+//!
+//! It leaves out peers that served before either had shown it a disk with data.
 
 use huddle_wire::probe;
 use huddle_wire::replica::Incarnation;
@@ -19,6 +21,8 @@ pub(super) struct OverrideOffers {
     to: [Option<Incarnation>; 3],
     /// Whether that one has had only an empty disk, once it has shown what it has.
     is_empty: [Option<bool>; 3],
+    /// Whether it was made while the override was held back.
+    was_held: [bool; 3],
     /// Whether a process has been refused it. That one may have joined, whatever came before.
     is_closed: bool,
 }
@@ -43,10 +47,13 @@ impl Replica {
             return;
         }
         let both = [peer, third_seat(self.seat, peer)];
-        let is_open = both.iter().any(|&it| offers.to[it].is_none());
+        // The other may have served with it, and never have greeted this replica.
+        let may_have_served = offers.was_held[peer] && offers.is_empty[peer] != Some(true);
+        let is_open = both.iter().any(|&it| offers.to[it].is_none()) && !may_have_served;
         let are_empty = both.iter().all(|&it| offers.is_empty[it] == Some(true));
         if is_open || (self.is_override_held && are_empty && !offers.is_closed) {
             (offers.to[peer], offers.is_empty[peer]) = (Some(incarnation), None);
+            offers.was_held[peer] = self.is_override_held;
         } else {
             probe::hit("replica: the override isn't offered again");
             offers.is_closed = true;

@@ -103,3 +103,47 @@ fn but_it_is_offered_to_empty_peers_that_restarted_while_it_was_held_back() {
         group.settle();
     }
 }
+
+/// Servers 1 and 2 serve without server 0, which server 2 never greets. Then server 1 is restored.
+fn assert_the_held_override_is_not_used(has_greeted: bool) {
+    let mut group = Group::started();
+    group.write(5);
+    group.settle();
+    let backup = group.servers[1].disk.image();
+    group.crash(0);
+    group.run(10_000);
+    (1..3).for_each(|server| group.crash(server));
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.replica_mut(0).hold_override(true);
+    if has_greeted {
+        group.start(1);
+    }
+    group.run(1000);
+    group.isolate(0);
+    (1..3).for_each(|server| group.start(server));
+    group.write(5);
+
+    group.crash(1);
+    group.servers[1].disk.restore(backup);
+    group.servers[..2].iter_mut().for_each(|it| it.is_unchecked = true);
+    group.heal();
+    group.isolate(2);
+    group.start(1);
+    group.run(1000);
+    group.replica_mut(0).hold_override(false);
+    group.run(5000);
+    assert!(!group.joined(1), "an old disk has used the override");
+}
+
+#[test]
+fn a_restored_peer_gets_no_held_override_though_the_other_never_greeted() {
+    assert_the_held_override_is_not_used(true);
+}
+
+// Expected to fail: bug 145. This looks like the first start of an old disk beside a dead server.
+#[test]
+#[should_panic(expected = "an old disk has used the override")]
+fn nor_does_it_if_neither_had_greeted() {
+    assert_the_held_override_is_not_used(false);
+}
