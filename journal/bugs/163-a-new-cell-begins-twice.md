@@ -18,7 +18,8 @@ The judge was wrong too: it compared the *empty* entries of both starts. It now 
 **Cost.** A sound disk without a command is emptied if it misses two changes of seats. Until it has caught up it is its cell's one bad disk. No new message or field.
 
 **Still open.** One server of the first start is emptied and another replaced, and the first then gets its backup from that start. If that log's last entry has the term and index of one of the second start's, it passes for an old disk, and lacks a command.
-Nor is it stopped beside a successor without data while the cell has no leader, or if it runs 0.4 or 0.3. These follow from the code: no test shows them yet. Left to try: let a disk without a command always copy the table.
+`second_starts::so_it_is_if_its_last_entry_…` is expected to fail: that server applies the later entries, has no items, and is never ready.
+Nor is it stopped beside a successor without data while the cell has no leader, or if it runs 0.4 or 0.3. These two follow from the code: no test shows them yet. Left to try: let a disk without a command always copy the table.
 
 **What failed.** We first emptied every such disk that rejoined beside peers with data, which closed the first of those. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
 

@@ -1,6 +1,6 @@
 # 165. Two old disks join although they have heard the third
 
-**Fixed.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
+**Fixed in part.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
 
 **How it showed.** During an upgrade the third stopped two backups, by saying that both are being excluded. They joined all the same, though they could form no quorum.
 A script then showed a lost write. If only one of the two hears the third, nothing stops them, and they served their old values, though the third was up and had answered with a later log.
@@ -12,6 +12,9 @@ Its answer was dropped as a dead server's, and by the pair's own records it was 
 (`held_back_by` in `crates/replica/src/replica/old_programs.rs`). The status names the third.
 
 The second seed now ends in the wait that bug 9 describes. The simulation's operator ends that as the guide says, and every answer is then checked.
+
+**Still open.** If the only one that hears the third runs 0.4 or 0.3, the pair serves until the other hears it too. A tester of the core showed that on real processes. The third then has one suspect, which may be a lone backup.
+`stopped_pairs::…only_the_old_program_hears_the_third` is expected to fail. No fix has been tried. To try: stop a lone suspect that has a leader in a later term, and still the old records.
 
 **Test.** `stopped_pairs::` in `crates/replica/tests/group`, and the seeds.
 

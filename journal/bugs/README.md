@@ -150,7 +150,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | **fixed in part** |
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
-| [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
+| [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | **fixed in part** |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
 | [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | **fixed in part** |
 | [148](148-upgrade-stops-a-cell-overridden-long-ago.md) | An upgrade stops a cell for 12 s, if it ever had the override under 0.4 or 0.3 | fixed |
@@ -170,7 +170,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **fixed in part** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
-| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
+| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | **fixed in part** |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
 | [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
@@ -184,3 +184,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | **fixed in part** |
 | [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
 | [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |
+| [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | **open** |

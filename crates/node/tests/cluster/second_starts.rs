@@ -14,7 +14,7 @@ use crate::shop::{ITEMS, Shop, hashed};
 use crate::unheard::replace;
 
 /// Servers 3 to 5 have started cell 1. Servers 4 and 5 are cut off, and have held elections since.
-fn with_unheard_start() -> Cluster {
+fn with_unheard_start(elections: usize) -> Cluster {
     let mut cluster = Cluster::unfounded(9, 6, hashed());
     cluster.loses = Box::new(|it| {
         matches!(it, Packet::Peer { from: ServerId(3..), message: PeerMessage::Report(_), .. })
@@ -28,7 +28,7 @@ fn with_unheard_start() -> Cluster {
         matches!(it, Packet::Peer { from, to, .. } if is_inside(from) != is_inside(to))
     });
     cluster.run(seconds(10));
-    for _ in 0..4 {
+    for _ in 0..elections {
         let leads = |server: &u32| cluster.node(*server).cell().unwrap().replica().leads();
         let leader = (4..6).find(leads).expect("the pair has a leader");
         cluster.kill(leader);
@@ -53,7 +53,7 @@ fn assert_nothing_is_lost(mut shop: Shop, emptied: u32) {
 fn a_disk_of_the_first_start_gets_a_seat_again() {
     // It has the seat that it had, or another.
     for (leaver, stays) in [(8, 6), (6, 7)] {
-        let mut cluster = with_unheard_start();
+        let mut cluster = with_unheard_start(4);
         for server in [4, 3, 5] {
             replace(&mut cluster, server);
             cluster.run(seconds(1));
@@ -76,8 +76,8 @@ fn a_disk_of_the_first_start_gets_a_seat_again() {
 }
 
 /// Server 4 is emptied, and server 5 replaced. Returns what server 4 had.
-fn with_second_start_beside_emptied_server() -> (Shop, Folder) {
-    let mut cluster = with_unheard_start();
+fn with_second_start_beside_emptied_server(elections: usize) -> (Shop, Folder) {
+    let mut cluster = with_unheard_start(elections);
     let backup = back_up(&cluster, 4);
     cluster.kill(5);
     cluster.wipe(4);
@@ -91,10 +91,42 @@ fn with_second_start_beside_emptied_server() -> (Shop, Folder) {
 #[test]
 fn a_backup_of_the_first_start_is_restored() {
     for restarted in [&[4][..], &[3, 4, 6]] {
-        let (mut shop, backup) = with_second_start_beside_emptied_server();
+        let (mut shop, backup) = with_second_start_beside_emptied_server(4);
         restarted.iter().for_each(|&server| shop.kill(server));
         shop.servers[4].folder.replace(backup);
         restarted.iter().for_each(|&server| shop.start(server));
         assert_nothing_is_lost(shop, 3);
     }
+}
+
+// Expected to fail: bug 163.
+#[test]
+#[should_panic(expected = "it lacks items")]
+fn so_it_is_if_its_last_entry_has_a_term_and_index_of_the_second_start() {
+    // Each of the first start's eight terms has one entry.
+    let (mut shop, backup) = with_second_start_beside_emptied_server(6);
+    let holders = [3, 4, 6];
+    let term_of = |it: &mut Cluster, server| it.node(server).cell().map(|it| it.replica().term());
+    // The second start has terms without an entry: each candidate dies as soon as it stands.
+    let leads = |it: &u32| shop.node(*it).cell().unwrap().replica().leads();
+    let mut last = holders.into_iter().find(leads).unwrap();
+    loop {
+        let term = term_of(&mut shop, last);
+        if term == Some(8) {
+            break;
+        }
+        shop.kill(last);
+        shop.start(last);
+        shop.wait_until("one stands", |it| holders.iter().any(|&at| term_of(it, at) > term));
+        last = holders.into_iter().find(|&at| term_of(&mut shop, at) > term).unwrap();
+    }
+    shop.run(seconds(5));
+    (0..20).for_each(|item| shop.write(item..item + 1));
+    shop.kill(4);
+    shop.servers[4].folder.replace(backup);
+    shop.start(4);
+    shop.run(seconds(10));
+    let now = shop.now;
+    let items = shop.node(4).status(now).cell.unwrap().items;
+    assert_eq!(items, shop.status_of(CellId(1)).items, "it lacks items");
 }

@@ -310,3 +310,17 @@ fn two_old_disks_that_gave_the_thirds_seat_away_stop_though_its_successor_never_
     assert!(!group.replica(2).is_released(), "the last sound disk is released");
     assert_eq!([0, 1].map(|it| group.replica(it).wait()), [Some(Wait::Forked); 2]);
 }
+
+// Expected to fail: bug 179.
+#[test]
+#[should_panic(expected = "the pair doesn't serve")]
+fn a_restarted_pair_serves_though_the_excluded_third_reaches_only_one() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.run(10_000);
+    group.write(5);
+    group.cut(1, 2);
+    (0..3).for_each(|server| group.start(server));
+    group.run(30_000);
+    assert!(group.leader().is_some() && group.joined(1), "the pair doesn't serve");
+}

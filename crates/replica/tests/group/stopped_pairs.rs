@@ -2,6 +2,7 @@
 
 use huddle_replica::Wait;
 use huddle_wire::ServerId;
+use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
 
 use crate::forks::{go_on_apart, with_two_old_disks};
@@ -65,4 +66,18 @@ fn the_override_lets_a_stopped_pair_go_on_without_the_third() {
     group.servers[0].config.trust_own_disk = true;
     group.start(0);
     group.wait_until("both serve", |group| (0..2).all(|it| group.may_read(it)));
+}
+
+// Expected to fail: bug 165. The third has one suspect, which may be a lone backup.
+#[test]
+#[should_panic(expected = "two old disks serve")]
+fn two_old_disks_do_not_serve_if_only_the_old_program_hears_the_third() {
+    let mut group = with_two_old_disks(FORMAT);
+    start_third(&mut group);
+    group.cut(1, 2);
+    group.servers[..2].iter_mut().for_each(|it| it.is_unchecked = true);
+    // An old program makes nothing of the third's later log.
+    group.run_losing(30_000, (2, 0), |it| matches!(it, ReplicaMessage::Welcome { .. }));
+    assert_eq!(group.replica(2).wait(), Some(Wait::OldDisk(ServerId(0))), "set-up");
+    assert_eq!(group.leader(), None, "two old disks serve");
 }
