@@ -20,7 +20,7 @@ So that such readers starve no slow writer, its turn holds them back for up to a
 **Cost.** Version 7 has a new question, answer and write. A leader keeps 256 KiB, and hashes each written key once more.
 A script that reads `TIME` and changes nothing waits for the log, and takes a turn as one that writes does. So one of over 50 ms can starve on a busy key.
 Four clients of such scripts, on one key and four gateways, got 260 replies a second, and 1,170 before (one run each, on a busy machine; the first figure is of a test build).
-For a script that uses the time, an absent key is also busy with writes that change nothing, such as `DEL`.
+For a script that uses the time, an absent key is also busy with writes that change nothing, such as `SET XX`.
 Keys share the leader's notes, so on a busy cell such a script may run once more for another key's write, but not twice. So it does after a move or an election.
 
 **Options that lost.** A version alone, as for `WATCH`: an absent key needs a placeholder first, which doubles the writes of every lock, and a script that only reads would end watches.
@@ -59,3 +59,16 @@ A plain read doesn't see a script's write until it is saved, which is after the 
 **Cost.** The readers also wait for a slow writer that a plain write has already doomed.
 
 A later tester found one more cost. When its leader is killed, a script that only reads `TIME` gets `UNAVAILABLE` at once, as a write would, where it used to be tried again: 14 times in 8 kills.
+
+## Found by a tester of the rule for 0.4's formats
+
+**A regression.** Through a gateway of 0.4, a script of 150 ms that ignored the time got `UNAVAILABLE` 5 times of 5, while 16 clients polled its key with `SET NX`.
+
+**Cause.** An item's version shows that a write did nothing only once that is applied, and a polled key nearly always has one that isn't. So the leader failed every try.
+
+**Fix.** If only that stands in its way, a swap is held in its turn until those entries are applied. No write passes it. And a plain `DEL` no longer counts as a change in the leader's notes:
+it shows in the bytes, unless another write undoes it, which counts. The same case now succeeds 5 times of 5, in 0.1 to 0.3 s.
+
+**Test.** `clients_that_poll_its_key_fail_no_swap_of_0_4`, in `crates/node/tests/cluster/scripts.rs`, and `no_write_passes_a_held_swap`, in `crates/cell/src/turns.rs`.
+
+**Cost.** Such a swap, and the writes behind it, wait for one more commit. A script of over 50 ms can still starve on an absent key that is polled with other writes that do nothing, such as `SET XX`.

@@ -257,6 +257,7 @@ impl Cell {
         self.context.end_round_if_due(now, false);
         // Only now, so that the cell's own entries get their share of the room that has come free.
         self.writing().propose_backlog(now);
+        self.writing().release_held_swaps(now);
         self.context.flush_outbox(now);
         if self.context.take_has_proposed() || applied_any {
             self.advance_replica(now);

@@ -44,10 +44,19 @@ pub(crate) struct Overtaking {
 /// Indexes of the log.
 #[derive(Clone, Copy, Debug, Default)]
 struct Marks {
-    /// The last entry that may have changed the key, or given it away.
+    /// The last entry that may have written the key, or given it away.
     changed: u64,
     /// The last of a script that read the time and changed nothing.
     shown: u64,
+}
+
+/// On the snapshot behind a swap of 0.4.
+#[derive(PartialEq)]
+enum Verdict {
+    Current,
+    Overtaken,
+    /// It depends on entries that haven't been applied.
+    Open,
 }
 
 impl Overtaking {
@@ -77,7 +86,8 @@ impl Overtaking {
                     self.mark(KeyHash::of(key), |it| it.shown = index);
                 }
                 Edit::Watch => {}
-                // An expiry alone shows in the bytes.
+                // An expiry alone shows in the bytes, and so does a delete.
+                Edit::Replace { value: None, .. } => {}
                 Edit::Run(all) if all.iter().all(Operation::only_reads) => {}
                 _ => self.mark(KeyHash::of(key), |it| it.changed = index),
             }
@@ -111,24 +121,43 @@ impl Overtaking {
 
     fn judge_unplaced(&mut self, context: &Context, requester: Requester, write: &mut Write) {
         let key = ItemKey::new(&write.key);
-        let marks = self.marks(key.hash);
-        // Once they are applied, an item's version shows whether the writes did anything.
-        let is_intact_since = |index| {
-            marks.changed <= context.replica.applied()
-                && State::header(context.replica.table(), key)
-                    .and_then(Header::owned)
-                    .is_some_and(|item| item.exists && item.version <= index)
-        };
-        let is_current = self.given.index_for(requester, key.hash).is_some_and(|index| {
-            index >= self.floor.max(marks.shown)
-                && (index >= marks.changed || is_intact_since(index))
-        });
-        if !is_current {
+        if self.verdict(context, requester, key) != Verdict::Current {
             probe::hit("cell: a snapshot of 0.4 may have been overtaken");
             self.given.note(requester.connection, key.hash, context.replica.last_index());
-            self.follow(key.hash, marks);
+            self.follow(key.hash, self.marks(key.hash));
             // It yields just what a failed swap does, and a replica of 0.4 can apply it.
             write.edit = Edit::Run(vec![Operation::Read(Projection::Snapshot)]);
+        }
+    }
+
+    /// Whether it is a swap of 0.4 that would fail now, but may pass once its key's entries are applied.
+    pub fn is_open(&mut self, context: &Context, requester: Requester, writes: &[Write]) -> bool {
+        let [Write { key, edit: Edit::Swap(_), .. }] = writes else { return false };
+        let key = ItemKey::new(key);
+        let is_open = self.verdict(context, requester, key) == Verdict::Open;
+        if is_open {
+            self.follow(key.hash, self.marks(key.hash));
+        }
+        is_open
+    }
+
+    fn verdict(&self, context: &Context, requester: Requester, key: ItemKey) -> Verdict {
+        let marks = self.marks(key.hash);
+        let given = self.given.index_for(requester, key.hash);
+        let Some(index) = given.filter(|&index| index >= self.floor.max(marks.shown)) else {
+            return Verdict::Overtaken;
+        };
+        if index >= marks.changed {
+            return Verdict::Current;
+        }
+        // Once they are applied, an item's version shows whether the writes did anything.
+        let item = State::header(context.replica.table(), key).and_then(Header::owned);
+        if !item.is_some_and(|item| item.exists && item.version <= index) {
+            Verdict::Overtaken
+        } else if marks.changed <= context.replica.applied() {
+            Verdict::Current
+        } else {
+            Verdict::Open
         }
     }
 

@@ -150,9 +150,30 @@ impl Writing<'_> {
         let (mut next, mut released) = (Some(first), VecDeque::new());
         while let Some(request) = next.take().or_else(|| released.pop_front()) {
             if let Some(request) = self.turns.enter(now, request, &mut released) {
-                let (items, change) = request.into_change();
-                self.change_after_revoking(now, items, change);
+                for swap in self.turns.take_held_before(&request) {
+                    let (items, change) = swap.into_change();
+                    self.change_after_revoking(now, items, change);
+                }
+                self.hold_or_send_on(now, request);
             }
+        }
+    }
+
+    /// Sends on the swaps that can now be judged.
+    pub fn release_held_swaps(&mut self, now: Time) {
+        for request in self.turns.take_held() {
+            self.hold_or_send_on(now, request);
+        }
+    }
+
+    fn hold_or_send_on(&mut self, now: Time, request: Admitted) {
+        let is_open = |requester, writes: &[Write]| {
+            let leader = self.leader.as_deref_mut();
+            leader.is_some_and(|it| it.overtaking.is_open(self.context, requester, writes))
+        };
+        if let Some(request) = self.turns.hold_if(request, is_open) {
+            let (items, change) = request.into_change();
+            self.change_after_revoking(now, items, change);
         }
     }
 

@@ -107,6 +107,27 @@ fn in_the_formats_of_0_4_a_script_runs_again_only_if_its_key_has_changed() {
     assert_overtaken(&mut shop, &start, take_with_time);
 }
 
+/// Runs a script of 0.4 whose swap arrives before `edits` of its key have been applied.
+fn is_saved_right_behind(shop: &mut Shop, edits: Vec<Edit>) -> bool {
+    let start = read_as(shop, Projection::Snapshot);
+    for edit in edits {
+        let now = shop.now;
+        shop.router().write(now, vec![Change { key: key(LOCK), edit }]).unwrap();
+    }
+    run(shop, &start, take_with_time).is_none()
+}
+
+#[test]
+fn clients_that_poll_its_key_fail_no_swap_of_0_4() {
+    let mut shop = Shop::open(3, 3);
+    let delete = Edit::Replace { value: None, condition: Condition::Always };
+    assert!(is_saved_right_behind(&mut shop, vec![delete]));
+    let set_if_absent = Edit::Replace { value: Some("1".into()), condition: Condition::Absent };
+    assert!(is_saved_right_behind(&mut shop, vec![set_if_absent]));
+    let there_and_back = [1, -1].map(|by| Edit::Run(vec![Operation::Increment(by)]));
+    assert!(!is_saved_right_behind(&mut shop, there_and_back.into()));
+}
+
 #[test]
 fn a_new_leader_takes_no_swap_of_0_4_whose_snapshot_it_did_not_give() {
     let mut shop = Shop::open(3, 3);
