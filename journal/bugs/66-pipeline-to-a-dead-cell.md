@@ -25,3 +25,6 @@ which is mended (`nor_for_each_count_of_its_keys`). It found no path by which a 
 Now such a write counts as a miss, and a pipeline is late once its writes have waited in vain for half a deadline in all. Those pipelines take 2 to 4 s (`nor_a_second_for_each_part_while_one_server_of_the_cell_runs`).
 
 **A weaker test.** A tester found that this fix's test allowed half of the chunks their second, and no longer had writes that are read back. It now allows four chunks of `UNKNOWN`, and `nor_if_each_write_is_read_back` has the other shape.
+
+**A hole.** With `--deadline-ms` over 10,000, the same tester saw a pipeline take a second for each chunk again. A lost write counted only after a tenth of the deadline, which was then longer than the router waits for it.
+Now the shorter of the two is enough (`a_write_that_a_former_leader_kept_waiting_counts_however_long_the_deadline_is`, in `crates/router/src/outages.rs`). That costs nothing.

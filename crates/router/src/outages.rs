@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use huddle_wire::{CellId, Time};
 
+use crate::router::sweep::FORMER_LEADER_TIMEOUT;
+
 /// A cell is to blame for a missed deadline if it was silent for one part in this many of it. Guessed.
 const SILENCE_DIVISOR: u32 = 2;
 /// A cell that takes no writes may still answer reads. It gets one part in this many of a deadline to
@@ -56,7 +58,7 @@ impl Outages {
 
     /// A write has been given up before its deadline. A broken connection does that at once, and shows nothing.
     pub fn note_lost_write(&mut self, now: Time, sent_at: Time, cell: CellId) {
-        if now - sent_at >= self.deadline / TRIAL_DIVISOR {
+        if now - sent_at >= FORMER_LEADER_TIMEOUT.min(self.deadline / TRIAL_DIVISOR) {
             self.note_miss(now, cell, Service::Writes);
         }
     }
@@ -104,5 +106,20 @@ impl Outages {
         let cells = self.records.len().max(usize::from(cell.0) + 1);
         self.records.resize(cells, Default::default());
         &mut self.records[usize::from(cell.0)][service as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_a_former_leader_kept_waiting_counts_however_long_the_deadline_is() {
+        for deadline in [3, 15, 60].map(Duration::from_secs) {
+            let (mut outages, sent_at) = (Outages::new(deadline), Time::ZERO + deadline);
+            let now = sent_at + FORMER_LEADER_TIMEOUT;
+            outages.note_lost_write(now, sent_at, CellId(0));
+            assert!(outages.gives_up(now, now, CellId(0), Service::Writes), "{deadline:?}");
+        }
     }
 }

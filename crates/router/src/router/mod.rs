@@ -7,7 +7,7 @@
 mod fencing;
 mod replies;
 mod requests;
-mod sweep;
+pub(crate) mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use crate::{Output, Port};
 
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
 /// s, and a former leader that is well learns the outcome a few milliseconds after it.
-const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader that is silent this long over a write is asked for a sign of life. Derived: half of the
 /// silence after which it hands over.
 const ASK_AFTER: Duration = Duration::from_secs(1);
