@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::thread::Builder;
 
 use anyhow::Context;
 
@@ -23,13 +24,19 @@ pub fn sync(folder: &Path, is_ours: impl Fn(&str) -> bool) -> anyhow::Result<()>
             collect(entry.path(), DEPTH_MAX, &mut found);
         }
     }
-    found.chunks(SYNCS_AT_ONCE).try_for_each(|paths| {
-        std::thread::scope(|scope| {
-            let syncs: Vec<_> = paths.iter().map(|path| scope.spawn(|| sync_one(path))).collect();
-            syncs.into_iter().zip(paths).try_for_each(|(sync, path)| {
-                let result = sync.join().expect("a sync doesn't panic");
-                result.with_context(|| format!("can't sync {}", path.display()))
-            })
+    found.chunks(SYNCS_AT_ONCE).try_for_each(|paths| sync_side_by_side(paths, Builder::new))
+}
+
+fn sync_side_by_side(paths: &[PathBuf], new_thread: fn() -> Builder) -> anyhow::Result<()> {
+    std::thread::scope(|scope| {
+        let begin = |path| new_thread().spawn_scoped(scope, move || sync_one(path));
+        let syncs: Vec<_> = paths.iter().map(PathBuf::as_path).map(begin).collect();
+        syncs.into_iter().zip(paths).try_for_each(|(sync, path)| {
+            let result = match sync {
+                Ok(thread) => thread.join().expect("a sync doesn't panic"),
+                Err(_no_room_for_a_thread) => sync_one(path),
+            };
+            result.with_context(|| format!("can't sync {}", path.display()))
         })
     })
 }
@@ -51,4 +58,16 @@ fn sync_one(path: &Path) -> io::Result<()> {
     }
     // What can't be opened can't be relied on either, and is the store's to judge.
     File::open(path).map_or(Ok(()), |file| file.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_can_make_no_thread_syncs_without_one() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let impossible_thread = || Builder::new().stack_size(1 << 60);
+        sync_side_by_side(&[file.path().to_owned()], impossible_thread).unwrap();
+    }
 }
