@@ -86,7 +86,10 @@ impl World {
         let thirds = &wide.bad_disks.thirds;
         let due = thirds.iter().find_map(|(&(_, group), &third)| {
             let pair = Vec::from_iter(thirds.keys().filter(|it| it.1 == group).map(|it| it.0));
-            let has_stopped = matches!(self.replica(third, group)?.wait()?, Wait::OldDisk(_));
+            let replica = self.replica(third, group)?;
+            // One suspect is no stop, and must learn better from its partner.
+            let has_stopped =
+                matches!(replica.wait()?, Wait::OldDisk(_)) && replica.exclusions().count() == 2;
             (has_stopped && pair.len() == 2).then_some((pair, third))
         });
         let Some((pair, third)) = due else { return false };
