@@ -185,4 +185,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
 | [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |
 | [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | **open** |
+| [180](180-write-off-on-a-fork-deletes-items.md) | After a write-off on a forked map, a sound cell deletes its items | fixed |
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |

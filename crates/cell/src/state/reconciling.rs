@@ -124,6 +124,18 @@ impl Applier<'_> {
         }
     }
 
+    /// Call it before the recovery for `lost` begins. If that counts this cell's override anew, the
+    /// last one ran on a map that had strayed, and rebuilt the directory without some owners' keys.
+    pub(super) fn reconcile_again_if_named(&mut self, lost: &[CellId]) {
+        let (before, news) =
+            (self.state.reconciling, &lost[self.state.totals.recovery.serial as usize..]);
+        let has_reconciled = before.override_count > 0 && !before.is_under_way();
+        if has_reconciled && news.contains(&Losses::history_of(self.state.id)) {
+            let serial = Some(lost.len() as u32);
+            self.set_reconciling(Reconciling { serial, is_cleared: false, ..before });
+        }
+    }
+
     /// Notes that the recovery with this serial has ended.
     pub(super) fn end_reconciling(&mut self, serial: u32) {
         if self.state.reconciling.serial.is_some_and(|awaited| awaited <= serial) {

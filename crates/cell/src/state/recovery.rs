@@ -222,6 +222,7 @@ impl Applier<'_> {
 
     fn stop(&mut self, lost: &[CellId]) {
         let serial = lost.len() as u32;
+        self.reconcile_again_if_named(lost);
         let progress = Some(Progress { serial, finished: RecoveryStep::Stop });
         self.state.totals.recovery = Recovery { progress, serial, rebuilt_through: None };
         lost.iter().for_each(|&cell| self.write_off(cell));

@@ -94,6 +94,39 @@ fn nor_does_a_rebuild_from_an_overridden_cell() {
     assert_nothing_is_lost(&mut shop, 4, &items);
 }
 
+/// Cell 1 is written off on the fork, whose recovery gives every slot to cell 0.
+fn write_off_on_the_fork_and_join(shop: &mut Shop, items: &[u32]) {
+    override_alone(shop);
+    order(shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.run(seconds(30));
+    give_orders(shop);
+    start_and_rebuild(shop, 6..9);
+    assert_eq!((shop.map().cells.len(), shop.map().losses.step), (3, None));
+    shop.restart_router(Options::default());
+    items.iter().for_each(|&item| _ = shop.read(item..item + 1));
+}
+
+#[test]
+fn a_write_off_on_the_fork_deletes_no_item_of_a_forgotten_cell() {
+    let mut shop = Shop::open(9, 6);
+    let items = grow_without_server_0(&mut shop);
+    write_off_on_the_fork_and_join(&mut shop, &items);
+}
+
+#[test]
+fn nor_does_that_of_a_cell_that_had_been_drained_into_it() {
+    let mut shop = Shop::open(9, 6);
+    grow_without_server_0(&mut shop);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("it is drained", |it| it.map().live_cells().count() == 2);
+    // A key that was deleted could return from the old disk: bug 31.
+    shop.write(ITEMS);
+    shop.run(seconds(2));
+    let owners = ITEMS.zip(shop.locate(ITEMS));
+    let items = Vec::from_iter(owners.filter(|it| it.1 == CellId(2)).map(|it| it.0));
+    write_off_on_the_fork_and_join(&mut shop, &items);
+}
+
 #[test]
 fn an_overridden_coordinator_forgets_no_setting_and_no_change_of_seats() {
     let mut shop = Shop::open(10, 9);
