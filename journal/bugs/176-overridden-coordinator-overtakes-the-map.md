@@ -10,11 +10,16 @@ All confirmed keys of the added cell were then old or absent. A write-off, a dra
 **Fix.** The coordinator logs nothing until every cell of its map has answered, or the operator has asked to write it off (`crates/coordinator/src/revival.rs`). A later map then makes it count as down, as before.
 A map of one cell has nobody to wait for. The later cell's servers [refuse it](177-rebuild-from-an-overridden-map.md), the coordinator counts as down, and a rebuild joins the two.
 
-**Still open.** Until that rebuild the one cell serves all that it had, and its writes to keys that the other cell owns are then given up ([bug 31](31-override-leaves-keys-unusable.md)).
+A tester of that fix found three ways past the refusal. If the two maps share no server of a cell, its number is now enough. If they have one version, the leader makes another map once a server is ready in a cell that it lacks.
+If the fork has given the forgotten cell's number to another, the forgotten cell's servers refuse the map, and the coordinator counts as down until the operator stops one of the two and rebuilds it.
+
+**Still open.** Two cells of one number can't be joined, so one's items are given up. They are told apart only while both are in their maps and have had fewer than three changes of seats between them, since a cell has no other name. Until that rebuild the one cell serves all that it had, and its writes to keys that the other cell owns are then given up ([bug 31](31-override-leaves-keys-unusable.md)).
 A disk from below format 7 doesn't wait, since nothing in its log could say that the wait is over.
 
-**Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade` is expected to fail.
+**Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade` and `two_cells_of_one_number_are_told_apart_after_many_changes_of_seats` are expected to fail.
 
 **Cost.** A new wait: no orders, moves or new addresses until every cell answers. If several cells are lost, all write-offs but the last are refused once, and must be repeated.
 
 **What failed.** On paper, letting it count as down meanwhile, with a rebuild as the way out: that is refused while the cell's new machines are at addresses that the map lacks.
+When every server refused a map with another cell of one number, those that held the fork's refused the operator's choice too.
+On paper, taking any two cells without a common server for different ones: a rebuild that has forgotten three changes of seats would then stop a sound cluster.

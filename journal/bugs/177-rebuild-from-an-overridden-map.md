@@ -6,7 +6,7 @@
 
 **Cause.** A rebuild trusts any cell with a leader to have every map that was spread, which an overridden one needn't. Servers refused a map without a cell only after a loss that both maps had.
 
-**Fix.** In format 7 they refuse any map that lacks an active cell, and the rebuild begins again from theirs. It keeps the overrides that it had acted on, with a new recovery. A rebuild chooses such servers last as its hosts.
+**Fix.** Servers of 0.5 refuse any map that lacks an active cell, and the rebuild begins again from theirs. It keeps the overrides that it had acted on, with a new recovery. A rebuild chooses such servers last as its hosts.
 
 **Test.** `nor_does_a_rebuild_from_an_overridden_cell` and `nor_does_one_whose_map_has_a_single_cell` in `crates/node/tests/cluster/forked_maps.rs`, and a unit test in `crates/client/src/rebuilding.rs`.
 

@@ -8,7 +8,8 @@
 
 **Fix.** An added cell holds nothing until two servers of every cell have synced a map that lists it (`crates/coordinator/src/spread.rs`). A rebuild needs a cell with a leader and two
 servers that answer. A rebuilt coordinator waits for a cell that its map calls new, since it may be active. It deletes only the disks of known former holders, and adds no cell
-while a server has a disk of one that it doesn't know. That covers a cell that a coordinator of 0.4 added.
+while a server has a disk of one that it doesn't know. That only kept the disks of a cell that a coordinator of 0.4 added, as a tester of the operator's tools found. So upgraded servers
+[refuse a map without their cell](177-rebuild-from-an-overridden-map.md) below format 7 too (`a_rebuild_during_an_upgrade_forgets_no_active_cell`). Servers of 0.4 still take it.
 
 **Test.** In `crates/node/tests/cluster/rebuilds.rs`: `an_added_cell_holds_nothing_…`, `a_recovery_waits_for_a_cell_…` and `the_disks_of_a_cell_that_a_rebuild_forgot_…`.
 

@@ -190,7 +190,7 @@ impl Membership {
                 known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
             };
             (map.version > held.version && map.forgotten_cells(held).any(is_own))
-                || (runs_0_5 && map.has_strayed_from(held))
+                || (runs_0_5 && map.has_strayed_for(self.me.id, held))
                 || map.lacks_settings_of(held)
         })
     }

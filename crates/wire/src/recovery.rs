@@ -223,6 +223,12 @@ const TIE_BREAK_BITS: u32 = 20;
 /// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
 const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
 
+/// Whether two entries can't be of one cell: they share no server, which takes three changes of seats.
+fn are_twins(one: &CellEntry, other: &CellEntry) -> bool {
+    one.seats.generation.saturating_add(other.seats.generation) < 3
+        && one.seats.servers.iter().all(|it| !other.seats.servers.contains(it))
+}
+
 impl Map {
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
     /// can have reached. It is also the generation of the seats, and the term and index of the new log.
@@ -300,14 +306,43 @@ impl Map {
     /// every cell. A map that stems from an overridden disk has also strayed if it lacks any cell that
     /// may hold data.
     pub fn has_strayed_from(&self, earlier: &Self) -> bool {
+        self.has_strayed(earlier, self.twins_in(earlier).next().is_some())
+    }
+
+    /// Whether `server` must keep the map that it has `held`, since this one has strayed. Two cells of
+    /// one number concern only their own servers: the others must follow the operator's choice.
+    pub fn has_strayed_for(&self, server: ServerId, held: &Self) -> bool {
+        self.has_strayed(held, self.twins_in(held).any(|it| held.cell_of(server) == Some(it)))
+    }
+
+    fn has_strayed(&self, earlier: &Self, has_twin: bool) -> bool {
         if self.version <= earlier.version {
             return false;
         }
         let is_shared =
             |(cell, entry): (CellId, &CellEntry)| !entry.is_being_added() && self.has(cell, entry);
+        // The two maps may have given all of its seats to different servers.
+        let is_in_both = |(cell, entry): (CellId, &CellEntry)| {
+            let is_same = |own: &CellEntry| {
+                own.stage != CellStage::Removed && !own.is_being_added() && !are_twins(own, entry)
+            };
+            is_shared((cell, entry))
+                || (!entry.is_being_added() && self.cell(cell).is_some_and(is_same))
+        };
         let lacks_a_loss = || self.lacks_a_loss(earlier) || self.lacks_a_later_loss(earlier);
-        (self.lacks_a_cell(earlier) || (self.is_rebuilt() && lacks_a_loss()))
-            && earlier.live_cells().any(is_shared)
+        ((has_twin || self.lacks_a_cell(earlier)) && earlier.live_cells().any(is_in_both))
+            || (self.is_rebuilt() && lacks_a_loss() && earlier.live_cells().any(is_shared))
+    }
+
+    /// The numbers under which this map and `earlier` have different cells, which may both hold data.
+    pub fn twins_in<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = CellId> {
+        let is_twin = |&(cell, entry): &(CellId, &CellEntry)| {
+            earlier.format_version.is_at_least_0_5()
+                && earlier.cell(cell).is_some_and(|known| are_twins(entry, known))
+                && earlier.may_hold_data(cell)
+                && !entry.is_being_added()
+        };
+        self.live_cells().filter(is_twin).map(|(cell, _)| cell)
     }
 
     fn lacks_a_loss(&self, earlier: &Self) -> bool {
@@ -324,17 +359,21 @@ impl Map {
         !own.cells.starts_with(&known.cells) && was_taken_up && lacks_one()
     }
 
-    /// In format 7 a cell is active only once every sound disk's rebuild would know it, unless a
-    /// write-off has just made it an heir. That gets no slots before the second step.
+    /// An overridden disk may not know an active cell, nor may a rebuild if an earlier release added it.
     fn lacks_a_cell(&self, earlier: &Self) -> bool {
         let is_missing = |(cell, entry): (CellId, &CellEntry)| {
-            !entry.is_being_added()
+            earlier.may_hold_data(cell)
                 && self.cell(cell).is_none_or(CellEntry::is_being_added)
                 && !self.has(cell, entry)
-                && (earlier.losses.step != Some(RecoveryStep::Stop)
-                    || earlier.homes.runs().any(|(_, home)| home == cell))
         };
-        earlier.format_version.is_at_least_0_5() && earlier.live_cells().any(is_missing)
+        earlier.live_cells().any(is_missing)
+    }
+
+    /// A cell that a write-off has just made an heir gets no slots before the second step.
+    fn may_hold_data(&self, cell: CellId) -> bool {
+        self.cell(cell).is_some_and(|it| it.stage != CellStage::Removed && !it.is_being_added())
+            && (self.losses.step != Some(RecoveryStep::Stop)
+                || self.homes.runs().any(|(_, home)| home == cell))
     }
 
     /// A stray rebuild may have begun again from one server's map, while the others went on.

@@ -28,7 +28,7 @@ use crate::memory::Memory;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
-use crate::recovery::UpgradeFence;
+use crate::recovery::{SILENCE_MIN, UpgradeFence};
 use crate::revival::Revival;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
@@ -81,6 +81,8 @@ pub(crate) struct Leader {
     revival: Revival,
     /// Whether a server has shown a cell that this map lacks, though its version is higher.
     has_forked: bool,
+    /// That cell and its servers, if this map has given its number to another.
+    twin: Option<(CellId, [ServerId; 3])>,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
@@ -123,6 +125,7 @@ impl Leader {
             upgrade_fence: UpgradeFence::default(),
             revival: Revival::default(),
             has_forked: false,
+            twin: None,
             earlier_map: None,
             drain_wait: None,
             in_flight: None,
@@ -154,6 +157,13 @@ impl Leader {
 
     /// Why it decides nothing after an override.
     pub fn revival_wait(&self) -> Option<String> {
+        if let Some((cell, [first, second, third])) = self.twin {
+            return Some(format!(
+                "servers {first}, {second} and {third} hold another cell {cell}, which an override \
+                 forgot, and the two can't be joined: stop the servers of the one whose items are \
+                 to be given up, move their folders aside, and run rebuild-coordinator"
+            ));
+        }
         if self.has_forked {
             return Some(
                 "the coordinator was overridden on a disk that lacks a cell: run \
@@ -162,6 +172,17 @@ impl Leader {
             );
         }
         self.revival.wait()
+    }
+
+    /// Whether a server of 0.5 has another map of the same version, with a cell that `map` lacks.
+    fn has_namesake(&self, now: Time, map: &Map) -> bool {
+        let is_unknown = |group| matches!(group, Group::Cell(cell) if map.cell(cell).is_none());
+        self.liveness.heartbeats().any(|it| {
+            it.map_version == map.version
+                && it.newest_version.is_at_least_0_5()
+                && it.ready.iter().any(|&(group, _)| is_unknown(group))
+                && self.liveness.alive(now, it.server.id).is_some()
+        })
     }
 
     /// Whether nothing has been logged since an override.
@@ -288,6 +309,19 @@ impl Leader {
                 || map.forgotten_cells(&earlier).next().is_some()
         };
         let Some(map) = context.state.map().filter(|it| is_news(it)) else { return };
+        // To begin again would give up this map's cell of that number, which only the operator may.
+        let may_have_forked = context.memory != Memory::Whole && map.has_strayed_from(&earlier);
+        for cell in map.twins_in(&earlier).filter(|_| may_have_forked) {
+            let seats = [map, &earlier].map(|it| it.seats(Group::Cell(cell)));
+            let [Some(own), Some(other)] = seats else { continue };
+            if own.servers.iter().any(|&it| self.liveness.alive(context.now, it).is_some()) {
+                (self.has_forked, self.twin) = (true, Some((cell, other.servers)));
+            }
+            let silent = self.liveness.silent(context.now, map, SILENCE_MIN);
+            if !own.servers.iter().all(|it| silent.contains(it)) {
+                return;
+            }
+        }
         // Only a rebuilt coordinator can begin again from another map.
         self.has_forked |= !map.is_rebuilt() && context.memory != Memory::Whole;
         if map.is_rebuilt() {
@@ -364,7 +398,11 @@ impl Leader {
             let entry = Position { term: self.term, index: context.next_index };
             return Some(Decisions { update, layout: layout::finish(draft, committed, entry) });
         }
-        let draft = self.update_layout(context, committed);
+        let mut draft = self.update_layout(context, committed);
+        // Maps of one version are never compared. A later one is refused, which shows the fork.
+        if context.memory != Memory::Whole && self.has_namesake(now, &committed.map) {
+            draft.to_mut().map_mut().version += 1;
+        }
         let clock = self.clock(now);
         self.bids.may_lack_grants = context.memory != Memory::Whole;
         let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);

@@ -202,3 +202,90 @@ fn nor_is_a_setting_forgotten_during_an_upgrade() {
     shop.run(seconds(20));
     assert!(shop.map().settings.capacity_bytes == 1 << 40, "the capacity is forgotten");
 }
+
+fn has_wait(shop: &mut Shop, words: &str) -> bool {
+    let (now, leader) = (shop.now, shop.coordinator_leader().unwrap());
+    shop.node(leader).waits(now).iter().any(|it| it.contains(words))
+}
+
+#[test]
+fn a_fork_that_has_reached_the_true_version_forgets_no_cell() {
+    let mut shop = Shop::open(6, 3);
+    let items = grow_without_server_0(&mut shop);
+    give_orders(&mut shop);
+    shop.run(seconds(3));
+    let version = shop.map().version;
+    override_alone(&mut shop);
+    while shop.map().version < version {
+        let price = MovePrice::Hundredths((100 * shop.map().version).try_into().unwrap());
+        order(&mut shop, Order::SetMovePrice(price)).unwrap();
+        shop.run(seconds(1));
+    }
+    assert_eq!(shop.map().version, version, "set-up");
+    start_and_rebuild(&mut shop, 3..6);
+    assert_nothing_is_lost(&mut shop, 2, &items);
+}
+
+#[test]
+fn nor_does_one_that_shares_no_seat_with_the_true_map() {
+    let mut shop = Shop::open(9, 3);
+    shop.run(seconds(1));
+    [0, 7, 8].into_iter().for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::Replace(ServerId(0))).unwrap();
+    shop.run(seconds(10));
+    let items = grow_without_server_0(&mut shop);
+    let added = shop.map().cells[1].seats.servers;
+    override_alone(&mut shop);
+    (7..9).for_each(|server| shop.start(server));
+    for server in 1..3 {
+        shop.run(seconds(10));
+        order(&mut shop, Order::Replace(ServerId(server))).unwrap();
+    }
+    shop.run(seconds(10));
+    give_orders(&mut shop);
+    added.into_iter().for_each(|server| shop.start(server.0));
+    start_and_rebuild(&mut shop, 0..0);
+    assert_nothing_is_lost(&mut shop, 2, &items);
+}
+
+#[test]
+fn a_fork_that_has_used_a_cells_number_again_lets_the_operator_choose() {
+    let mut shop = Shop::open(9, 3);
+    (6..9).for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(20));
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..6);
+    assert!(has_wait(&mut shop, "hold another cell 1") && shop.overview().is_none());
+
+    (6..9).for_each(|server| shop.kill(server));
+    start_and_rebuild(&mut shop, 0..0);
+    assert_nothing_is_lost(&mut shop, 2, &items);
+}
+
+// Expected to fail: bug 176. A cell has no name but its number and its seats.
+#[test]
+#[should_panic(expected = "the cell is forgotten")]
+fn two_cells_of_one_number_are_told_apart_after_many_changes_of_seats() {
+    let mut shop = Shop::open(12, 3);
+    (6..12).for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    (6..12).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::AddCell).unwrap();
+    for server in shop.map().cells[1].seats.servers {
+        shop.run(seconds(20));
+        order(&mut shop, Order::Replace(server)).unwrap();
+    }
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..6);
+    assert!(has_wait(&mut shop, "hold another cell 1"), "the cell is forgotten");
+}

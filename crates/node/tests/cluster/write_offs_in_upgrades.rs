@@ -2,16 +2,20 @@
 #![cfg(debug_assertions)]
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use huddle_router::Options;
+use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::{PASS_WAIT, RecoveryStep};
 use huddle_wire::replica::ReplicaMessage::StaleToken;
 use huddle_wire::version::{FormatVersion, rehearsal};
-use huddle_wire::{CellId, MoveBudget};
+use huddle_wire::{CellId, MoveBudget, RequestId, ServerId};
 
 use crate::frozen_clocks::{assert_answers_nothing, thaw_in};
 use crate::harness::Packet;
+use crate::rebuilds::lose_coordinator;
 use crate::recovery::{order, rebuild_coordinator};
 use crate::revivals::back_up;
 use crate::seconds;
@@ -312,4 +316,29 @@ fn a_stray_rebuild_on_earlier_hosts_names_the_way_out() {
         assert_eq!(order(&mut shop, Order::SetMoveBudget(70_000)), Ok(Effect::Done));
         assert!(shop.map().losses.cells.contains(&CellId(2)));
     }
+}
+
+/// Bug 25. A coordinator of 0.4 didn't wait for other cells to hear of a new one.
+#[test]
+fn a_rebuild_during_an_upgrade_forgets_no_active_cell() {
+    let mut shop = open_with_spares(6, 10, 6, 0..9);
+    shop.kill(9);
+    shop.run(seconds(5));
+    let before = shop.map();
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.trade_until("it has items", |it| it.locate(ITEMS).contains(&CellId(2)));
+    shop.write(ITEMS);
+    (6..9).for_each(|server| shop.kill(server));
+    lose_coordinator(&mut shop);
+    shop.run(seconds(11));
+    let map = Arc::new(before.with_new_coordinator([3, 4, 5].map(ServerId), 7));
+    for host in 3..6 {
+        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
+    }
+    shop.run(seconds(5));
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert_eq!(shop.map().cells.len(), 3, "the map has forgotten a cell");
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
 }
