@@ -1,6 +1,6 @@
 # 1. One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `old_disk_beside_a_successor`, and the check's `replace_then_old`.
 

@@ -1,6 +1,6 @@
 # 2. A restored backup and an emptied former member revive their cell
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `old_disk_beside_an_emptied_former_member` and `the_same_in_a_cluster_of_two_cells`. The sound disks then dropped all that was saved since the backup.
 

@@ -1,6 +1,6 @@
 # 3. A restored backup and two former members revive their cell
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `old_disk_beside_two_former_members`, which passes now.
 

@@ -1,6 +1,6 @@
 # 4. A paused server and its stand-in both vote
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `paused_server_returns_beside_its_successor`, and the check's `same_id`.
 

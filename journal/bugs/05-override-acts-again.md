@@ -1,6 +1,6 @@
 # 05. A lapsed `--trust-own-disk` acts again when the server restarts
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `override_comes_back_by_itself`: a server found damage, started itself again with the same words, and overrode on its empty disk.
 A confirmed write was lost.

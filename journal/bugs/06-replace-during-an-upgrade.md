@@ -1,6 +1,6 @@
 # 6. A `REPLACE` during an upgrade splits the cell in two
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `replace_during_an_upgrade`, and the check's `former_holder_in_upgrade`.
 

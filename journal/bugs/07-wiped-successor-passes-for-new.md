@@ -1,6 +1,6 @@
 # 7. A wiped successor passes for its first incarnation
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** In virtual time, a successor that had joined beside an excluded server lost its disk, and joined without the one server that had a write.
 

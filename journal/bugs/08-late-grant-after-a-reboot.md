@@ -1,6 +1,6 @@
 # 08. After a reboot, a late grant gives a lease as long as the former uptime
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** In virtual time, a follower that was cut off went on reading for an hour.
 

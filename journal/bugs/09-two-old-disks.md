@@ -1,6 +1,6 @@
 # 9. Two old disks overrule a sound one, and reads alternate for good
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `two_old_disks_split_a_cell_for_good`, and the check's `two_old_disks`. Both pass now.
 

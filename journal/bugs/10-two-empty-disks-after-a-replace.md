@@ -1,6 +1,6 @@
 # 10. Two empty disks go unnoticed after a `REPLACE`
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `two_empty_disks_after_a_replace`.
 

@@ -1,6 +1,6 @@
 # 100. Four of 30,000 seeds of the wide simulation fail
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** At `7f2e70c`, in seeds 500000 to 529999 with `--wide`. Two lost writes, and two waited for good.
 

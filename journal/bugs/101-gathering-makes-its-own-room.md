@@ -1,6 +1,6 @@
 # 101. A cell that gathers quickly passes the bound on its share
 
-**Fixed.**
+**Fixed.** Found by a test that failed now and then.
 
 **How it showed.** `pages_that_a_shared_connection_merges_do_not_all_end_on_one_cell` failed in 3 of 48 runs on a busy machine. A cell whose bound was 656 items took over 750. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # 102. A power cut loses a folder that was copied shortly before, with writes that were saved since
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** In [the check of the promises](../../docs/runs/0.5-promises.md), two servers of a cell had been restored from copies, and had caught up. After a power cut both had lost their identities, and the cell stayed down.
 It needs no load and no old disk. Stop a cell's three servers, copy each folder with `cp -a`, start them on the copies, write, and cut the power.

@@ -1,6 +1,6 @@
 # 103. The override stays in force on a server that is cut off before its cell serves
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** In the fault simulation, with `--wide --repairs`. A server was overridden beside two empty disks, and cut off as soon as both had caught up.
 They elected a leader, and saved writes. Then one came back with an old disk while the other was away. It joined on the first server's word, and those writes were lost.

@@ -1,6 +1,6 @@
 # 104. The first write after a freeze gets the time of day from before it
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** In a seed of `--freezes --mirrors --workload scripts`, a leader woke with the right time of day, and its first write found a key that had expired 0.8 s before.
 A time to live that such a write set would have been short by the length of the freeze.

@@ -1,6 +1,6 @@
 # 105. A disk of a cell that an old group started anew passes for merely old
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** In the wide simulation. [Bug 3's old group](../rejoining.md#what-no-running-server-can-know) came from backups of the founding, whose map calls the cell new. It started the cell again,
 and saved writes. When it met the successors, its one server that still had a seat caught up as if it were only behind. Both histories have entries of term 1, so it can keep the wrong ones, and serve them.

@@ -1,6 +1,6 @@
 # 106. A restarted server invites neither an emptied peer nor an emptied successor
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 10645 of the simulation with `--wide`, at `a5e2400`. A spare was emptied just before it got a seat, a second holder was emptied, and the third restarted.
 The cluster's one cell and its coordinator then wait with every server up. No answer is wrong, and no write is lost.

@@ -1,6 +1,6 @@
 # 107. Commands that are costly to parse keep a gateway's other clients waiting for seconds
 
-**Fixed.**
+**Fixed.** Found during the work on other fixes.
 
 **How it showed.** 800 clients sent inline commands of 32,000 words, and another's `PING` waited: 5.3 s on 0.4 with an `ECHO`, which is refused, and 7 s with a `DEL` once [bug 46](46-gateway-memory.md) was fixed. The machine was busy.
 

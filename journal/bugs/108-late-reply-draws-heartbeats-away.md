@@ -1,6 +1,6 @@
 # 108. A late reply from the coordinator's former leader makes a sound server seem dead
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 703143 of `--surges` at `fe5363a` failed as "a surge caused an election". After a `replace` of the coordinator's leader, a sound server lost both its seats.
 The simulation gives seats away after 3 s of silence. With the default of five minutes, the server is only shown as down, and its cell's reports go astray.

@@ -1,6 +1,6 @@
 # 109. A coordinator that was rebuilt on cut-off servers undoes their write-off
 
-**Fixed in part:** during an upgrade to 0.5 [some of it stays](#during-an-upgrade).
+**Fixed in part:** during an upgrade to 0.5 [some of it stays](#during-an-upgrade). Found by the fault simulation.
 
 **How it showed.** In the fault simulation, and then in a test. A cell was cut off. The coordinator was rebuilt on its servers, against the guide, while the true one wrote that cell off.
 When the cut ended, every server took the rebuilt map, which had the cell again. A second write-off then never ended, and no order could end it.

@@ -1,6 +1,6 @@
 # 11. A flipped bit in the log passes for a torn write
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `flipped_bit_passes_for_a_torn_write`: beside one lost disk, the cell answered with an old value, where it should wait.
 

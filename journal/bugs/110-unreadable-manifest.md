@@ -1,6 +1,6 @@
 # 110. A disk whose manifest can't be read is deleted, though it may be another cluster's
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in the test. No server was seen to do it.
 

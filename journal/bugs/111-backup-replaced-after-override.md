@@ -1,6 +1,6 @@
 # 111. A backup replaces the one from before an override
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in the test: an empty backup replaced the only copy of a key that `--trust-own-disk` had lost.
 

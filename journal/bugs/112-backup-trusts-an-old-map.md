@@ -1,6 +1,6 @@
 # 112. A backup's last check for write-offs trusts an old map
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in the test: a backup succeeded, though a cell was written off before its end. The test shows the blind check, and not a file that lacks keys.
 

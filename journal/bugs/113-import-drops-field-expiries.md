@@ -1,6 +1,6 @@
 # 113. `import` drops the expiries of single fields, and doesn't say so
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** The guide admitted it. A field that Redis 7.4 would expire lived for ever, and the report had nothing on it.
 

@@ -1,6 +1,6 @@
 # 114. A fence that can't be sent hangs a gateway's thread
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** In the check's `flood`, with seed 83059, one of a gateway's two threads answered nothing again, and used a whole core. Beside a cut link, an `MSET` once took 4.5 s, where the deadline is 3 s. That is probably the same bug.
 

@@ -1,6 +1,6 @@
 # 115. A superseded machine stands in for a seat's successor, and a write is lost
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 2062381 of the simulation with `--wide`, at `58d6a1b`, in format 7. A stand-in has the id of a server that is cut off, and it and the leader save an entry that the third server lacks.
 The leader is then cut off, the seat goes to a successor, and the first machine is heard again. The successor and the third server go on without that entry.

@@ -1,6 +1,6 @@
 # 116. Two old disks go on beside the third, if they run a release that the cluster has left
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 2034606 of the simulation with `--wide`, at `58d6a1b`. Two folders of a cell are restored from before an upgrade to the made-up next release, and so is their program.
 They go on without the third, which is up, as are their witnesses.

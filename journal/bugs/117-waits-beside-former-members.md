@@ -1,6 +1,6 @@
 # 117. A cell keeps waiting after bad disks beside its former members
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seeds 2037831, 2057859 and 2069747 of the simulation with `--wide`, at `58d6a1b`. A server of the first cell is still not ready when the run ends. Safety needed none of these waits.
 

@@ -1,6 +1,6 @@
 # 118. A gateway that knows of an override still answers from the old history's copies
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in a test. Two servers that [an override left behind](97-override-leaves-two-running.md) go on in a cluster of one or two cells.
 A router that had the new map took no reply from them. But their leader still confirmed its copies and granted new ones, so it gave old values for as long as it stayed with that leader.

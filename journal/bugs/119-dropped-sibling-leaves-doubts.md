@@ -1,6 +1,6 @@
 # 119. A sibling that is dropped after an unknown write blocks its keys for good
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in a test. A program drops a `Client::sibling` whose write has just ended as unknown. From then on, every call through `after_writes` fails
 if it has that key, and so does every such scan. A gateway drops no sibling.

@@ -1,6 +1,6 @@
 # 12. A kill and then a power cut leave a sound disk "damaged"
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** In the crash test's model, with a kill before each operation, and then a power cut before each one of the next start.
 

@@ -1,6 +1,6 @@
 # 120. Many writes that yield a large item end as `UNKNOWN`, with no fault
 
-**Fixed.**
+**Fixed.** Found during the work on other fixes.
 
 **How it showed.** 200 clients each sent `WATCH`, `MULTI`, `GETEX` and `EXEC` on one key of 1 MB. 80 of 3,400 got `UNKNOWN`, and the leader logged that it had cut off a caller.
 

@@ -1,6 +1,6 @@
 # 121. A former holder is given a seat in another cell, and answers as if it had no disk
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 3004538 of the simulation with `--wide`, on the way to the fix of bug 115. A spare takes a seat and loses it again while its heartbeats are lost.
 It is given a seat in another cell, and a disk of the first cell is emptied. That cell waits for good. With an old disk instead, it would have lost writes.

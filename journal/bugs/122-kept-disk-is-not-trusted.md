@@ -1,6 +1,6 @@
 # 122. The override doesn't use a kept disk once a second seat of its cell has moved
 
-**Fixed.**
+**Fixed.** Found during the work on other fixes.
 
 **How it showed.** We followed the guide's "A disk that is kept" on real processes. It worked after one change of seats, in the successor's folder and in another holder's.
 After two, the cell waited for ever, with `two of the group's disks are empty or old`. No order could end that, so the only copy of some writes was out of reach.

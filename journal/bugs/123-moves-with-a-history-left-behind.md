@@ -1,6 +1,6 @@
 # 123. An item that is moved to two servers that an override left behind is lost
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in a test. A cell was [overridden beside two servers](97-override-leaves-two-running.md) that were only cut off, and the recovery had ended.
 Their cut ended just as a sound cell, which had no answer from the new history, tried their seats with an offer. They staged the item, it was released to them, and then they heard of the override. Nobody owned the item.

@@ -1,6 +1,6 @@
 # 124. A drain puts two of the coordinator's hosts into one cell
 
-**Fixed.**
+**Fixed.** Found by the audit.
 
 **How it showed.** In the audit's `lost_while_draining`, the hosts were in three cells. A drain moved one seat into a cell that had one already. When that cell was lost,
 so was the coordinator, and the write-off needed a rebuild first. No answer was wrong. 0.4 chooses in the same way.

@@ -1,6 +1,6 @@
 # 125. Offered twice its capacity, a cluster answers less than two thirds of that capacity
 
-**Open.**
+**Open.** Found by the cases of earlier releases.
 
 **How it showed.** `gateway_surge` and `server_surge` of `checks/faults/overload.py` ask for 80%, and `c2a76fd` gave 57% and 66%. Both recovered within 2 s, and no answer was wrong.
 0.4 gave 75% in the first, and its second was void. Each ran once, on 8 cores of a crowded machine.

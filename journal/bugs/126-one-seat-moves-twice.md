@@ -1,6 +1,6 @@
 # 126. During an upgrade, two sound disks stop when one seat moves twice
 
-**Fixed.**
+**Fixed.** Found by a reviewer.
 
 **How it showed.** In a review, in virtual time and on real processes beside 0.4. A cell restarts during an upgrade. A server dies, its successor dies before the other two have heard it, and that seat moves again.
 Both survivors stop as forks, and the cell waits for the override.

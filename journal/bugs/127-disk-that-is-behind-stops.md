@@ -1,6 +1,6 @@
 # 127. During an upgrade, a disk that is only behind stops as a fork
 
-**Open.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built.
+**Open.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built. Found by a reviewer.
 
 **How it showed.** In a review, and in the wide simulation. Nothing is lost, and the other two go on. But the group has no server to spare until this one is emptied.
 If one of the other two is excluded, the group waits too, since a stopped disk consents to no readmission (seed 4073218 with `--wide`).

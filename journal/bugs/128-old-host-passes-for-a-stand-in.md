@@ -1,6 +1,6 @@
 # 128. A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** In seed 59 of the simulation's `--wide --repairs`, at `ad92828`. A seat went to a server that still had its disk of the old coordinator, and a peer was emptied just then.
 Both waited for a sound disk, though the third host and the seat's former holder had everything. No answer was wrong.

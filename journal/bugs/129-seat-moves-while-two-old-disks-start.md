@@ -1,6 +1,6 @@
 # 129. Two old disks release the last sound one, if its seat moves while they start
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 9081 of the simulation with `--wide`, at `fb983ac`. Two servers are restored from when the third was excluded. While they wait for it, its seat is given away.
 The three go on, and when the third returns they release it. So it deletes the only copy of confirmed writes, and nobody stops.

@@ -1,6 +1,6 @@
 # 13. A script runs on any follower's clock
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With one follower 0.2 s ahead, a token bucket let 413 calls through where its limit was 55
 (`time_in_scripts_goes_back_and_forth`). With more, a lock was taken twice (`follower_clock_cuts_a_lock_short`), and a write said

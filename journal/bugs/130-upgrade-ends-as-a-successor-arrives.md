@@ -1,6 +1,6 @@
 # 130. A sound disk stops when the upgrade ends just as a successor arrives
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Seed 8609 of the simulation with `--wide`, at `fb983ac`. A cell restarts during an upgrade, and later a seat moves. The upgrade ends moments after that, and the cell's leader stops as a fork.
 

@@ -1,6 +1,6 @@
 # 131. Two old disks ignore the third at an address that their maps lack, and go on
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Four seeds of the simulation with `--wide`, at `344f50e`. In each, two disks of a cell are old, and the third is a little late. They had three causes.
 

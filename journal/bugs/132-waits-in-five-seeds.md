@@ -1,6 +1,6 @@
 # 132. A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends
 
-**Fixed.**
+**Fixed.** Found by the fault simulation.
 
 **How it showed.** Five seeds of the simulation with `--wide`, at `344f50e`. A server is still not ready when the run ends.
 

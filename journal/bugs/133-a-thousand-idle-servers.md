@@ -1,6 +1,6 @@
 # 133. A thousand idle servers use over ten times the CPU that they did in 0.4
 
-**Fixed in part.** It came with 0.5's fixes.
+**Fixed in part.** It came with 0.5's fixes. Found by the audit.
 
 **How it showed.** The audit's `thousand`, at `fdbb06d` with seed 40927, never had all servers ready after its first restart. Other work left it about 8 cores of 32.
 On a quiet machine, 10 to 15 s after `huddle up --servers 1000 --threads 1`, `118b5c0` used 18, 21 and 27 cores with no client. 0.4 used 1.7 to 1.9. Later moments weren't measured.

@@ -1,6 +1,6 @@
 # 14. An `EXEC` that gave nil still applies its `SELECT`
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `WATCH stock`, a write by somebody else, and `MULTI; DECR stock; SELECT 1; EXEC` gave nil. Later writes went to
 database 1 (`select_in_a_refused_transaction`). `HELLO`, `AUTH`, `CLIENT SETNAME` and `SETINFO` leaked too, and so did all of them

@@ -1,6 +1,6 @@
 # 15. `EXEC`'s error leaves out a key that wasn't written
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With `a` and `b` full, `MULTI; APPEND a y; EXPIRE a 600; APPEND b y; EXEC` said only `FULL a`
 (`exec_error_omits_an_unwritten_key`). Beside a key that was down, an `INCR` of a text or a `SET NX` of a taken lock also passed

@@ -1,6 +1,6 @@
 # 16. A pipeline's earlier write lands last, and undoes a confirmed one
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `earlier_write_of_a_pipeline_lands_last`: with one packet 3 s late, `SET k first; GET k; SET k second` gave `UNKNOWN`, nil and `OK`, and the key then held "first".
 

@@ -1,6 +1,6 @@
 # 17. During an upgrade, a transaction is applied in part
 
-**Fixed in part.** What is left happens only under a leader of an earlier release, and can't be fixed.
+**Fixed in part.** What is left happens only under a leader of an earlier release, and can't be fixed. Found by the reviews and tests of 0.4.
 
 **How it showed.** With one spare on 0.3, `MULTI; DEL h; HSET h` (too much)`; EXEC` destroyed the hash
 (`transaction_is_cut_during_an_upgrade`). The audit had met this, and stopped sending it.

@@ -1,6 +1,6 @@
 # 18. Scripts that keep a key's time to live keep it from expiring
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Eight clients repeated `left = PTTL; SET key new PX left`. A key of 1 s still had 960 ms after 30 s
 (`scripts_keep_a_key_from_expiring`).

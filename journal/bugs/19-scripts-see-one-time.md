@@ -1,6 +1,6 @@
 # 19. A batch of scripts sees one `TIME`
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A limiter that logs each call under its `TIME` let 100 pipelined calls through, with a limit of 5
 (`scripts_see_the_same_time`).

@@ -1,6 +1,6 @@
 # 20. A coroutine hides a passed limit, so half a script is saved
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `coroutine.resume` caught the limit on memory unseen, and a `DEL` was kept without its `SET`
 (`limit_caught_by_a_coroutine`, `a_coroutine_hides_a_passed_limit`).

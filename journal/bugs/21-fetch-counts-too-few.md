@@ -1,6 +1,6 @@
 # 21. `HUDDLE.FETCH` reports too few servers
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `fetch_leaves_out_a_dropped_try`: in front of an `MGET` of 32 MiB it said 2, and its keys went to 3 or 4 servers.
 

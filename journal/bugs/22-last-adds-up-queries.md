@@ -1,6 +1,6 @@
 # 22. `HUDDLE.LAST` adds up separate queries
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `last_adds_up_separate_queries`: after an `MGET` that came while another ran, it gave the servers of both.
 

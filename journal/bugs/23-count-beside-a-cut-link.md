@@ -1,6 +1,6 @@
 # 23. Beside a cut link, a query reports servers that were sent nothing
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** The check's `fanout` cuts a gateway off from a cell. Three to six queries of each run reported more servers than a capture ever showed.
 

@@ -1,6 +1,6 @@
 # 24. What a script lacks is neither logged nor counted
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A script's `ZADD`, and a script that was refused for its second key, left no trace in
 `huddle_unsupported_commands_total` or the log (`what_a_script_lacks_is_not_counted`). Symfony's tag invalidation is such a

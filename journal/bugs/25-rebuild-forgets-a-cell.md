@@ -1,6 +1,6 @@
 # 25. `rebuild-coordinator` forgets a running cell
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `rebuild_forgets_a_running_cell`: a saved key read as absent. `old_coordinator_was_only_cut_off`: the next `add-cell` had the forgotten cell's disks deleted.
 

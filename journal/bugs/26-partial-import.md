@@ -1,6 +1,6 @@
 # 26. `import` copies part of a Redis Cluster, and exits with 0
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** The named node knew no slots of one primary, or all primaries announced one name:
 `import_misses_a_silent_primary`, `import_reads_one_primary_three_times`.

@@ -1,6 +1,6 @@
 # 27. A written-off cell serves again, on the word of an empty disk
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `written_off_cell_is_vouched_for_by_an_empty_disk`: a key read `old` after `new` was saved.
 

@@ -1,6 +1,6 @@
 # 28. Written-off cells serve again if many boot together, or if they stopped on 0.3
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `most_cells_were_written_off_and_boot_first` and `written_off_cell_had_stopped_on_0_3`: a key read `old` after `new` was saved.
 

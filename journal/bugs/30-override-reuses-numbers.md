@@ -1,6 +1,6 @@
 # 30. After the override, reused numbers of moves give a new key two owners
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `override_reuses_numbers_of_moves`: two gateways named different owners, and one read `old` after `new` was saved.
 

@@ -1,6 +1,6 @@
 # 31. After the override, a key that had moved has two owners, or can never be used again
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `override_leaves_a_key_unusable`: `SET`, `KEYS` and backups failed for good. A key that had moved out read `old`.
 

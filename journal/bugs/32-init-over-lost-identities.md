@@ -1,6 +1,6 @@
 # 32. `init` over lost identities makes saved keys absent
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With every `identity` file and the coordinator's disks gone, the guide's steps brought a drained cell back, empty:
 `init_over_lost_identities`.

@@ -1,6 +1,6 @@
 # 33. A backup overwrites an earlier one that it can't read
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A later release's backup was replaced: `backup_replaces_a_file_that_it_cannot_read`.
 

@@ -1,6 +1,6 @@
 # 34. Reused machines join their old cluster, while `init` exits with 0
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Three drained machines were emptied and started for a new cluster of the same name. The old one took them in, and `init`
 succeeded. Separately, two folders of an earlier cluster gave a new gateway that cluster's values. Each was seen once.

@@ -1,6 +1,6 @@
 # 35. A server's `--capacity` and `--move-budget` are silently ignored, even at the founding
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Founders and a spare with `--capacity 1MiB` held 9 to 17 MB, and 500 items moved though five founders had a budget of 10:
 `founders_disagree_on_capacity`, `founders_disagree_on_budget`, `a_spare_with_a_smaller_capacity`.

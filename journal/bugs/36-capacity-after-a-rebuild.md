@@ -1,6 +1,6 @@
 # 36. After a rebuild, a confirmed capacity is passed
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `rebuild_reuses_a_capacitys_serial`: a cell took 2,000,000 bytes at a capacity of 500,000.
 

@@ -1,6 +1,6 @@
 # 37. After a rebuild, the budget is passed, or a confirmed one is forgotten
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `rebuild_passes_the_budget`: 199 moves in 2 s, at a budget of 100. `rebuild_forgets_a_confirmed_budget`: 10 became 60,000 again.
 

@@ -1,6 +1,6 @@
 # 38. The override spends permits twice
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `override_spends_permits_twice`: 120 moves in 4 s, at a budget of 60.
 

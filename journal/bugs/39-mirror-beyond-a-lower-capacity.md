@@ -1,6 +1,6 @@
 # 39. A lower capacity is confirmed while a mirror holds more
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A follower that heard neither its cell nor the coordinator went on as a mirror, and held 1,625 bytes of a promised 1,381.
 

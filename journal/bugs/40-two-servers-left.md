@@ -1,6 +1,6 @@
 # 40. With two old servers left, new machines can't recover the cluster
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `two_servers_left_cannot_recover`: the rebuild said "it needs 3 servers, and 2 answered" for good.
 

@@ -1,6 +1,6 @@
 # 41. Even with `--reads quorum`, a scan misses a saved key
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A leader was frozen with its clock, and its successor saved a key. It thawed, and gave a quorum router a whole scan without that key. `KEYS`, `DBSIZE`, flushes and backups use the same pages.
 

@@ -1,6 +1,6 @@
 # 42. A machine that was paused with its clock gives old values
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A leader and a gateway were stopped for 3 s with their clocks, and the other two servers saved a new value. The first reads after the thaw gave the old one (`frozen_clock` in `checks/promises`).
 

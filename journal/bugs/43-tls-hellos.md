@@ -1,6 +1,6 @@
 # 43. A stranger with no certificate stops a cell by replaying one TLS hello
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** 1,000 replayed hellos a second at each peer port caused elections, and gaps of up to 5.8 s in writes:
 `a_stranger_stops_a_cell_with_tls_hellos`.

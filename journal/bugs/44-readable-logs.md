@@ -1,6 +1,6 @@
 # 44. Any local user can read values in the log
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** The data folder was 0755 and the log 0644: `any_local_user_reads_the_log`, `every_user_can_read_the_log`.
 

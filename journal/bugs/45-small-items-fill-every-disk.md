@@ -1,6 +1,6 @@
 # 45. Small items fill the advised disks, and the cell's servers crash at every start
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Counters filled disks of three times the capacity at 39% of it. All three servers stopped, and again after each start, so
 nothing could be deleted: `small_items_fill_every_disk`.

@@ -1,6 +1,6 @@
 # 46. A gateway's memory has no bound
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A few hundred clients took it to 4 to 6 GB: with repeated reads of one set, with `DBSIZE`, or with commands of 60,000 keys.
 

@@ -1,6 +1,6 @@
 # 47. Chosen keys stall all three replicas, or a gateway's thread
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Two `MSET`s stopped a cell's writes for 5 to 8 s, and one `DEL` or `MGET` held a gateway's thread for 7 s to minutes:
 `colliding_keys_stall_every_replica`, `one_del_hangs_a_gateway_thread`, `one_mget_hangs_a_gateway_thread` and `colliding_keys_freeze_a_gateway`.

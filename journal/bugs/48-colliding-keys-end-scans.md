@@ -1,6 +1,6 @@
 # 48. 13 MB of chosen keys end backups, scans and flushes
 
-**Fixed in part.** What is left is in gateways of 0.3 and 0.4.
+**Fixed in part.** What is left is in gateways of 0.3 and 0.4. Found by the reviews and tests of 0.4.
 
 **How it showed.** After 53,000 keys with one hash, each of them failed with `UNAVAILABLE`, for good.
 

@@ -1,6 +1,6 @@
 # 49. A slot with over 7 MiB of keys keeps a drain from ending
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** The cell stayed `draining`, with no warning.
 

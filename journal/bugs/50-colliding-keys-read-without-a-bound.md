@@ -1,6 +1,6 @@
 # 50. With chosen keys, one `MGET` takes a server's memory without a bound
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `colliding_keys_are_read_without_a_bound`: 400 values of 1 MiB took a server from 41 to 475 MiB.
 

@@ -1,6 +1,6 @@
 # 51. A pattern hangs a gateway's thread
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `patterns_hang_a_gateway_thread`: with a field of 1 MB, eight `HSCAN`s with `MATCH *aaa...b` held the thread for 20 s.
 

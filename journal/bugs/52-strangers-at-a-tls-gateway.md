@@ -1,6 +1,6 @@
 # 52. Strangers at a TLS gateway escape their limits on memory and time
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** 4,000 unfinished hellos took 279 MiB where 8 were allowed, and a stranger stayed for 18 s:
 `strangers_exhaust_a_tls_gateway`, `tls_doubles_the_time_to_log_in`.

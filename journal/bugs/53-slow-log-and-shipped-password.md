@@ -1,6 +1,6 @@
 # 53. Any client can silence the slow log; the shipped files send the clients' password over plain HTTP
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `a_client_reads_and_silences_the_slow_log`. The second was found by reading `deploy/`.
 

@@ -1,6 +1,6 @@
 # 54. The restart after damage fails after an upgrade, and keeps a deleted disk's space; a full disk is called broken
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `damage_after_an_install`, `deleting_a_replaced_disk_frees_nothing` and `full_disk_is_called_an_io_error`.
 

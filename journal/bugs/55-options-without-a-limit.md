@@ -1,6 +1,6 @@
 # 55. Options that mean "no limit" panic
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** The largest `connect_timeout` or `deadline` overflowed a sum. The largest `--hint-bytes`, or a gateway's `--threads`, aborted in an allocation.
 

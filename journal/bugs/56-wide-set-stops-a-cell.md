@@ -1,6 +1,6 @@
 # 56. Small writes to a wide set stop a cell's writes
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** 2,000 small `SADD`s to a set of 130,000 members stopped all of its cell's writes for 30 s after the clients had left. Restarts didn't help.
 

@@ -1,6 +1,6 @@
 # 57. One follower in a quick crash loop stops all writes
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `crash_looping_follower` and `follower_that_crashes_whenever_it_is_ready`: no write succeeded while the loop lasted.
 

@@ -1,6 +1,6 @@
 # 58. A leader whose disk's reads hang stops writes for good, and is called healthy
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `leader_whose_disk_reads_hang` and `follower_whose_disk_reads_hang_is_ready`.
 

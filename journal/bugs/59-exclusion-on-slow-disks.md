@@ -1,6 +1,6 @@
 # 59. On slow disks a dead server is never excluded, and a hung, idle leader excludes one for good
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `restart_long_after_a_death_on_slow_disks`: a survivor restarted 20 s after a death, and the cell stayed down.
 And in virtual time, a server that rebooted beside an idle leader whose syncs hung was never readmitted.

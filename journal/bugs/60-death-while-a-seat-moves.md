@@ -1,6 +1,6 @@
 # 60. One death while a seat moves leaves the cell down
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** In virtual time, a map arrived between two stages of a dead server's exclusion. And four seeds of the simulation with `--death` stayed down.
 

@@ -1,6 +1,6 @@
 # 61. `REPLACE` is accepted beside a server that isn't sound
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `replace_beside_a_hung_checkpoint`: it was accepted beside a disk that had hung for 8 s, and the cell was down for
 the whole copy. In virtual time, it was accepted beside an excluded follower that could hear but not send.

@@ -1,6 +1,6 @@
 # 62. Refused writes are sent to followers again and again
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With large writes and no fault, writes failed, and an emptied or paused server never caught up. The audit's `huge_writes_and_faults` and the check's `flood` failed too.
 

@@ -1,6 +1,6 @@
 # 63. Small changes to large items keep a rebuild from ending
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With 200 `HINCRBY`s a second on hashes of 1 MB, an emptied server wasn't ready after 5.7 GB had been sent for a table of 200 MB.
 

@@ -1,6 +1,6 @@
 # 64. One failed `WATCH` spoils its connection for good
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** After one `WATCH` had failed, every later one on that connection was refused
 (`failed_watch_spoils_its_connection`). redis-py sends no `UNWATCH` after an error, and keeps the connection in its pool.

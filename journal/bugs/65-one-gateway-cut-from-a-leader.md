@@ -1,6 +1,6 @@
 # 65. A gateway that can't reach a leader never writes there again, if a copied key is written
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `one_gateway_cut_from_a_leader`: no write in 25 s, beside one best-seller that was written ten times a second.
 

@@ -1,6 +1,6 @@
 # 66. A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `pipeline_to_a_dead_cell`, `healthy_read_in_front_of_a_dead_cell`, `reads_of_a_dead_cell_fail_eight_at_a_time`, the check's `two_down` and the audit's `dead_pipelines`.
 

@@ -1,6 +1,6 @@
 # 67. A dead cell makes queries fail that don't need it
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `dead_cell_crowds_out_other_queries`: a third of the queries on healthy cells were refused, as too large.
 

@@ -1,6 +1,6 @@
 # 68. Quick scripts starve together, and one takes two deadlines
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** 32 clients ran a script of 5 ms on a key that another wrote every 10 ms, and over half failed
 (`quick_scripts_starve_together`). With its cell down, a script behind another failed after 5.6 s (`script_waits_two_deadlines`,

@@ -1,6 +1,6 @@
 # 69. Names of retired servers and a silent name server stop a cell's writes
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `names_of_retired_servers_stop_writes`: writes stopped for 10 to 26 s, with no server at fault.
 

@@ -1,6 +1,6 @@
 # 70. One start with `--coordinators` in another order costs the coordinator a host for good
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** An emptied host never rejoined, even with the right list, and one more death left the coordinator down: `coordinators_in_another_order`.
 

@@ -1,6 +1,6 @@
 # 71. With a large `--evidence-bytes`, no leader lasts
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With 1 GiB of evidence and a third of a core, one pause stopped writes for 30 s: `much_evidence_and_no_leader_lasts`.
 

@@ -1,6 +1,6 @@
 # 72. `add-cell` gives keys to servers that no gateway can reach
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Three new servers had a copied `--advertise`. After `add-cell`, half of the keys were unavailable, and both cells were
 called healthy: `a_cell_that_no_gateway_can_reach`.

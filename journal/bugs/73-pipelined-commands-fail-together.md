@@ -1,6 +1,6 @@
 # 73. Pipelined commands fail on a healthy cluster, by sharing a deadline, a limit or a refusal
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `pipeline_shares_one_deadline`, `merged_writes_share_a_limit` and `set_command_fails_its_pipeline_during_an_upgrade`.
 

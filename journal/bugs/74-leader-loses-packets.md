@@ -1,6 +1,6 @@
 # 74. A leader that loses large packets stops writes for up to 3.5 s
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `leader_that_gets_no_large_packets`: writes of 2 KB stopped for 2.5 s through every gateway, against a promise of 2 s.
 

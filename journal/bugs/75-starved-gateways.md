@@ -1,6 +1,6 @@
 # 75. 240 gateways that once ran short of CPU never answer again
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** With 300 servers on eight cores, cut to three for 25 s before the sets had gathered, no query was answered for a minute afterwards.
 

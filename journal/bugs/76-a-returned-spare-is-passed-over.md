@@ -1,6 +1,6 @@
 # 76. Two replicas share a rack beside a spare in the right one
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** A cell sat in racks a, b and a, beside a spare in rack c that had once been replaced: `a_returned_spare_is_passed_over`.
 

@@ -1,6 +1,6 @@
 # 77. A simulated surge is answered at 62 to 80% of capacity
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** About one surge in 700 missed the check's 80%, or recovered late. Any change to the messages shifts the seeds, so it could fail `cargo test`.
 

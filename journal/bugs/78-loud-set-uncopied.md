@@ -1,6 +1,6 @@
 # 78. Two audit scenarios find a loud set uncopied
 
-**Fixed in part.**
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `loud_sets` and `loud_sets_limited` sometimes counted only the six hot keys' copies.
 

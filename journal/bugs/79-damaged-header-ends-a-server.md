@@ -1,6 +1,6 @@
 # 79. Bits flipped in a running server's table make it exit with `MDB_MAP_RESIZED`
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Once, in the audit's `every_size` with seed 4711.
 

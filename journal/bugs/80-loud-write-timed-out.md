@@ -1,6 +1,6 @@
 # 80. With no fault, one write to a loud set ran out of time
 
-**Fixed.**
+**Fixed.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Once, in the audit's `written_set_limited` with seed 4711, while a server waited for its core 89% of the time.
 With eight busy loops on the core of the set's leader, four writes failed. Its followers' leases kept lapsing, but they held no election for 21 s.

@@ -1,6 +1,6 @@
 # 81. A `TTL` can be above what was set
 
-**Fixed.**
+**Fixed.** Found during the work on other fixes.
 
 **How it showed.** With followers 25 s ahead and behind, `TTL` just after `SET k v EX 30` gave 5, 30 and 55.
 

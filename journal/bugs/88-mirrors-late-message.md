@@ -1,6 +1,6 @@
 # 88. A mirror's late message for a server's former cell relabels what its present cell says
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, in the search that followed [bug 8](08-late-grant-after-a-reboot.md). The test then showed a lease of one cell sent under another's name.
 

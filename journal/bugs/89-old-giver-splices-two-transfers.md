@@ -1,6 +1,6 @@
 # 89. A giver of 0.3 splices two transfers, and an upgraded server keeps old values
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** During an upgrade, an upgraded server comes back empty, and is paused for 35 s just as the first page of a table reaches its socket.
 All keys are written again meanwhile. It becomes ready, and answers 613 of 2,000 keys with their old values.

@@ -1,6 +1,6 @@
 # 90. A restore's late write undoes one that was confirmed after the restore had ended
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** A proxy in front of the gateway breaks one of a restore's connections, and delivers its `HUDDLE.LOAD` late. The restore sends it again, and exits with 0.
 An application then saves `new`, and later reads the backup's `old`. An import writes in the same way.

@@ -1,6 +1,6 @@
 # 91. A bit that flips just after a value's check reaches the client
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** One bit of a 1 MB value is flipped in a running server's table, while six clients read it. In some tries one gets the damaged value:
 `damage_after_the_checksum_reaches_a_client` in [`admitted.py`](../../checks/faults/0.4/admitted.py).

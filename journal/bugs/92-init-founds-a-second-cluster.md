@@ -1,6 +1,6 @@
 # 92. `init` on three emptied hosts founds a second cluster, in which saved keys are absent
 
-**Fixed in part.**
+**Fixed in part.** Found by the check of the promises.
 
 **How it showed.** A cluster grows from three servers to six. The first three come back empty while the others are down, and `init` is run again.
 The others return with a saved key on their sound disks, and a new gateway reads it as absent. With `--founders 6`, `init` failed, and no answer was wrong.

@@ -1,6 +1,6 @@
 # 93. Above 20,000 keys, `DBSIZE` is wrong while items move
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** With 21,000 keys, no write and no fault, `DBSIZE` gave as little as 20,800 while 200 keys were moved to and fro.
 

@@ -1,6 +1,6 @@
 # 94. A gateway of 0.3 calls a set a hash
 
-**Fixed.**
+**Fixed.** Found by the check of the promises.
 
 **How it showed.** Through a gateway of 0.3, `TYPE` of a set gave `hash`, and `SCAN ... TYPE hash` listed it.
 

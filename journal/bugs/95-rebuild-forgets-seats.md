@@ -1,6 +1,6 @@
 # 95. A rebuild forgets a change of seats, or the end of a drain
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in two tests. No server that answered the rebuild had heard of the change. A cell whose seat had moved never served again after a restart, since its new holder
 gave the seat up. A drained cell came back without disks or a leader, and held up recoveries and cold starts.

@@ -1,6 +1,6 @@
 # 96. A lower capacity ignores written-off servers that are down
 
-**Fixed.**
+**Fixed.** Found by reading the code.
 
 **How it showed.** By reading, and then in a test: the order was confirmed while a written-off server was down with its disk. The cluster never deletes that disk, so the server could return with more than the capacity.
 

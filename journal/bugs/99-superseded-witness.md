@@ -1,6 +1,6 @@
 # 99. A superseded process witnesses a quorum read, which gives an old value
 
-**Fixed in part.**
+**Fixed in part.** Found by the fault simulation.
 
 **How it showed.** Seed 413987 of the simulation with `--wide --reading-threads`, at `284f8fd`. A stand-in took the seat of a server that was cut off. It and the third server then elected a leader and saved a write.
 A router with `--reads quorum` asked the deposed leader, took the first machine as its witness, and got the old value.

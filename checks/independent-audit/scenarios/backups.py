@@ -20,6 +20,8 @@ from structures import Session, is_error
 
 KEYS = ITEMS + SHARED + CONTENDED
 
+UNMOVED = ["--placement", "hash"]
+
 
 def saver_of(run, catalogue):
     """A step for `beside`: makes a backup, or kills one, and checks the file."""
@@ -82,20 +84,20 @@ def expect_only_doubts_to_differ(run, catalogue, message):
     run.expect("a load writes every key that isn't in doubt", len(unnamed) <= count - len(named), str(unnamed[:5]))
 
 
-def load(run, catalogue, *words):
+def load(run, catalogue, has_mover, *words):
     """Restores or imports. If it names keys that moved while their writes were in doubt, it is run again."""
     for _ in range(3):
         result = run.huddle(*words, "--json")
-        if result.returncode != 1 or "may or may not have been written" not in result.stderr:
+        if not has_mover or result.returncode != 1 or "may or may not have been written" not in result.stderr:
             break
         run.count("runs that left keys in doubt")
         expect_only_doubts_to_differ(run, catalogue, result.stderr)
     return result
 
 
-def restores(run):
+def restores(run, has_mover=True):
     """A backup is restored again and again over changed keys, while items move and everything fails."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, *[] if has_mover else UNMOVED)
     catalogue, path = Catalogue(run, 3000, size=3000), run.folder / "shop.backup"
     run.huddle("backup", "--gateway", run.any_gateway(), "--to", path)
     whole, damaged = path.read_bytes(), run.folder / "damaged.backup"
@@ -103,13 +105,13 @@ def restores(run):
 
     def restorer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, catalogue, "restore", "--gateway", gateway(), "--from", path)
+        result = load(run, catalogue, has_mover, "restore", "--gateway", gateway(), "--from", path)
         run.expect("a restore goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("a restore brings back every item, with its type and expiry")
         run.count("restores")
         run.count("restored items sent again", json.loads(result.stdout or "{}").get("sent_again", 0))
 
-    with beside(run, restorer, catalogue.mover(), client_type=Session):
+    with beside(run, restorer, *[catalogue.mover()] * has_mover, client_type=Session):
         run.inflict_all(faults.ALL + cuts.ALL[:5])
     catalogue.ask(lambda place: [["DEL", place[1]]])
     for at in 0, 13, 30, len(whole) // 2, len(whole) - 30, len(whole) - 1:
@@ -120,9 +122,9 @@ def restores(run):
     run.expect("a damaged backup is refused, and writes nothing", not catalogue.read(), "keys were written")
 
 
-def imports(run):
+def imports(run, has_mover=True):
     """A real Redis is imported again and again over changed keys, while items move and everything fails."""
-    run.start("--servers", 12)
+    run.start("--servers", 12, *[] if has_mover else UNMOVED)
     catalogue, url = Catalogue(run, 3000, size=3000), f"redis://127.0.0.1:{REDIS_PORT}"
     run.start_load("--clients", "3", "--write-once", "0.01", census=False)
     unfit = [
@@ -134,7 +136,7 @@ def imports(run):
 
     def importer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, catalogue, "import", "--gateway", gateway(), "--from", url)
+        result = load(run, catalogue, has_mover, "import", "--gateway", gateway(), "--from", url)
         run.expect("an import goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("an import brings every item, with its type and expiry")
         counts = [json.loads(result.stdout or "{}").get(field) for field in ("written", "skipped")]
@@ -147,8 +149,18 @@ def imports(run):
                 source.call(list(map(str, words)))
         for words in unfit:
             source.call(words)
-        with beside(run, importer, catalogue.mover(), client_type=Session):
+        with beside(run, importer, *[catalogue.mover()] * has_mover, client_type=Session):
             run.inflict_all(faults.ALL + cuts.ALL[:5])
+
+
+def unmoved_restores(run):
+    """As `restores`, but the backup's items stay where they are, so every restore must succeed at once."""
+    restores(run, has_mover=False)
+
+
+def unmoved_imports(run):
+    """The same for `imports`."""
+    imports(run, has_mover=False)
 
 
 def backup_files(run):
@@ -188,4 +200,4 @@ def backup_files(run):
     catalogue.expect("a backup fills a cluster of another size")
 
 
-ALL = [backups, restores, imports, backup_files]
+ALL = [backups, restores, imports, unmoved_restores, unmoved_imports, backup_files]

@@ -28,6 +28,9 @@ pub(super) struct BadDisks {
     emptied_without_seat: BTreeSet<(usize, Group)>,
     /// For two servers that were restored at once, their group's third, until they have joined.
     pub thirds: BTreeMap<(usize, Group), usize>,
+    /// Those of them that have run an old program since they were restored, or that their third
+    /// had by then last heard running one.
+    pub ran_old_program: BTreeSet<(usize, Group)>,
     /// Whether each server's last answer to a hello said that its disk had ever caught up.
     said_trusted: BTreeMap<(usize, Group), bool>,
     /// Servers whose last bad folder was a backup from before the upgrade had ended.
@@ -65,6 +68,9 @@ impl World {
             return;
         };
         let disks = &mut wide.bad_disks;
+        if self.servers[machine].older_build.is_some() {
+            disks.ran_old_program.extend(disks.thirds.keys().filter(|it| it.0 == server));
+        }
         let claims = replicas(node).filter(|it| it.1.life().is_some());
         disks.claims.extend(claims.map(|(group, it)| ((machine, group), it.seats().generation)));
         for (group, replica) in replicas(node).filter(|it| it.1.joined()) {

@@ -80,17 +80,17 @@ impl World {
     /// Two backups were restored beside an old program, so their third can't tell whether they went on,
     /// and has stopped them. The operator does as the guide says, and keeps the third's history.
     pub fn empty_pair_that_the_third_has_stopped(&mut self) -> bool {
-        let Some(wide) = self.wide.as_ref().filter(|_| self.scenario.older_build.is_some()) else {
-            return false;
-        };
+        let Some(wide) = &self.wide else { return false };
         let thirds = &wide.bad_disks.thirds;
         let due = thirds.iter().find_map(|(&(_, group), &third)| {
             let pair = Vec::from_iter(thirds.keys().filter(|it| it.1 == group).map(|it| it.0));
+            let ran_old = |&it: &usize| wide.bad_disks.ran_old_program.contains(&(it, group));
             let replica = self.replica(third, group)?;
-            // One suspect is no stop, and must learn better from its partner.
+            // One suspect gives this wait too, but must learn better from its partner.
+            let is_stopped = |&it: &usize| replica.exclusions().any(|(id, _)| id.0 as usize == it);
             let has_stopped =
-                matches!(replica.wait()?, Wait::OldDisk(_)) && replica.exclusions().count() == 2;
-            (has_stopped && pair.len() == 2).then_some((pair, third))
+                matches!(replica.wait()?, Wait::OldDisk(_)) && pair.iter().all(is_stopped);
+            (has_stopped && pair.len() == 2 && pair.iter().any(ran_old)).then_some((pair, third))
         });
         let Some((pair, third)) = due else { return false };
         probe::hit("sim: the override ends the wait of a pair that its third has stopped");

@@ -56,6 +56,8 @@ pub(crate) struct Wide {
     owes_rebuild: bool,
     /// The server that was last given the override in each group.
     overridden: BTreeMap<Group, usize>,
+    /// How many cells any map had when the coordinator was last rebuilt or overridden.
+    cells_at_repair: usize,
     bad_disks: BadDisks,
     filters: Filters,
     revivals: Revivals,

@@ -54,6 +54,9 @@ impl World {
             );
         }
         self.servers[kept].trusts_own_disk = true;
+        if overridden.contains(&Group::Coordinator) {
+            self.note_coordinators_repair();
+        }
         self.wide_mut().overridden.extend(overridden.into_iter().map(|group| (group, kept)));
     }
 
@@ -126,6 +129,7 @@ impl World {
                     break;
                 }
                 self.wide_mut().owes_rebuild = true;
+                self.note_coordinators_repair();
                 probe::hit("sim: a host began a rebuilt coordinator");
                 self.note(format_args!("server {host} begins a rebuilt coordinator"));
                 self.run_for(2 * self.scenario.latency_max)?;
@@ -133,6 +137,11 @@ impl World {
             self.run_for(SECOND)?;
         }
         Ok(())
+    }
+
+    fn note_coordinators_repair(&mut self) {
+        let (cells, wide) = (self.newest_map().map_or(0, |it| it.cells.len()), self.wide_mut());
+        wide.cells_at_repair = wide.cells_at_repair.max(cells);
     }
 
     fn has_rebuilt_leader(&self) -> bool {

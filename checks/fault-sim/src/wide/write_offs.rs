@@ -33,13 +33,11 @@ impl World {
     /// operator does as it says. Returns whether there was such a cell.
     pub fn write_off_unstarted_cells(&mut self) -> Checked<bool> {
         let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return Ok(false) };
-        let was_repaired =
-            map.is_rebuilt() || self.wide().overridden.contains_key(&Group::Coordinator);
         let is_blank = |cell, server| {
             self.replica(server, Group::Cell(cell)).is_some_and(|it| it.last_index() == 0)
         };
         let unstarted = Vec::from_iter(map.live_cells().filter(|&(cell, entry)| {
-            was_repaired
+            usize::from(cell.0) < self.wide().cells_at_repair
                 && entry.stage == CellStage::New
                 && (map.may_have_started(entry) || !entry.is_being_added())
                 && holders(entry.seats).into_iter().all(|server| is_blank(cell, server))
