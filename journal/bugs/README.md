@@ -184,6 +184,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | **fixed in part** |
 | [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
 | [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |
-| [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | **open** |
+| [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | fixed |
 | [180](180-write-off-on-a-fork-deletes-items.md) | After a write-off on a forked map, a sound cell deletes its items | fixed |
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |

@@ -28,6 +28,10 @@ use huddle_wire::{Time, probe};
 
 use crate::{Seat, Timing, third_seat};
 
+/// For how many leases a replica that has just started puts a readmission off. Guessed: a partner that
+/// runs has joined by then, unless it has much to fetch.
+const PARTNER_WAIT_LEASES: u32 = 2;
+
 /// One for each seat.
 pub(crate) type Records = [Exclusion; 3];
 
@@ -38,6 +42,8 @@ pub(crate) struct Exclusions {
     /// The latest [era](crate::lineage), which travels with the records.
     era: Era,
     peers: [Peer; 3],
+    /// When this incarnation first put a readmission off.
+    put_off_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -68,6 +74,7 @@ impl Exclusions {
             records,
             era: Era::default(),
             peers: [Peer { expected_since: now, ..Peer::default() }; 3],
+            put_off_at: None,
         }
     }
 
@@ -163,6 +170,13 @@ impl Exclusions {
             }
             _ => None,
         }
+    }
+
+    /// Whether the seat's readmission must wait for the partner to join. That one may not hear the seat,
+    /// and can do without its answer only while the record says `Excluded`.
+    pub fn put_off_readmission(&mut self, now: Time, seat: Seat) -> bool {
+        self.stage(seat) == Stage::Excluded
+            && now < *self.put_off_at.get_or_insert(now) + self.timing.lease * PARTNER_WAIT_LEASES
     }
 
     /// When to send the records to a peer: until it has them, and while a change is under way.

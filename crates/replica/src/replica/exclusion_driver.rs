@@ -66,7 +66,11 @@ impl Replica {
             if self.exclusions.stage(seat) != Stage::Included {
                 let disks = self.disks_beside(seat);
                 let next = self.exclusions.next_stage(self.now, self.seat, seat, &disks);
-                next.into_iter().for_each(|stage| self.set_exclusion_stage(seat, stage));
+                let Some(stage) = next else { continue };
+                // A leader shows that both partners have joined.
+                if self.has_known_leader || !self.exclusions.put_off_readmission(self.now, seat) {
+                    self.set_exclusion_stage(seat, stage);
+                }
             }
         }
         for peer in self.peers() {

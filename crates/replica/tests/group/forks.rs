@@ -311,9 +311,7 @@ fn two_old_disks_that_gave_the_thirds_seat_away_stop_though_its_successor_never_
     assert_eq!([0, 1].map(|it| group.replica(it).wait()), [Some(Wait::Forked); 2]);
 }
 
-// Expected to fail: bug 179.
 #[test]
-#[should_panic(expected = "the pair doesn't serve")]
 fn a_restarted_pair_serves_though_the_excluded_third_reaches_only_one() {
     let mut group = Group::started();
     group.crash(2);
