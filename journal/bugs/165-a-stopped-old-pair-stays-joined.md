@@ -14,9 +14,13 @@ Its answer was dropped as a dead server's, and by the pair's own records it was 
 The second seed now ends in the wait that bug 9 describes. The simulation's operator ends that as the guide says, and every answer is then checked.
 
 **Still open.** If the only one that hears the third runs 0.4 or 0.3, the pair serves until the other hears it too. A tester of the core showed that on real processes. The third then has one suspect, which may be a lone backup.
-`stopped_pairs::…only_the_old_program_hears_the_third` is expected to fail. No fix has been tried. To try: stop a lone suspect that has a leader in a later term, and still the old records.
+`stopped_pairs::…only_the_old_program_hears_the_third` is expected to fail.
 
 **Test.** `stopped_pairs::` in `crates/replica/tests/group`, and the seeds.
 
 **Cost.** If an excluded server answers with entries that both others lack, and dies at once, a restarted partner waits up to 6 s more. No new message or field.
 A stopped server that runs an old program stays joined, and is no quorum. If the third falls silent before it has stopped the two, they go on after 6 s, as in bug 9.
+
+**What failed.** We let the third stop the pair on a lone suspect whose last entry is of a later term than the third's own. That proof comes only once the two have elected a leader:
+on real processes they still gave the old value before they stopped, in 2 of 3 runs. By argument, it also misses a third whose term is as high as theirs, and a late welcome from before an ordinary readmission
+looks the same to a third that hasn't caught up. That would stop a sound pair, until all three hear each other. It was left out.
