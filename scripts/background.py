@@ -29,14 +29,7 @@ SETTLE_SECONDS, WARMUP_SECONDS = 5, 20
 READING_SECONDS_PER_SERVER = 0.01
 ITEMS_PER_SERVER, TALLOW_ITEMS = 1000, 2_000_000
 ROLES = "follower", "leader", "relay", "mirror", "coordinator"
-DECIMALS = {
-    "server_packets": 0,
-    "gateway_packets": 0,
-    "kilobytes": 1,
-    "cpu_percent": 2,
-    "connections": 0,
-    "megabytes": 0,
-}
+DECIMALS = {"server_packets": 0, "gateway_packets": 0, "kilobytes": 1, "cpu_percent": 2, "connections": 0, "megabytes": 0}
 SOCKET = re.compile(r"\S+:(\d+) +\S+:(\d+) .*?ino:(\d+)(.*)")
 TOTALS = re.compile(r"\b(bytes_acked|bytes_received|data_segs_out|data_segs_in):(\d+)")
 
@@ -52,10 +45,7 @@ def sockets(listing):
     found = {}
     for local, remote, inode, rest in SOCKET.findall(listing):
         totals = collections.Counter({name: int(total) for name, total in TOTALS.findall(rest)})
-        packets, size = (
-            totals["data_segs_out"] + totals["data_segs_in"],
-            totals["bytes_acked"] + totals["bytes_received"],
-        )
+        packets, size = totals["data_segs_out"] + totals["data_segs_in"], totals["bytes_acked"] + totals["bytes_received"]
         found[int(inode)] = int(local), int(remote), packets, size
     return found
 
@@ -87,18 +77,14 @@ def print_roles(cluster, first, last):
     gateway_ends = {after[inode][:2] for gateway in cluster.gateways for inode in inodes(gateway) if inode in after}
     hosts, roles = cluster.status()["coordinator"]["servers"], collections.defaultdict(list)
     for server, state, cpu_before, cpu_after in zip(cluster.servers.values(), states, first[1], last[1]):
-        work = collections.Counter(
-            cpu_percent=100 * (cpu_after - cpu_before) / seconds, megabytes=own_megabytes(server)
-        )
+        work = collections.Counter(cpu_percent=100 * (cpu_after - cpu_before) / seconds, megabytes=own_megabytes(server))
         foreground = {int(server[name].rsplit(":", 1)[1]) for name in ("address", "http")}
         for inode in filter(after.__contains__, inodes(server)):
             local, remote, packets, size = after[inode]
             work["connections"] += 1
             if local not in foreground:
                 _, _, packets_before, size_before = before.get(inode, (0, 0, 0, 0))
-                work["gateway_packets" if (remote, local) in gateway_ends else "server_packets"] += (
-                    packets - packets_before
-                ) / seconds
+                work["gateway_packets" if (remote, local) in gateway_ends else "server_packets"] += (packets - packets_before) / seconds
                 work["kilobytes"] += (size - size_before) / seconds / 1000
         if server["id"] in hosts:
             roles["coordinator"].append(work)
@@ -120,26 +106,12 @@ def watch_under_load(cluster, options):
     load = "--rate", options.rate * servers, "--clients", max(len(cluster.gateways), 16), "--value-bytes", 64
 
     def on_line(line):
-        if line.split()[:2] in (
-            ["measuring", str(WARMUP_SECONDS + 1)],
-            ["measuring", str(WARMUP_SECONDS + options.seconds + 1)],
-        ):
+        if line.split()[:2] in (["measuring", str(WARMUP_SECONDS + 1)], ["measuring", str(WARMUP_SECONDS + options.seconds + 1)]):
             readings.append(reading(cluster))
 
-    timing = (
-        "--ramp",
-        WARMUP_SECONDS,
-        "--warmup",
-        WARMUP_SECONDS,
-        "--seconds",
-        options.seconds + 3 + round(servers * READING_SECONDS_PER_SERVER),
-    )
+    timing = "--ramp", WARMUP_SECONDS, "--warmup", WARMUP_SECONDS, "--seconds", options.seconds + 3 + round(servers * READING_SECONDS_PER_SERVER)
     run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load, *timing, on_line=on_line)
-    print(
-        "at {queries_per_second:.0f}/s: fan-out {fanout:.1f}, {moves_per_query:.2f} moves a query, {errors} errors, {wrong_answers} wrong".format(
-            **run
-        )
-    )
+    print("at {queries_per_second:.0f}/s: fan-out {fanout:.1f}, {moves_per_query:.2f} moves a query, {errors} errors, {wrong_answers} wrong".format(**run))
     print_roles(cluster, *readings)
 
 

@@ -57,9 +57,7 @@ def total(pattern, text):
 def mean_rates(first, last, leads):
     pairs = [(before, after) for (_, before), (role, after) in zip(first[1], last[1]) if role == leads]
     seconds = (last[0] - first[0]) * len(pairs)
-    return {
-        name: round(sum(after[name] - before[name] for before, after in pairs) / seconds, 1) for name in pairs[0][0]
-    }
+    return {name: round(sum(after[name] - before[name] for before, after in pairs) / seconds, 1) for name in pairs[0][0]}
 
 
 def bench(options, trace, cluster, *more, on_line=None):
@@ -72,10 +70,7 @@ def play(options, trace, cluster, number):
     marks, seconds = [], max(SECONDS_MIN, round(options.seconds))
 
     def on_line(line):
-        if line.split()[:2] in (
-            ["measuring", str(WARMUP_SECONDS + 1)],
-            ["measuring", str(WARMUP_SECONDS + seconds - 2)],
-        ):
+        if line.split()[:2] in (["measuring", str(WARMUP_SECONDS + 1)], ["measuring", str(WARMUP_SECONDS + seconds - 2)]):
             marks.append(counters(cluster))
 
     first_query = options.rate * (GATHERING_SECONDS + number * (WARMUP_SECONDS + seconds))

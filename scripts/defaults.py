@@ -47,9 +47,7 @@ def start(options, servers, system):
         return lab.Redis(servers)
     program, *changes = options.earlier.get(system) or [options.program, *UP_OPTIONS[system]]
     changes += ["--move-budget", AMPLE_BUDGET] * (system != "usual-budget" and not options.as_shipped)
-    changes += ["--gateways", options.gateways] * (
-        (system == "gateways" or options.as_shipped) and "--gateways" not in changes
-    )
+    changes += ["--gateways", options.gateways] * ((system == "gateways" or options.as_shipped) and "--gateways" not in changes)
     changes += ["--threads", 1] * options.pin
     return lab.Huddle(program, servers, *changes, *options.up_arg)
 

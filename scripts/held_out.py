@@ -57,9 +57,7 @@ def main():
     with ThreadPoolExecutor(options.jobs) as pool:
         for words, row in zip(cases, pool.map(lambda words: [run(it, words) for it in options.entrants], cases)):
             rows.append(row)
-            print(
-                *(f"{it['fanout']:7.2f}" for it in row), f"  hash {row[0]['fanout_hashed']:5.1f} ", *words, flush=True
-            )
+            print(*(f"{it['fanout']:7.2f}" for it in row), f"  hash {row[0]['fanout_hashed']:5.1f} ", *words, flush=True)
     for index, entrant in enumerate(options.entrants):
         print(f"{entrant}: fan-out {geometric_mean(row[index]['fanout'] for row in rows):.2f} (geometric mean)")
         for figure in FIGURES if index else []:

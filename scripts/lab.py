@@ -233,38 +233,15 @@ class RedisCluster(Redis):
         self.replicas_each, self.folder = replicas_each, tempfile.TemporaryDirectory()
 
     def options(self, port):
-        (bus_port,) = free_ports(1)
-        return [
-            *super().options(port),
-            "--dir",
-            self.folder.name,
-            "--dbfilename",
-            f"{port}.rdb",
-            "--cluster-enabled",
-            "yes",
-            "--cluster-port",
-            str(bus_port),
-            "--cluster-config-file",
-            f"{port}.conf",
-        ]
+        bus_port, = free_ports(1)
+        return [*super().options(port), "--dir", self.folder.name, "--dbfilename", f"{port}.rdb",
+                "--cluster-enabled", "yes", "--cluster-port", str(bus_port), "--cluster-config-file", f"{port}.conf"]
 
     def __enter__(self):
         nodes = super().__enter__().addresses.split(",")
         try:
-            subprocess.run(
-                [
-                    "redis-cli",
-                    "--cluster",
-                    "create",
-                    *nodes,
-                    "--cluster-yes",
-                    "--cluster-replicas",
-                    str(self.replicas_each),
-                ],
-                check=True,
-                stdout=subprocess.DEVNULL,
-                timeout=120,
-            )
+            subprocess.run(["redis-cli", "--cluster", "create", *nodes, "--cluster-yes", "--cluster-replicas",
+                            str(self.replicas_each)], check=True, stdout=subprocess.DEVNULL, timeout=120)
             wait_until(lambda: all("cluster_state:ok" in call(node, "CLUSTER", "INFO") for node in nodes), "its slots")
         except BaseException:
             self.__exit__()

@@ -57,12 +57,7 @@ def empty_cache(server):
 
 
 def cached_megabytes():
-    return (
-        next(
-            int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines() if line.startswith("Cached")
-        )
-        / 1024
-    )
+    return next(int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines() if line.startswith("Cached")) / 1024
 
 
 class Steps:
@@ -76,9 +71,7 @@ class Steps:
         while not is_over(time.time() - began):
             megabytes = max(megabytes, *map(own_megabytes, self.servers))
             time.sleep(0.1)
-        cores = max(lab.cpu_seconds(server) - before for server, before in zip(self.servers, cpu)) / (
-            time.time() - began
-        )
+        cores = max(lab.cpu_seconds(server) - before for server, before in zip(self.servers, cpu)) / (time.time() - began)
         self.done.append((name, began, time.time(), f"at most {megabytes:.0f} MB and {cores:.2f} cores"))
 
     def restart(self, name, change):
@@ -107,10 +100,8 @@ def print_step(run, name, began, ended, usage):
     seconds = run["timeline"][first : last + 1] or [run["timeline"][-1]]
     p99s, failed = [second["p99_ms"] for second in seconds], [second["read_errors"] for second in seconds]
     outlasted = ", of which the load missed the end" * (last >= len(run["timeline"]))
-    print(
-        f"{name}: {ended - began:.1f} s{outlasted}; {usage}; a second's p99 {statistics.median(p99s):.1f} ms, at worst {max(p99s):.0f};",
-        f"{sum(failed)} reads failed, in {sum(map(bool, failed))} of its seconds, and {sum(second['write_errors'] for second in seconds)} writes",
-    )
+    print(f"{name}: {ended - began:.1f} s{outlasted}; {usage}; a second's p99 {statistics.median(p99s):.1f} ms, at worst {max(p99s):.0f};",
+          f"{sum(failed)} reads failed, in {sum(map(bool, failed))} of its seconds, and {sum(second['write_errors'] for second in seconds)} writes")
 
 
 def main():
@@ -126,27 +117,14 @@ def main():
     capacity = lab.capacity(2e6 * options.millions, 2048, SERVERS, 0.25)
     with lab.Huddle(options.program, SERVERS, "--capacity", capacity) as cluster, ThreadPoolExecutor(1) as pool:
         steps, started = Steps(cluster, options), []
-        load = (
-            "--direct",
-            "--clients",
-            24,
-            "--rate",
-            options.rate,
-            "--warmup",
-            0,
-            "--seconds",
-            options.seconds,
-            "--read-back",
-        )
+        load = "--direct", "--clients", 24, "--rate", options.rate, "--warmup", 0, "--seconds", options.seconds, "--read-back"
         on_line = lab.at_second(2, lambda: started.append(pool.submit(steps.run)))
         run = lab.bench(options.program, trace, "--gateway", cluster.addresses, *load, on_line=on_line)
         started[0].result()
         disk = max(sum(path.stat().st_blocks * 512 for path in files(server)) for server in steps.servers)
     for step in steps.done:
         print_step(run, *step)
-    print(
-        f"the largest folder {disk / 1e9:.1f} GB; {run['errors']} errors, {run['wrong_answers']} wrong, {run['read_back_errors']} not read back"
-    )
+    print(f"the largest folder {disk / 1e9:.1f} GB; {run['errors']} errors, {run['wrong_answers']} wrong, {run['read_back_errors']} not read back")
     sys.exit(run["wrong_answers"] > 0)
 
 

@@ -34,9 +34,7 @@ def main():
     for name, run in [("simulated", simulated), ("live", live)]:
         print(f"{name:9}  fan-out {run['fanout']:.3f}  {run['moves_per_query']:.4f} moves a query")
     difference = live["fanout"] / simulated["fanout"] - 1
-    print(
-        f"live differs by {difference:+.1%}; p99 {live['p99_ms']:.0f} ms, {live['errors']} errors, {live['wrong_answers']} wrong"
-    )
+    print(f"live differs by {difference:+.1%}; p99 {live['p99_ms']:.0f} ms, {live['errors']} errors, {live['wrong_answers']} wrong")
     sys.exit(abs(difference) > 0.15 or live["wrong_answers"] > 0)
 
 

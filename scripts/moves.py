@@ -146,9 +146,7 @@ def beside(options, cluster, gateways):
             runs["moving"].append(read(*timing))
         time.sleep(4)
     figures = ("p99_ms", "machine_cpu_us_per_query", "moves_per_query", "errors", "wrong_answers")
-    return {"peak": round(peak)} | {
-        f"{way}_{name}": [round(run[name], 3) for run in runs[way]] for way in runs for name in figures
-    }
+    return {"peak": round(peak)} | {f"{way}_{name}": [round(run[name], 3) for run in runs[way]] for way in runs for name in figures}
 
 
 def storm(options, cluster, gateways):

@@ -62,18 +62,7 @@ class Trial:
         return result
 
     def closed_loop(self, clients, warmup=1, seconds=3):
-        words = (
-            "--load",
-            "none",
-            "--from",
-            self.position,
-            "--clients",
-            clients,
-            "--warmup",
-            warmup,
-            "--seconds",
-            seconds,
-        )
+        words = "--load", "none", "--from", self.position, "--clients", clients, "--warmup", warmup, "--seconds", seconds
         result = self.finish(self.begin(*words))
         self.position = result["next_query"]
         return result
@@ -87,25 +76,9 @@ class Trial:
         result, and the answers that arrived in each second."""
         start, parts = int(time.time()) + 3, min(2, len(loads))
         benches = [
-            self.begin(
-                "--load",
-                "none",
-                "--warmup",
-                0,
-                "--histograms",
-                "--clients",
-                self.clients,
-                "--rate",
-                int(rate),
-                "--part",
-                f"{min(index, 1)}/{parts}",
-                "--from",
-                self.position // parts,
-                "--start-at",
-                start + first,
-                "--seconds",
-                last - first,
-            )
+            self.begin("--load", "none", "--warmup", 0, "--histograms", "--clients", self.clients, "--rate", int(rate),
+                       "--part", f"{min(index, 1)}/{parts}", "--from", self.position // parts,
+                       "--start-at", start + first, "--seconds", last - first)
             for index, (rate, first, last) in enumerate(loads)
         ]
         for second, action in faults:
@@ -210,7 +183,6 @@ def cut_off(pid, seconds):
 
 def faults(options):
     with trial(options) as it:
-
         def leader():
             return it.cluster.servers[it.cluster.busiest(leads=True)]["pid"]
 
@@ -233,10 +205,7 @@ def faults(options):
         for begin, (name, (_, lasts)) in zip(begins, troubles.items()):
             rows = timeline[begin - 1 : begin + period - 1]
             longest_ms = max(micros for row in rows for micros, _ in row["read_waits"]) / 1000
-            failed, back = (
-                sum(row["read_errors"] for row in rows),
-                seconds_until_back(timeline, usual_ms, begin + lasts),
-            )
+            failed, back = sum(row["read_errors"] for row in rows), seconds_until_back(timeline, usual_ms, begin + lasts)
             figures.append(f"{name}: {failed} failed, longest {longest_ms:.0f} ms, back in {back}")
         return "; ".join(figures)
 

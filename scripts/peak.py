@@ -207,9 +207,7 @@ def main():
     parser.add_argument("--first", type=int, default=0, help="the number in the name of machine 0's host")
     for name in ("index", "servers", "clients"):
         parser.add_argument(f"--{name}", type=int, required=True)
-    parser.add_argument(
-        "--dir", type=Path, required=True, help="for a server's data, and each machine's log and latest figures"
-    )
+    parser.add_argument("--dir", type=Path, required=True, help="for a server's data, and each machine's log and latest figures")
     parser.add_argument("--port", type=int, default=7000, help="the one before it and the next 20 are used too")
     parser.add_argument("--program", default=lab.PROGRAM)
     options = parser.parse_args()

@@ -39,9 +39,7 @@ def describe_writes_and_moves(machines, benches, start, end):
     writes = add_up(second["write_waits"] for second in seconds).total() / (end - start)
     failed = sum(second["write_errors"] for second in seconds)
     servers = [machine for machine in machines if machine["is_server"]]
-    text = (
-        f"{writes:.0f} writes/s, of which {failed} in all failed; {moves_per_second(servers, start, end):.0f} moves/s"
-    )
+    text = f"{writes:.0f} writes/s, of which {failed} in all failed; {moves_per_second(servers, start, end):.0f} moves/s"
     read_back = [bench["read_back_errors"] for bench in benches if bench["read_back_errors"] is not None]
     return text + f"; {sum(read_back)} reads failed in reading the writes back" * bool(read_back)
 

@@ -112,9 +112,7 @@ BAZAAR += [(1, 750, " --copies 0"), (1, 30_000, "")]
 
 
 def priced(workload, price):
-    return (
-        f"builtin:{workload},scale=0.2 --servers 78 --rate 60 --move-budget 6000 --move-price {price} --policy adaptive"
-    )
+    return f"builtin:{workload},scale=0.2 --servers 78 --rate 60 --move-budget 6000 --move-price {price} --policy adaptive"
 
 
 PRICED = ["tallow", "bazaar", "fleeting", *SERVICES]

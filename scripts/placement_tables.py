@@ -9,9 +9,7 @@ NAMES = {"adaptive": "Huddle", "offline": "Mt-KaHyPar"}
 
 
 def table(head, rows):
-    return "\n".join("| " + " | ".join(map(str, row)) + " |" for row in [head, ["---"] * len(head), *rows]).replace(
-        "| --- ", "|---"
-    )
+    return "\n".join("| " + " | ".join(map(str, row)) + " |" for row in [head, ["---"] * len(head), *rows]).replace("| --- ", "|---")
 
 
 def names(policies):
@@ -61,17 +59,15 @@ def goals(runs):
         limits |= {"busiest_server_reads": BUSIEST_MAX, "peak_fill": 1, "peak_moves_per_minute": row.budget}
         missed = [key for key, limit in limits.items() if limit and worst(key) > limit]
         beside = lambda text, limit: f"{text} ({limit})" if limit else text
-        rows.append(
-            [
-                label(row),
-                ", ".join(f"{run['fanout']:.2f}" for run in made),
-                "as hashing" if row.workload == "random" else row.fanout_max or "-",
-                beside(f"{worst('moves_per_query'):.4f}", row.moves_max),
-                f"{worst('busiest_server_reads'):.0f}",
-                beside(worst("most_moves_of_one_item"), row.item_moves_max),
-                f"**missed: {', '.join(missed)}**" if missed else "met" if made else "-",
-            ]
-        )
+        rows.append([
+            label(row),
+            ", ".join(f"{run['fanout']:.2f}" for run in made),
+            "as hashing" if row.workload == "random" else row.fanout_max or "-",
+            beside(f"{worst('moves_per_query'):.4f}", row.moves_max),
+            f"{worst('busiest_server_reads'):.0f}",
+            beside(worst("most_moves_of_one_item"), row.item_moves_max),
+            f"**missed: {', '.join(missed)}**" if missed else "met" if made else "-",
+        ])
     head = ["workload", "fan-out, each seed", "goal", "moves a query", "busiest server", "moves of one item", "goals"]
     return table(head, rows)
 
@@ -83,9 +79,7 @@ def rivals(runs):
 
 def real(runs):
     policies = [*POLICIES, "offline"]
-    rows = [
-        [f"`{name}`", goal, *compared(runs, [cases.real(name, p) for p in policies])] for name, goal in REAL.items()
-    ]
+    rows = [[f"`{name}`", goal, *compared(runs, [cases.real(name, p) for p in policies])] for name, goal in REAL.items()]
     return table(["trace", "goal", *names(policies)], rows)
 
 
@@ -108,16 +102,7 @@ def bazaar(runs):
         if run := runs.get(cases.bazaar(seed, budget, extra)):
             figures = [f"{run[key]:.1f}" for key in ("fanout_hashed", "fanout", "visits_saved")]
             load = f"{run['busiest_server_reads'] / run['mean_server_reads']:.1f}x"
-            rows.append(
-                [
-                    f"{budget:,}",
-                    seed,
-                    f"`{extra.strip()}`" if extra else "",
-                    *figures,
-                    load,
-                    f"{run['writes_delayed']:.0%}",
-                ]
-            )
+            rows.append([f"{budget:,}", seed, f"`{extra.strip()}`" if extra else "", *figures, load, f"{run['writes_delayed']:.0%}"])
     head = ["budget", "seed", "options", "hash", "Huddle", "visits saved", "busiest server", "writes that wait"]
     return table(head, rows)
 
@@ -127,9 +112,7 @@ def prices(runs):
         return f"{run['fanout']:.1f} ({1 - run['visits_saved'] / run['fanout_hashed']:.2f})"
 
     lines = {workload: [runs.get(cases.priced(workload, price)) for price in cases.PRICES] for workload in cases.PRICED}
-    rows = [
-        [f"`{name}`", f"{line[0]['fanout_hashed']:.1f}", *map(entry, line)] for name, line in lines.items() if all(line)
-    ]
+    rows = [[f"`{name}`", f"{line[0]['fanout_hashed']:.1f}", *map(entry, line)] for name, line in lines.items() if all(line)]
     return table(["workload", "hash", *(f"price {price}" for price in cases.PRICES)], rows)
 
 
@@ -190,10 +173,7 @@ def plot(runs):
 def write(runs):
     """Replaces what is between `<!-- name -->` and `<!-- end -->` with that table."""
     path = DOCS / "placement.md"
-    makers = {
-        maker.__name__: maker
-        for maker in (goals, bazaar, prices, rivals, real, real_unseen, sweep, hard, hard_at_full_size)
-    }
+    makers = {maker.__name__: maker for maker in (goals, bazaar, prices, rivals, real, real_unseen, sweep, hard, hard_at_full_size)}
     fill = lambda found: f"<!-- {found[1]} -->\n{makers[found[1]](runs)}\n<!-- end -->"
     path.write_text(re.sub(r"<!-- (\w+) -->\n.*?<!-- end -->", fill, path.read_text(), flags=re.S))
     plot(runs)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots a run of the demo, for the README. Needs matplotlib.
 
-target/release/huddle demo | scripts/plot_demo.py docs/plots/demo.png
+    target/release/huddle demo | scripts/plot_demo.py docs/plots/demo.png
 """
 
 import re

@@ -60,12 +60,8 @@ def load(addresses, keys):
     """Offers every key to every node. A node of a Redis Cluster refuses those that aren't its own."""
     commands = "".join(f"SET {key} {'v' * 100}\r\n" for key in keys)
     for address in addresses:
-        subprocess.run(
-            ["redis-cli", "-u", f"redis://{address}", "--pipe"],
-            input=commands.encode(),
-            capture_output=True,
-            check=False,
-        )
+        subprocess.run(["redis-cli", "-u", f"redis://{address}", "--pipe"], input=commands.encode(),
+                       capture_output=True, check=False)
 
 
 def play(options, client, address, trace, at_half=lambda: None):
@@ -76,17 +72,8 @@ def play(options, client, address, trace, at_half=lambda: None):
         players = []
         for part in range(options.processes):
             command = [*program, client, address, trace, part, options.processes, options.rate]
-            players.append(
-                stack.enter_context(
-                    subprocess.Popen(
-                        list(map(str, command)),
-                        stdin=subprocess.PIPE,
-                        stdout=subprocess.PIPE,
-                        bufsize=0,
-                        env=environment,
-                    )
-                )
-            )
+            players.append(stack.enter_context(subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, env=environment)))
             stack.callback(players[-1].kill)
         assert all(player.stdout.readline() == b"ready\n" for player in players)
         counters = [threading.Thread(target=lambda it=it: [done.append(1) for _ in it.stdout]) for it in players]
@@ -108,8 +95,7 @@ def start_twemproxy(stack, addresses, folder):
     port, stats_port = lab.free_ports(2)
     servers = "".join(f"   - {address}:1\n" for address in addresses)
     (folder / "twemproxy.yml").write_text(
-        f"pool:\n  listen: 127.0.0.1:{port}\n  redis: true\n  hash: murmur\n  servers:\n{servers}"
-    )
+        f"pool:\n  listen: 127.0.0.1:{port}\n  redis: true\n  hash: murmur\n  servers:\n{servers}")
     options = ["-c", folder / "twemproxy.yml", "-a", "127.0.0.1", "-s", str(stats_port), "-o", os.devnull]
     stack.callback(stack.enter_context(subprocess.Popen(["nutcracker", *options])).terminate)
     time.sleep(1)
@@ -135,7 +121,6 @@ def live_fanout(options, client, trace, keys):
     """Also gives the gateway's queries for each read, and the price of a move that the cluster measured."""
     mode = ["--gateway-arg=--cluster-mode"] if "cluster" in client else []
     with lab.Huddle(options.program, options.servers, *mode) as cluster:
-
         def count():
             info = cluster.call("INFO", "huddle")
             counts.append([int(re.search(rf"huddle_{name}:(\d+)", info)[1]) for name in ("fanout", "queries")])
@@ -175,11 +160,8 @@ def main():
             predicted = simulate(options, *sorted(folder.glob("node*.txt")))
         answer = predicted["verdict"].removeprefix("Verdict: ").splitlines()[0]
         prices = "".join(re.findall(r" At \d+ a query.*", predicted["verdict"]))
-        print(
-            f"{name:16} live {live:5.2f} ({parts:.2f} queries, price {price:4.1f})  predicted {predicted['fanout']:5.2f} "
-            f"({predicted['fanout'] / live - 1:+4.0%}; hashed {predicted['fanout_hashed']:.1f})  {answer}{prices}",
-            flush=True,
-        )
+        print(f"{name:16} live {live:5.2f} ({parts:.2f} queries, price {price:4.1f})  predicted {predicted['fanout']:5.2f} "
+              f"({predicted['fanout'] / live - 1:+4.0%}; hashed {predicted['fanout_hashed']:.1f})  {answer}{prices}", flush=True)
 
 
 if __name__ == "__main__":

@@ -38,12 +38,9 @@ class ClusterClients(ClusterTest):
         for protocol in 2, 3:
             client = self.enterContext(redis.RedisCluster("127.0.0.1", self.port, protocol=protocol))
             # redis-py writes a pipeline of keys this long in several parts.
-            self.assert_gathered(
-                {f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)}, client.mget_nonatomic
-            )
-            self.assertEqual(
-                client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1]
-            )
+            self.assert_gathered({f"py{protocol}:{number:0100}": b"%d" % number for number in range(100)},
+                                 client.mget_nonatomic)
+            self.assertEqual(client.pipeline().set("a", 1).incr("a").hset(f"b{protocol}", "f", 1).execute(), [True, 2, 1])
             with client.lock("lock", timeout=600) as lock:
                 self.assertTrue(lock.extend(1))
             self.assertGreater(client.memory_usage("a"), 0)
@@ -61,10 +58,8 @@ class ClusterClients(ClusterTest):
     def test_redis_py_with_asyncio_and_reads_from_replicas(self):
         runner = self.enterContext(asyncio.Runner())
         client = redis.asyncio.RedisCluster("127.0.0.1", self.port, read_from_replicas=True)
-        self.assert_gathered(
-            {f"async:{number}": b"%d" % number for number in range(100)},
-            lambda keys: runner.run(client.mget_nonatomic(keys)),
-        )
+        self.assert_gathered({f"async:{number}": b"%d" % number for number in range(100)},
+                             lambda keys: runner.run(client.mget_nonatomic(keys)))
         runner.run(client.aclose())
 
     def test_ioredis_and_node_redis(self):

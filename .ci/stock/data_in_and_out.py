@@ -39,14 +39,10 @@ class DataInAndOut(TlsClusterTest):
 
     def start_redis(self, *options):
         """Returns its address, and a way to connect."""
-        (port,) = free_ports(1)
-        process = self.enterContext(
-            subprocess.Popen(
-                ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", *map(str, options)],
-                stdout=subprocess.DEVNULL,
-                cwd=self.scratch,
-            )
-        )
+        port, = free_ports(1)
+        process = self.enterContext(subprocess.Popen(
+            ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "", *map(str, options)],
+            stdout=subprocess.DEVNULL, cwd=self.scratch))
         self.addCleanup(process.kill)
 
         def connect(**options):
@@ -101,9 +97,8 @@ class DataInAndOut(TlsClusterTest):
         report = self.report("import", "--from", f"redis://{address}")
         reasons = {f"type_{name}": 1 for name in ["list", "zset", "stream"]}
         reasons |= {"key_too_long": 1, "value_too_long": 5, "database_above_15": 1}
-        self.assertEqual(
-            (report["written"], report["skipped"], report["skipped_by_reason"]), (len(expected), 10, reasons)
-        )
+        self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
+                         (len(expected), 10, reasons))
         self.assertLess(client.info()["total_net_output_bytes"], 40 * MIB, "the huge hash was never read")
         self.assertTrue(everything(self.huddle) == expected)
 
@@ -113,45 +108,25 @@ class DataInAndOut(TlsClusterTest):
         self.assertTrue(everything(self.huddle) == expected)
 
     def test_one_database_of_an_old_redis_as_a_user_who_may_only_read(self):
-        (tls_port,) = free_ports(1)
-        tls = [
-            "--tls-port",
-            tls_port,
-            "--tls-cert-file",
-            self.certs / "gateway.pem",
-            "--tls-auth-clients",
-            "no",
-            "--tls-key-file",
-            self.certs / "gateway.key",
-        ]
+        tls_port, = free_ports(1)
+        tls = ["--tls-port", tls_port, "--tls-cert-file", self.certs / "gateway.pem", "--tls-auth-clients", "no",
+               "--tls-key-file", self.certs / "gateway.key"]
         address, source = self.start_redis("--rename-command", "PEXPIRETIME", "", *tls)
         source(db=1).set("other", 1)
         source(db=2).set("session", "ann", ex=5000)
         source(db=2).hset("cart", "tea", 1)
         source().execute_command(*READER)
 
-        wrong = subprocess.run(
-            self.command("import", "--from", f"redis://reader:guess@{address}"),
-            capture_output=True,
-            text=True,
-            check=False,
-        )
+        wrong = subprocess.run(self.command("import", "--from", f"redis://reader:guess@{address}"),
+                               capture_output=True, text=True, check=False)
         self.assertTrue(wrong.returncode == 1 and "WRONGPASS" in wrong.stderr and "guess" not in wrong.stderr)
         self.assertEqual(self.report("import", "--from", f"redis://reader:p%40ss@{address}/2")["written"], 2)
         self.assertAlmostEqual(self.huddle(db=2).ttl("session"), 5000, delta=200)
         self.assertEqual((self.huddle(db=2).ttl("cart"), self.huddle(db=1).dbsize()), (-1, 0))
 
         (self.scratch / "reader").write_text("p@ss\n")
-        report = self.report(
-            "import",
-            "--from",
-            f"rediss://reader@127.0.0.1:{tls_port}",
-            "--only-missing",
-            "--from-password-file",
-            self.scratch / "reader",
-            "--from-ca",
-            self.certs / "ca.pem",
-        )
+        report = self.report("import", "--from", f"rediss://reader@127.0.0.1:{tls_port}", "--only-missing",
+                             "--from-password-file", self.scratch / "reader", "--from-ca", self.certs / "ca.pem")
         self.assertEqual((report["written"], report["kept"]), (1, 2))
 
     def test_a_redis_that_is_full(self):
@@ -198,14 +173,8 @@ class DataInAndOut(TlsClusterTest):
 
     def test_a_redis_that_is_mistaken_for_the_gateway_is_named(self):
         address, _ = self.start_redis()
-        for command in (
-            ["import", "--from", f"redis://{address}"],
-            ["backup", "--to", self.scratch / "none"],
-            ["status"],
-        ):
-            done = subprocess.run(
-                [PROGRAM, *command, "--gateway", address], capture_output=True, text=True, check=False
-            )
+        for command in ["import", "--from", f"redis://{address}"], ["backup", "--to", self.scratch / "none"], ["status"]:
+            done = subprocess.run([PROGRAM, *command, "--gateway", address], capture_output=True, text=True, check=False)
             self.assertRegex(done.stderr, f"^error: .*{address} is a Redis.*--gateway")
 
     def test_an_interrupted_import_is_run_again_while_keys_change_type(self):
@@ -245,12 +214,8 @@ class DataInAndOut(TlsClusterTest):
     def test_a_terminal_gets_a_progress_bar(self):
         ours, theirs = pty.openpty()
         environment = {**os.environ, "TERM": "xterm"}
-        with subprocess.Popen(
-            self.command("backup", "--to", self.scratch / "empty"),
-            stderr=theirs,
-            stdout=subprocess.PIPE,
-            env=environment,
-        ) as process:
+        with subprocess.Popen(self.command("backup", "--to", self.scratch / "empty"), stderr=theirs,
+                              stdout=subprocess.PIPE, env=environment) as process:
             os.close(theirs)
             self.assertEqual(json.load(process.stdout)["items"], 0)
         self.assertIn(b"backing up", os.read(ours, 1 << 16))

@@ -106,10 +106,8 @@ class Commands:
             lambda: ["GETEX", key, *self.options(self.lifetime)],
             lambda: [pick("GETDEL", "PERSIST", "STRLEN", "TYPE", "INCR", "DECR"), key],
             lambda: [pick("INCRBY", "DECRBY"), key, self.integer()],
-            lambda: pick(
-                ["GETRANGE", key, self.integer(), self.integer()],
-                ["SETRANGE", key, pick(0, 2, 50, -1, "x"), self.value()],
-            ),
+            lambda: pick(["GETRANGE", key, self.integer(), self.integer()],
+                         ["SETRANGE", key, pick(0, 2, 50, -1, "x"), self.value()]),
             self.expire,
             lambda: [pick("TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"), key],
             lambda: [pick("HSET", "HSET", "HMSET"), key, *pairs(self.field)],
@@ -155,19 +153,9 @@ class Commands:
     def watched(self):
         """Between WATCH and MULTI come no writes that leave the key as it was, which Redis counts and Huddle doesn't."""
         key, pick = self.pick(*WATCHED_KEYS), self.pick
-        meanwhile = pick(
-            [],
-            [],
-            [["GET", key]],
-            [["SET", key, 1]],
-            [["DEL", key]],
-            [["SADD", key, "a"]],
-            [["PERSIST", key]],
-            [["HSET", key, "a", 1], ["DEL", key]],
-            [["SETNX", key, 2], ["WATCH", key]],
-            [["INCR", key], ["UNWATCH"]],
-            [["EVAL", WRAPPERS[0], 1, key, pick("GET", "INCR", "DEL"), key]],
-        )
+        meanwhile = pick([], [], [["GET", key]], [["SET", key, 1]], [["DEL", key]], [["SADD", key, "a"]], [["PERSIST", key]],
+                         [["HSET", key, "a", 1], ["DEL", key]], [["SETNX", key, 2], ["WATCH", key]], [["INCR", key], ["UNWATCH"]],
+                         [["EVAL", WRAPPERS[0], 1, key, pick("GET", "INCR", "DEL"), key]])
         inside = [self.on_one_key(key) for _ in range(pick(0, 1, 1, 3))] + pick(*[[]] * 20, [["WATCH", key]])
         return [["WATCH", key], *meanwhile, ["MULTI"], *inside, [pick("EXEC", "EXEC", "EXEC", "DISCARD")]]
 

@@ -39,7 +39,7 @@ def play(lines, reads_per_second):
 read = {"mget": client.mget, "pipeline": read_in_a_pipeline}.get(client_name.split("-")[2]) or client.mget_nonatomic
 threads = 8 if client_name.endswith("threads") else 1
 with open(trace) as file:
-    own_lines = [line.split() for line in file][int(part) :: int(parts)]
+    own_lines = [line.split() for line in file][int(part)::int(parts)]
 print("ready", flush=True)
 input()
 with ThreadPoolExecutor(threads) as pool:

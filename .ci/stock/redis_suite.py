@@ -12,15 +12,8 @@ import tarfile
 import unittest
 from pathlib import Path
 
-UNITS = [
-    "unit/type/string",
-    "unit/type/incr",
-    "unit/type/hash",
-    "unit/expire",
-    "unit/scan",
-    "unit/keyspace",
-    "unit/type/set",
-]
+UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace",
+         "unit/type/set"]
 OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
 GUIDE = Path(__file__).parents[2] / "docs" / "gateway.md"
 CACHE = Path("target/stock/redis-source").resolve()
@@ -34,12 +27,8 @@ def fetch_source():
         for path in [*Path("/etc/apt").glob("sources.list"), *Path("/etc/apt/sources.list.d").glob("debian*")]:
             text = re.sub(r"(?m)^(Types: )?deb\b(?!-)", r"\1deb-src", path.read_text())
             (CACHE / "sources" / path.name).write_text(text)
-        places = [
-            "Etc::SourceList=/dev/null",
-            f"Etc::SourceParts={CACHE}/sources",
-            f"State::Lists={CACHE}/lists",
-            f"Cache={CACHE}",
-        ]
+        places = ["Etc::SourceList=/dev/null", f"Etc::SourceParts={CACHE}/sources", f"State::Lists={CACHE}/lists",
+                  f"Cache={CACHE}"]
         for words in ["update"], ["source", "--download-only", "redis"]:
             command = ["apt-get", *(f"-oDir::{place}" for place in places), *words]
             subprocess.run(command, cwd=CACHE, capture_output=True, timeout=300, check=True)
@@ -61,28 +50,17 @@ def check(port, scratch):
         archive.extractall(scratch, filter="data")
     units = [word for unit in UNITS for word in ("--single", unit)]
     command = ["tclsh", "tests/test_helper.tcl", "--host", "127.0.0.1", "--port", str(port), *OPTIONS, *units]
-    output = subprocess.run(
-        command,
-        cwd=next(scratch.glob("redis-*")),
-        env={"PATH": "/usr/bin:/bin"},
-        timeout=1200,
-        capture_output=True,
-        text=True,
-        errors="replace",
-        check=False,
-    ).stdout
+    output = subprocess.run(command, cwd=next(scratch.glob("redis-*")), env={"PATH": "/usr/bin:/bin"}, timeout=1200,
+                            capture_output=True, text=True, errors="replace", check=False).stdout
     (CACHE / "output.txt").write_text(output)
     results = output.split("The End")[0]
     assert len(re.findall(r"(?m)^\[\d+/\d+ done\]", results)) == len(UNITS), output[-3000:]
 
     passed = re.findall(r"(?m)^\[ok\]: (.*) \(\d+ ms\)$", results)
     # An error outside any test has no name, and cuts its file short.
-    failed = [
-        (name.split(" in tests/")[0], text)
-        for name, text in re.findall(r"(?ms)^\[err\]: (.*?)$(.*?)(?=^\[|\Z)", results)
-    ]
+    failed = [(name.split(" in tests/")[0], text) for name, text in re.findall(r"(?ms)^\[err\]: (.*?)$(.*?)(?=^\[|\Z)", results)]
     patterns = listed_patterns()
-    lacking = [name for name, text in failed if "ERR unknown command" in text and '(procedure "test"' not in name]
+    lacking = [name for name, text in failed if "ERR unknown command" in text and "(procedure \"test\"" not in name]
     others = [name for name, _ in failed if name not in lacking]
     unexplained = [name for name in others if not any(fnmatch.fnmatchcase(name, each) for each in patterns)]
     stale = [each for each in patterns if not fnmatch.filter(others, each)]

@@ -90,9 +90,7 @@ def run(row):
     verdict = judge(row, has_passed, output)
     lines = [line for line in output.splitlines() if re.search(row.symptom, line)] or output.splitlines()[-8:]
     detail = "" if has_passed else ": " + " | ".join(line.strip() for line in lines)[:600]
-    print(
-        f"{verdict}: bug {row.bug} ({row.state}), {row.test} {'passes' if has_passed else 'fails'}{detail}", flush=True
-    )
+    print(f"{verdict}: bug {row.bug} ({row.state}), {row.test} {'passes' if has_passed else 'fails'}{detail}", flush=True)
     return verdict
 
 

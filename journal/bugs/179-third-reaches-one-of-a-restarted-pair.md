@@ -12,6 +12,6 @@ B has both answers, so it joins at once, and C then joins by B's. The wait is bo
 
 A partner that needs longer to make its plan is still left waiting for the third, as is one that restarts beside a running leader. That is the wait of any restart beside a server that isn't excluded.
 
-**Test.** `forks::a_restarted_pair_serves_though_…` in `crates/replica/tests/group`. On real processes the pair now serves within a second.
+**Test.** `forks::a_restarted_pair_serves_though_…` in `crates/replica/tests/group`. On real processes the pair now serves within a second, and in 3.8 s during an upgrade.
 
 **Cost.** Such a readmission begins up to 1.2 s later. If a partner dies in that time, the other two wait for it. No new message or field.

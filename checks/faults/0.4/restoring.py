@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Cases that were added in 0.5: what is left of bugs 4 and 17, and the guide's way back to a kept disk.
 
-restoring.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
+    restoring.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
 """
 
 import os, shutil, sys, time
@@ -36,13 +36,7 @@ def paused_server_of_0_3_returns_beside_an_upgraded_peer(cluster):
     assert saves(client, "k", "old")
     with_sync_faults(cluster)
     for server in (0, 1):
-        (
-            cluster.stop(server),
-            cluster.programs.pop(server),
-            cluster.start(server),
-            client.wait_for_cells(1),
-            time.sleep(2),
-        )
+        cluster.stop(server), cluster.programs.pop(server), cluster.start(server), client.wait_for_cells(1), time.sleep(2)
     cluster.programs[52] = PREVIOUS
     cluster.pause(2)
     cluster.ids[3] = 2
@@ -121,8 +115,7 @@ def kept_disk_is_put_back(cluster):
     time.sleep(5)
     assert saves(client, key, "new")
     time.sleep(1), cluster.stop(*range(7)), cluster.restore(3), cluster.restore(4)
-    for witness in (0, 1, 2, 6):
-        os.remove(f"{cluster.data(witness)}/milestones")
+    for witness in (0, 1, 2, 6): os.remove(f"{cluster.data(witness)}/milestones")
     cluster.start(0, 1, 2, 3, 4, 6)
     assert saves(client, key, "forked", seconds=40)
     assert within(30, lambda: client("HUDDLE.ADMIN", "REPLACE", 5) == "OK")
@@ -133,8 +126,7 @@ def kept_disk_is_put_back(cluster):
 
 def put_kept_disk_back(cluster, client, key):
     cluster.stop(3, 4, 5, 6)
-    for holder in (3, 4, 6):
-        shutil.move(f"{cluster.data(holder)}/cell-1", cluster.data(f"aside-{holder}"))
+    for holder in (3, 4, 6): shutil.move(f"{cluster.data(holder)}/cell-1", cluster.data(f"aside-{holder}"))
     shutil.move(f"{cluster.data(5)}/cell-1", f"{cluster.data(6)}/cell-1")
     cluster.start(6, extra=["--trust-own-disk"]), cluster.start(3, 4, 5)
     found = read(client, key, seconds=60)
@@ -142,14 +134,8 @@ def put_kept_disk_back(cluster, client, key):
     require(saves(client, key, "later", seconds=30), "the kept disk is back, and nothing is saved")
 
 
-CASES = [
-    paused_server_of_0_3_returns_beside_its_successor,
-    paused_server_of_0_3_returns_beside_an_upgraded_peer,
-    two_old_disks_of_0_3_meet_the_third,
-    two_old_disks_of_0_3_give_the_thirds_seat_away,
-    leader_of_0_3_cuts_a_transaction,
-    kept_disk_is_put_back,
-]
+CASES = [paused_server_of_0_3_returns_beside_its_successor, paused_server_of_0_3_returns_beside_an_upgraded_peer, two_old_disks_of_0_3_meet_the_third,
+         two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

@@ -66,9 +66,7 @@ def failing_mirrors(run):
 
     with mirrors_in_use(run), beside(run, sharer, sharer):
         time.sleep(10)
-        run.inflict_all(
-            [kill_mirror, pause_mirror, isolate_mirror, faults.kill_leader, cuts.isolate_leader, cuts.lossy]
-        )
+        run.inflict_all([kill_mirror, pause_mirror, isolate_mirror, faults.kill_leader, cuts.isolate_leader, cuts.lossy])
 
 
 def outlive_lease(run, stops_clock):

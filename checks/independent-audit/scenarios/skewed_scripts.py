@@ -39,9 +39,7 @@ def all_skewed(run, *arguments):
         shim.shift_clock(server, (place - len(servers) / 2) * STEP_SECONDS)
     with telling_time(run, len(servers) / 2 * STEP_SECONDS):
         yield
-    run.verdicts = {
-        name: found for name, found in run.verdicts.items() if "a lock" not in name and "window" not in name
-    }
+    run.verdicts = {name: found for name, found in run.verdicts.items() if "a lock" not in name and "window" not in name}
 
 
 def skewed_crashes(run):
