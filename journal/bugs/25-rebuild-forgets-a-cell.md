@@ -1,6 +1,6 @@
 # 25. `rebuild-coordinator` forgets a running cell
 
-**Fixed.** Found by the reviews and tests of 0.4.
+**Fixed in part.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `rebuild_forgets_a_running_cell`: a saved key read as absent. `old_coordinator_was_only_cut_off`: the next `add-cell` had the forgotten cell's disks deleted.
 
@@ -9,7 +9,9 @@
 **Fix.** An added cell holds nothing until two servers of every cell have synced a map that lists it (`crates/coordinator/src/spread.rs`). A rebuild needs a cell with a leader and two
 servers that answer. A rebuilt coordinator waits for a cell that its map calls new, since it may be active. It deletes only the disks of known former holders, and adds no cell
 while a server has a disk of one that it doesn't know. That only kept the disks of a cell that a coordinator of 0.4 added, as a tester of the operator's tools found. So upgraded servers
-[refuse a map without their cell](177-rebuild-from-an-overridden-map.md) below format 7 too (`a_rebuild_during_an_upgrade_forgets_no_active_cell`). Servers of 0.4 still take it.
+[refuse a map without their cell](177-rebuild-from-an-overridden-map.md) below format 7 too (`a_rebuild_during_an_upgrade_forgets_no_active_cell`).
+
+**Still open.** Servers of 0.4 or 0.3 still take such a map, and we can't change what they do. `bug_25_nor_one_whose_servers_run_an_earlier_release` is expected to fail.
 
 **Test.** In `crates/node/tests/cluster/rebuilds.rs`: `an_added_cell_holds_nothing_…`, `a_recovery_waits_for_a_cell_…` and `the_disks_of_a_cell_that_a_rebuild_forgot_…`.
 

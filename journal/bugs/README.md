@@ -30,7 +30,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [22](22-last-adds-up-queries.md) | `HUDDLE.LAST` adds up separate queries | fixed |
 | [23](23-count-beside-a-cut-link.md) | Beside a cut link, a query reports servers that were sent nothing | fixed |
 | [24](24-what-a-script-lacks-is-not-counted.md) | What a script lacks is neither logged nor counted | fixed |
-| [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | fixed |
+| [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | **fixed in part** |
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
 | [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |

@@ -321,6 +321,17 @@ fn a_stray_rebuild_on_earlier_hosts_names_the_way_out() {
 /// Bug 25. A coordinator of 0.4 didn't wait for other cells to hear of a new one.
 #[test]
 fn a_rebuild_during_an_upgrade_forgets_no_active_cell() {
+    assert_a_rebuild_forgets_no_cell(None);
+}
+
+#[test]
+#[should_panic(expected = "the map has forgotten a cell")]
+fn bug_25_nor_one_whose_servers_run_an_earlier_release() {
+    assert_a_rebuild_forgets_no_cell(Some(FormatVersion(6)));
+}
+
+/// The added cell's servers come back with a program that supports at most `format`.
+fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
     let mut shop = open_with_spares(6, 10, 6, 0..9);
     shop.kill(9);
     shop.run(seconds(5));
@@ -336,7 +347,9 @@ fn a_rebuild_during_an_upgrade_forgets_no_active_cell() {
         shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
     }
     shop.run(seconds(5));
+    rehearsal::support_at_most(format);
     (6..9).for_each(|server| shop.start(server));
+    rehearsal::support_at_most(None);
     shop.run(seconds(30));
     assert_eq!(shop.map().cells.len(), 3, "the map has forgotten a cell");
     shop.restart_router(Options::default());
