@@ -330,7 +330,7 @@ fn bug_25_nor_one_whose_servers_run_an_earlier_release() {
     assert_a_rebuild_forgets_no_cell(Some(FormatVersion(6)));
 }
 
-/// The added cell's servers come back with a program that supports at most `format`.
+/// The servers that still know of the added cell come back with a program that supports at most `format`.
 fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
     let mut shop = open_with_spares(6, 10, 6, 0..9);
     shop.kill(9);
@@ -340,6 +340,7 @@ fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
     shop.trade_until("it has items", |it| it.locate(ITEMS).contains(&CellId(2)));
     shop.write(ITEMS);
     (6..9).for_each(|server| shop.kill(server));
+    rehearsal::support_at_most(format);
     lose_coordinator(&mut shop);
     shop.run(seconds(11));
     let map = Arc::new(before.with_new_coordinator([3, 4, 5].map(ServerId), 7));
@@ -347,7 +348,6 @@ fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
         shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
     }
     shop.run(seconds(5));
-    rehearsal::support_at_most(format);
     (6..9).for_each(|server| shop.start(server));
     rehearsal::support_at_most(None);
     shop.run(seconds(30));
