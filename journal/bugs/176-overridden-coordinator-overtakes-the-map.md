@@ -16,7 +16,11 @@ If the fork has given the forgotten cell's number to another, the forgotten cell
 **Still open.** Two cells of one number can't be joined, so one's items are given up. They are told apart only while both are in their maps and have had fewer than three changes of seats between them, since a cell has no other name. Until that rebuild the one cell serves all that it had, and its writes to keys that the other cell owns are then given up ([bug 31](31-override-leaves-keys-unusable.md)).
 A disk from below format 7 doesn't wait, since nothing in its log could say that the wait is over.
 
-**Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade` and `two_cells_of_one_number_are_told_apart_after_many_changes_of_seats` are expected to fail.
+The fork also goes unnoticed while one of the forgotten cell's servers stays down. A tester of the fix found that on real processes, in five runs of five, and no fix was tried. The cell's keys read as old or absent, as before the fix, and its disks are kept.
+The other two refuse the map. But a server tells the coordinator only once its replica has joined (`may_tell` in `crates/node/src/node/peers.rs`), and these two wait for the third. That wait is the only sign: the coordinator is up, so a rebuild is refused.
+The fork shows once the third returns with its disk, or one of the two gets `--trust-own-disk`, and a rebuild then kept all of the cell's keys. Starting the third with an empty folder doesn't help: it becomes a spare.
+
+**Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade`, `two_cells_of_one_number_are_told_apart_after_many_changes_of_seats` and `a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down` are expected to fail.
 
 **Cost.** A new wait: no orders, moves or new addresses until every cell answers. If several cells are lost, all write-offs but the last are refused once, and must be repeated.
 

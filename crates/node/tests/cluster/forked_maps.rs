@@ -289,3 +289,17 @@ fn two_cells_of_one_number_are_told_apart_after_many_changes_of_seats() {
     start_and_rebuild(&mut shop, 3..6);
     assert!(has_wait(&mut shop, "hold another cell 1"), "the cell is forgotten");
 }
+
+// Expected to fail: bug 176. A server tells the coordinator of its cell only once it has joined it,
+// and two that have restarted wait for the third.
+#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
+fn a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down() {
+    let mut shop = Shop::open(6, 3);
+    grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    (4..6).for_each(|server| shop.start(server));
+    shop.run(seconds(60));
+    assert!(shop.overview().is_none() || shop.map().cells.len() == 2, "the fork goes unnoticed");
+}

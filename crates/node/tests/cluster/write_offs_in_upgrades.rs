@@ -355,3 +355,37 @@ fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
     shop.restart_router(Options::default());
     shop.read(ITEMS);
 }
+
+/// Bug 127. The only spare keeps a disk of the cell, since it was replaced during the upgrade.
+#[test]
+#[should_panic(expected = "the cell is left with two servers")]
+fn replacing_a_healthy_server_after_an_upgrade_leaves_its_cell_with_three() {
+    let mut shop = open_with_spares(6, 4, 3, 0..2);
+    shop.kill(3);
+    shop.start(3);
+    shop.kill(2);
+    shop.run(seconds(8));
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    shop.start(2);
+    rehearsal::support_at_most(None);
+    shop.run(seconds(10));
+    shop.kill(2);
+    shop.run(seconds(8));
+    order(&mut shop, Order::Replace(ServerId(2))).unwrap();
+    shop.run(seconds(10));
+    shop.start(2);
+    shop.run(seconds(30));
+    assert_eq!(shop.map().format_version, FormatVersion(7), "set-up");
+
+    // A refusal would do.
+    _ = order(&mut shop, Order::Replace(ServerId(3)));
+    shop.run(seconds(60));
+    for server in shop.map().cells[0].seats.servers {
+        let (now, node) = (shop.now, shop.node(server.0));
+        let waits = node.waits(now);
+        assert!(
+            !waits.iter().any(|it| it.contains("keeps its disk")),
+            "the cell is left with two servers: {waits:?}"
+        );
+    }
+}
