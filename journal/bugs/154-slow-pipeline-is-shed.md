@@ -17,3 +17,7 @@ Leaving the wait out of the lag would not be enough: the end of the pipeline is 
 Never shedding such a sender would let a surge's backlog outlast it. `a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused` is expected to fail.
 
 **Review.** A tester of the fix showed the open part on real processes. Five ioredis clients each sent 300,000 `GET`s over links of 100 to 140 Mbit/s, on a busy machine, and 15 to 63% were refused, in three runs of five.
+
+**A test that failed now and then.** A stream whose reader is held up for 100 ms while it goes on sending looks like a pipeline, and isn't refused for its next 16 MiB. The gateway can't tell the two apart, and a client that waits for its replies must not be refused.
+On a busy machine that happened to one of the twelve streams of `many_streams_that_outrun_the_gateway_…`, in each of four failures that we traced. Reading and sending on one thread only made that rarer.
+So a stream now measures its own hold-ups. A trial is void if only streams that were held up for 100 ms went unrefused, and all twelve must still be refused in one trial.

@@ -1,14 +1,23 @@
 //! More than a gateway can do or hold: who is slowed, who is refused, and who is left alone.
 
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::support::{PATIENCE, TestCluster, keys};
+use crate::support::{PATIENCE, TestCluster, keys, wait_until};
 use crate::talk::Talk;
+
+/// The gateway takes a client that reads nothing for this long, while it sends, for a pipeline.
+const PIPELINE_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ending {
+    Refused,
+    Answered { was_held_up: bool },
+}
 
 /// Sends an `MGET` of 3 MB every 5 ms without waiting, which no gateway keeps up with for long.
 struct Stream {
@@ -25,38 +34,74 @@ impl Stream {
         Self { expected: talk.ask(&command), command, talk }
     }
 
-    /// Goes on until `count` are answered or one is refused, and says whether one was.
-    fn meets_refusal_within(mut self, count: usize) -> bool {
-        let mut socket = self.talk.0.get_ref().try_clone().unwrap();
-        let line = format!("{}\r\n", self.command);
-        thread::spawn(move || {
-            let mut sent = (0..count).take_while(|_| socket.write_all(line.as_bytes()).is_ok());
-            sent.by_ref().for_each(|_| thread::sleep(Duration::from_millis(5)));
-        });
-        let other = (0..count).map(|_| self.talk.reply()).find(|reply| *reply != self.expected);
-        self.talk.0.get_ref().shutdown(std::net::Shutdown::Both).unwrap();
-        let refusal = self.command.replace("MGET", "-UNAVAILABLE") + " (overloaded)";
-        other.inspect(|reply| assert!(*reply == refusal, "{reply:.200}")).is_some()
+    /// Goes on until `count` are answered or one is refused. One thread reads and sends, so that it knows
+    /// when a busy machine has held it up.
+    fn run(self, count: usize) -> Ending {
+        let answer =
+            format!("*50\r\n{}", format!("$60000\r\n{}x\r\n", "\0".repeat(59_999)).repeat(50));
+        let refusal = self.command.replace("MGET", "-UNAVAILABLE") + " (overloaded)\r\n";
+        let (mut socket, line) = (self.talk.0.into_inner(), format!("{}\r\n", self.command));
+        socket.set_nonblocking(true).unwrap();
+        let (commands, began) = (line.repeat(count), Instant::now());
+        let (mut unjudged, mut answered, mut sent_bytes, mut heard_at) = (Vec::new(), 0, 0, began);
+        let (mut read_at, mut was_held_up) = (began, false);
+        while answered < count {
+            let had_bytes = unjudged.len();
+            let error = socket.read_to_end(&mut unjudged).expect_err("the gateway has hung up");
+            assert_eq!(error.kind(), ErrorKind::WouldBlock);
+            was_held_up |=
+                std::mem::replace(&mut read_at, Instant::now()).elapsed() >= PIPELINE_AFTER;
+            heard_at = if unjudged.len() > had_bytes { Instant::now() } else { heard_at };
+            assert!(heard_at.elapsed() < PATIENCE, "the gateway is silent");
+
+            let due_bytes = line.len() * count.min(1 + began.elapsed().as_millis() as usize / 5);
+            match socket.write(&commands.as_bytes()[sent_bytes..due_bytes]) {
+                Ok(bytes) => sent_bytes += bytes,
+                Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+            }
+
+            let whole = unjudged
+                .chunks_exact(answer.len())
+                .take_while(|it| *it == answer.as_bytes())
+                .count();
+            unjudged.drain(..whole * answer.len());
+            answered += whole;
+            if unjudged.starts_with(refusal.as_bytes()) {
+                return Ending::Refused;
+            }
+            let may_go_on = |reply: &String| reply.as_bytes().starts_with(&unjudged);
+            assert!(
+                may_go_on(&answer) || may_go_on(&refusal),
+                "{:.200}",
+                String::from_utf8_lossy(&unjudged)
+            );
+            thread::sleep(Duration::from_millis(1));
+        }
+        Ending::Answered { was_held_up }
     }
 }
 
 #[test]
 fn many_streams_that_outrun_the_gateway_are_refused_and_a_waiting_client_is_not() {
     let cluster = TestCluster::start(3);
-    let streams: Vec<_> = (0..12).map(|_| Stream::open(&cluster)).collect();
-    let mut patient = Stream::open(&cluster);
-    let begin = |stream: Stream| thread::spawn(|| stream.meets_refusal_within(2000));
-    let streams: Vec<_> = streams.into_iter().map(begin).collect();
-    while !streams.iter().all(thread::JoinHandle::is_finished) {
-        assert!(patient.talk.ask(&patient.command) == patient.expected);
-    }
-    assert!(streams.into_iter().all(|stream| stream.join().unwrap()));
+    wait_until("all twelve have stayed streams", || {
+        let streams: Vec<_> = (0..12).map(|_| Stream::open(&cluster)).collect();
+        let mut patient = Stream::open(&cluster);
+        let begin = |stream: Stream| thread::spawn(|| stream.run(2000));
+        let streams: Vec<_> = streams.into_iter().map(begin).collect();
+        while !streams.iter().all(thread::JoinHandle::is_finished) {
+            assert!(patient.talk.ask(&patient.command) == patient.expected);
+        }
+        let endings = Vec::from_iter(streams.into_iter().map(|stream| stream.join().unwrap()));
+        assert!(!endings.contains(&Ending::Answered { was_held_up: false }), "{endings:?}");
+        endings == [Ending::Refused; 12]
+    });
 }
 
 #[test]
 fn one_stream_that_outruns_the_gateway_is_only_slowed() {
     let cluster = TestCluster::start(3);
-    assert!(!Stream::open(&cluster).meets_refusal_within(400));
+    assert_ne!(Stream::open(&cluster).run(400), Ending::Refused);
 }
 
 /// 60 MB of commands, with as much in their replies.
