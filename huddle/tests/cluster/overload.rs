@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::support::{PATIENCE, TestCluster, keys, wait_until};
+use crate::support::{PATIENCE, TestCluster, keys};
 use crate::talk::Talk;
 
 /// The gateway takes a client that reads nothing for this long, while it sends, for a pipeline.
@@ -44,14 +44,22 @@ impl Stream {
         socket.set_nonblocking(true).unwrap();
         let (commands, began) = (line.repeat(count), Instant::now());
         let (mut unjudged, mut answered, mut sent_bytes, mut heard_at) = (Vec::new(), 0, 0, began);
-        let (mut read_at, mut was_held_up) = (began, false);
+        let (mut read_at, mut was_sending, mut was_held_up) = (began, true, false);
+        let mut piece = vec![0; 1 << 20];
         while answered < count {
-            let had_bytes = unjudged.len();
-            let error = socket.read_to_end(&mut unjudged).expect_err("the gateway has hung up");
-            assert_eq!(error.kind(), ErrorKind::WouldBlock);
-            was_held_up |=
-                std::mem::replace(&mut read_at, Instant::now()).elapsed() >= PIPELINE_AFTER;
-            heard_at = if unjudged.len() > had_bytes { Instant::now() } else { heard_at };
+            let has_read = match socket.read(&mut piece) {
+                Ok(0) => panic!("the gateway has hung up"),
+                Ok(bytes) => {
+                    unjudged.extend(&piece[..bytes]);
+                    heard_at = Instant::now();
+                    true
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => false,
+                Err(error) => panic!("{error}"),
+            };
+            let pause = std::mem::replace(&mut read_at, Instant::now()).elapsed();
+            was_held_up |= was_sending && pause >= PIPELINE_AFTER;
+            was_sending = sent_bytes < commands.len();
             assert!(heard_at.elapsed() < PATIENCE, "the gateway is silent");
 
             let due_bytes = line.len() * count.min(1 + began.elapsed().as_millis() as usize / 5);
@@ -75,7 +83,9 @@ impl Stream {
                 "{:.200}",
                 String::from_utf8_lossy(&unjudged)
             );
-            thread::sleep(Duration::from_millis(1));
+            if !has_read {
+                thread::sleep(Duration::from_millis(1));
+            }
         }
         Ending::Answered { was_held_up }
     }
@@ -84,7 +94,7 @@ impl Stream {
 #[test]
 fn many_streams_that_outrun_the_gateway_are_refused_and_a_waiting_client_is_not() {
     let cluster = TestCluster::start(3);
-    wait_until("all twelve have stayed streams", || {
+    let is_valid_trial = |_| {
         let streams: Vec<_> = (0..12).map(|_| Stream::open(&cluster)).collect();
         let mut patient = Stream::open(&cluster);
         let begin = |stream: Stream| thread::spawn(|| stream.run(2000));
@@ -94,8 +104,10 @@ fn many_streams_that_outrun_the_gateway_are_refused_and_a_waiting_client_is_not(
         }
         let endings = Vec::from_iter(streams.into_iter().map(|stream| stream.join().unwrap()));
         assert!(!endings.contains(&Ending::Answered { was_held_up: false }), "{endings:?}");
+        println!("{endings:?}");
         endings == [Ending::Refused; 12]
-    });
+    };
+    assert!((0..3).any(is_valid_trial), "in each trial, some stream was held up");
 }
 
 #[test]
