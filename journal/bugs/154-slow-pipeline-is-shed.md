@@ -21,3 +21,6 @@ Never shedding such a sender would let a surge's backlog outlast it. `a_slow_pip
 **A test that failed now and then.** A stream whose reader is held up for 100 ms while it goes on sending looks like a pipeline, and isn't refused for its next 16 MiB. The gateway can't tell the two apart, and a client that waits for its replies must not be refused.
 On a busy machine that happened to one of the twelve streams of `many_streams_that_outrun_the_gateway_…`, in each of four failures that we traced. Reading and sending on one thread only made that rarer.
 So a stream now measures its own hold-ups. A trial is void if only streams that were held up for 100 ms while they sent went unrefused. All twelve must be refused in one of three trials.
+
+One run in 24 still failed, with no hold-up of the client. A gateway that was held up itself counted that time, if it tried to write before it had heard that the socket had room again.
+Now a gap between two arrivals counts for at most 25 ms (`a_gateway_that_was_held_up_takes_no_stream_for_a_pipeline`), and 60 runs of 60 passed at a load average of up to 266. So a pipeline is known only after four arrivals.
