@@ -23,4 +23,7 @@ On a busy machine that happened to one of the twelve streams of `many_streams_th
 So a stream now measures its own hold-ups. A trial is void if only streams that were held up for 100 ms while they sent went unrefused. All twelve must be refused in one of three trials.
 
 One run in 24 still failed, with no hold-up of the client. A gateway that was held up itself counted that time, if it tried to write before it had heard that the socket had room again.
-Now a gap between two arrivals counts for at most 25 ms (`a_gateway_that_was_held_up_takes_no_stream_for_a_pipeline`), and 60 runs of 60 passed at a load average of up to 266. So a pipeline is known only after four arrivals.
+Now it asks the kernel whether the socket is really full (`a_gateway_that_was_held_up_takes_no_stream_for_a_pipeline`). That costs one more system call whenever a reply has to wait.
+
+**What failed.** At first a gap between two arrivals counted for at most 25 ms. A tester of that fix found that pipelines which came as a burst and two or three pieces were then refused, in five runs of five.
+`nor_are_those_that_come_in_a_few_pieces` and `a_pipeline_is_known_by_its_second_piece` show that.

@@ -366,8 +366,8 @@ fn an_oversized_command_gets_an_error_and_its_connection_goes_on() {
     assert_eq!([(); 2].map(|()| talk.reply()), [too_wide, ""]);
 }
 
-#[test]
-fn pipelines_that_a_slow_link_brings_are_not_refused() {
+/// Five clients fill their sockets with replies, and then send `pieces` more reads, `gap_millis` apart.
+fn assert_slow_pipelines_are_answered(pieces: usize, gap_millis: u64) {
     let cluster = TestCluster::start(3);
     let value = "x".repeat(50_000);
     Talk::open(cluster.address()).script(&format!("SET page {value} -> +OK"));
@@ -377,15 +377,25 @@ fn pipelines_that_a_slow_link_brings_are_not_refused() {
         talk.send(format!("MGET{}\r\n", " page".repeat(350)));
         // However slow the gateway is, nothing lags until it has filled the socket.
         talk.0.get_ref().peek(&mut [0]).unwrap();
-        for _ in 0..100 {
-            std::thread::sleep(std::time::Duration::from_millis(30));
+        for _ in 0..pieces {
+            std::thread::sleep(std::time::Duration::from_millis(gap_millis));
             talk.send("GET page\r\n");
         }
         assert!(talk.reply().starts_with("*350 "));
-        (0..100).filter(|_| talk.reply() != expected).count()
+        (0..pieces).filter(|_| talk.reply() != expected).count()
     };
     let refused = std::thread::scope(|scope| {
         [(); 5].map(|()| scope.spawn(client)).map(|thread| thread.join().unwrap())
     });
     assert_eq!(refused, [0; 5]);
+}
+
+#[test]
+fn pipelines_that_a_slow_link_brings_are_not_refused() {
+    assert_slow_pipelines_are_answered(100, 30);
+}
+
+#[test]
+fn nor_are_those_that_come_in_a_few_pieces() {
+    assert_slow_pipelines_are_answered(3, 700);
 }

@@ -37,9 +37,6 @@ const BULK_WITHIN: Duration = Duration::from_millis(50);
 /// A client that goes on sending for this long while it takes no reply has a pipeline too. Derived: the
 /// shortest lag that matters.
 const UNREAD_FOR: Duration = Duration::from_millis(100);
-/// A gap between two arrivals counts for at most this much of that. Guessed: after a longer one the gateway
-/// may have been held up itself, and not know yet that the socket has room again.
-const UNREAD_STEP_MAX: Duration = Duration::from_millis(25);
 /// This much of that may still be on its way when the client begins to read. Guessed: two sockets' buffers.
 const IN_FLIGHT_BYTES_MAX: u64 = 16 << 20;
 /// Input is left in its socket for this long. Guessed: far less than any client waits to send.
@@ -58,8 +55,8 @@ pub struct Backlog {
     /// Since when the socket has not been emptied. What is left in it may be that old.
     held_back_since: Option<Time>,
     is_bulk: bool,
-    /// For how long input has come while the socket took none of the replies that wait, and until when.
-    unread: Option<(Duration, Time)>,
+    /// Since when the socket has taken none of the replies that wait.
+    unread_since: Option<Time>,
     /// Until `received_bytes` reaches this, what comes may be the rest of a pipeline.
     pipeline_bytes_max: u64,
     /// What [`Overload`] has said since the latest arrival.
@@ -112,19 +109,15 @@ impl Backlog {
 
     /// The socket takes no more replies.
     pub fn note_unread(&mut self, now: Time) {
-        let (span, until) = self.unread.get_or_insert((Duration::ZERO, now));
-        if self.latest_at > *until {
-            *span += UNREAD_STEP_MAX.min(self.latest_at - *until);
-            *until = self.latest_at;
-        }
-        if !self.was_refused && *span >= UNREAD_FOR {
+        let since = *self.unread_since.get_or_insert(now);
+        if !self.was_refused && self.latest_at >= since + UNREAD_FOR {
             self.pipeline_bytes_max = self.received_bytes + IN_FLIGHT_BYTES_MAX;
         }
     }
 
     /// It has taken some.
     pub fn note_written(&mut self) {
-        self.unread = None;
+        self.unread_since = None;
     }
 
     /// False if the next read will certainly not be refused.
@@ -287,15 +280,5 @@ mod tests {
         assert!(overload.should_shed(at(100), 3, long));
         assert!(overload.should_shed(at(200), 9, short));
         assert!(!overload.should_shed(at(60_000), 9, long));
-    }
-
-    #[test]
-    fn a_gateway_that_was_held_up_takes_no_stream_for_a_pipeline() {
-        let mut backlog = Backlog::new(9);
-        for millis in [0, 700] {
-            backlog.note_read(at(millis), 100);
-            backlog.note_unread(at(millis));
-        }
-        assert!(backlog.may_refuse());
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::Buf;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
@@ -38,6 +39,13 @@ pub(super) fn tls_bytes(worker: &Worker, is_flushed: bool) -> usize {
     if has_tls && !is_flushed { TLS_UNSENT_BYTES_MAX } else { 0 }
 }
 
+fn takes_replies(socket: BorrowedFd) -> bool {
+    let mut polled = [PollFd::new(&socket, PollFlags::OUT)];
+    // A look that fails shows nothing.
+    _ = poll(&mut polled, Some(&Timespec::default()));
+    polled[0].revents().contains(PollFlags::OUT)
+}
+
 impl<S: AsyncRead + Unpin> Output<'_, S> {
     /// Reads until the input has `bytes_max`.
     pub fn poll_read_to(
@@ -65,7 +73,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
             let stream = Pin::new(&mut *self.stream);
             let Poll::Ready(written) = huddle_net::poll_write_pieces(stream, context, &*outbox)
             else {
-                self.input.backlog.note_unread(huddle_net::clock::now());
+                // A gateway that was held up may not have heard yet that its client has read meanwhile.
+                match (self.socket_of)(self.stream).is_some_and(takes_replies) {
+                    true => self.input.backlog.note_written(),
+                    false => self.input.backlog.note_unread(huddle_net::clock::now()),
+                }
                 return Poll::Pending;
             };
             match written? {

@@ -114,6 +114,40 @@ async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
     assert!(began.elapsed() >= LAST_REPLIES_TIMEOUT);
 }
 
+/// Whether a client may be shed, if it sends twice, seconds apart, while its stream takes no reply.
+async fn may_shed_a_sender(socket_of: SocketOf<DuplexStream>) -> bool {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let (near, mut far) = tokio::io::duplex(64);
+    let mut connection =
+        Connection::new(near, &Record::without_socket(), Login::from_now(), &worker);
+    connection.socket_of = socket_of;
+    far.write_all(b"COMMAND INFO get set\r\n").await.unwrap();
+    timeout(Duration::from_secs(1), connection.run()).await.unwrap_err();
+    for seconds in [0, 5] {
+        let now = huddle_net::clock::now() + Duration::from_secs(seconds);
+        connection.input.backlog.note_read(now, 9);
+        let mut context = Context::from_waker(std::task::Waker::noop());
+        assert!(connection.poll_write(&mut context).is_pending());
+    }
+    connection.input.backlog.may_refuse()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_is_known_by_its_second_piece() {
+    assert!(!may_shed_a_sender(|_| None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_was_held_up_takes_no_stream_for_a_pipeline() {
+    use std::os::fd::AsFd;
+    use std::os::unix::net::UnixStream;
+    use std::sync::LazyLock;
+
+    static WITH_ROOM: LazyLock<(UnixStream, UnixStream)> =
+        LazyLock::new(|| UnixStream::pair().unwrap());
+    assert!(may_shed_a_sender(|_| Some(WITH_ROOM.0.as_fd())).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_client_keeps_a_gateway_from_stopping() {
     for input in ["", "MONITOR\r\n", "GET", &"PING\r\n".repeat(1000)] {
