@@ -187,3 +187,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | fixed |
 | [180](180-write-off-on-a-fork-deletes-items.md) | After a write-off on a forked map, a sound cell deletes its items | fixed |
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
+| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |

@@ -25,6 +25,7 @@ mod operating;
 mod overload;
 mod overriding;
 mod own_limits;
+mod phpredis;
 mod pipelines;
 mod recovery;
 mod restarting;

@@ -11,6 +11,7 @@ mod horizon;
 mod input;
 mod output;
 mod parsing;
+mod phpredis;
 mod running;
 mod stopping;
 mod turnstile;
@@ -41,6 +42,7 @@ use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use output::{Output, SocketOf};
+use phpredis::{Ending, Sent};
 use running::Greedy;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 pub use turnstile::Turnstile;
@@ -117,6 +119,7 @@ struct Connection<'a, S> {
     reads_only_after_sending: bool,
     /// Whether the only command that awaits its reply is django-redis's `incr`.
     awaits_django_increment: bool,
+    sent: Sent,
     outbox: Outbox,
     /// Whether all that has left the outbox has also left TLS's buffer.
     is_flushed: bool,
@@ -150,6 +153,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             lacks_room: false,
             reads_only_after_sending: false,
             awaits_django_increment: false,
+            sent: Sent::Nothing,
             outbox: Outbox::default(),
             is_flushed: true,
             written_at: Instant::now(),
@@ -266,6 +270,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             {
                 self.history.note_backlog();
             }
+            if let Some(ending) = self.sent.ending(&self.outbox)
+                && self.input.is_empty()
+            {
+                Box::pin(self.end_for_phpredis(ending)).await?;
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
             if self.setbacks.has_open() {
                 // Its replies wait meanwhile, and errors that name many keys are large.
                 if !self.reservation.set(self.held_bytes()) {
@@ -351,6 +361,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
     /// Unless a command is still arriving, the client could now have every reply before it sends more.
     fn note_caught_up(&mut self) {
         if self.input.is_empty() {
+            self.sent = Sent::Nothing;
             self.pacing.end_burst();
             self.history.end_query();
             self.input.backlog.note_caught_up();
@@ -457,18 +468,30 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         self.close().await
     }
 
+    async fn end_for_phpredis(&mut self, ending: Ending) -> io::Result<()> {
+        let record = self.session.record().clone();
+        match ending {
+            Ending::WithoutReply => Ok(()),
+            // It may stay, like an idle one. If phpredis can't send while it has a part of the error
+            // unread, it gives `false` for every command, and never reconnects.
+            Ending::AfterReply => record.unless_woken(self.linger()).await,
+        }
+    }
+
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
+        timeout(LINGER_TIMEOUT, self.linger()).await?
+    }
+
+    /// Sends the last replies and the end of the stream, and drops input until the client closes.
+    async fn linger(&mut self) -> io::Result<()> {
         (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
         self.reservation.set(0);
         self.reservation.repay_down_to(0);
-        let linger = async {
-            poll_fn(|context| self.poll_write(context)).await?;
-            self.stream.shutdown().await?;
-            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
-        };
-        timeout(LINGER_TIMEOUT, linger).await?
+        poll_fn(|context| self.poll_write(context)).await?;
+        self.stream.shutdown().await?;
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes};
 use tokio::time::Instant;
 
 use super::input::Parsed;
-use super::{Connection, Login, django_redis, join_budget};
+use super::{Connection, Login, Sent, django_redis, join_budget};
 use crate::command::words::is;
 use crate::failure::name_refused;
 use crate::queue::Room;
@@ -68,7 +68,7 @@ impl<S> Connection<'_, S> {
                 Ok(None) => break,
                 Ok(Some(Parsed::Oversized(oversized))) => {
                     commands += 1;
-                    self.awaits_django_increment = false;
+                    (self.awaits_django_increment, self.sent) = (false, Sent::Other);
                     self.queue.push(self.session.refuse_oversized(&oversized), Bytes::new(), 0);
                 }
                 Ok(Some(Parsed::Command(Command { name: None, .. }))) => {}
@@ -85,6 +85,11 @@ impl<S> Connection<'_, S> {
                     self.awaits_django_increment = self.queue.is_empty()
                         && !self.outbox.has_remaining()
                         && django_redis::is_increment(&name, &arguments);
+                    let is_alone = self.sent == Sent::Nothing && !self.outbox.has_remaining();
+                    self.sent = match is_alone && self.session.may_be_phpredis() {
+                        true => Sent::of(&name, &arguments),
+                        false => Sent::Other,
+                    };
                     let Self { session, input, queue, worker, .. } = self;
                     session.interpret(&name, arguments, |mut step, held_bytes| {
                         if let Step::Access(_, Access::Read { keys, .. }) = &step
@@ -141,7 +146,7 @@ impl<S> Connection<'_, S> {
         }
         let error = name_refused(words);
         input.parser.skip(&mut input.bytes);
-        self.awaits_django_increment = false;
+        (self.awaits_django_increment, self.sent) = (false, Sent::Other);
         let held_bytes = error.capacity();
         self.queue.push(Step::Refused(error), Bytes::new(), held_bytes);
         true

@@ -110,6 +110,11 @@ impl<'a> Session<'a> {
         !self.is_unauthenticated() && self.queued.is_none() && self.database.is_some()
     }
 
+    /// Whether its client could be phpredis, which names no library, outside a transaction.
+    pub fn may_be_phpredis(&self) -> bool {
+        self.reads_at_once() && self.protocol == Protocol::Resp2 && self.library.name.is_none()
+    }
+
     /// Empty if it has none.
     pub fn name(&self) -> &[u8] {
         self.name.as_deref().unwrap_or_default()

@@ -1,0 +1,147 @@
+//! What phpredis would make of a failed command (bug 184). The tests send its words, and need no PHP.
+
+use huddle_launch::{Process, Signal};
+
+use crate::support::*;
+use crate::talk::Talk;
+
+/// It reads no more of an error, and takes the rest for the next reply.
+const LINE_BYTES_MAX: usize = 4094;
+
+fn dead_cluster() -> TestCluster {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    assert_eq!(talk.ask("SET string 1"), "+OK");
+    // An error that Redis gives too leaves the connection open.
+    assert!(talk.ask("SSCAN string 0").starts_with("-WRONGTYPE"));
+    assert_eq!(talk.ask("SCAN 0 COUNT 10000 MATCH x"), "*2 $1 0 *0");
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::KILL));
+    cluster
+}
+
+fn many_keys() -> String {
+    keys("product", 600).join(" ")
+}
+
+/// Sends each command on a connection of its own, all at once. Gives its reply, and that to a `PING` after it.
+fn ask_each<const N: usize>(cluster: &TestCluster, commands: [&str; N]) -> [(String, String); N] {
+    let talks = commands.map(|command| {
+        let mut talk = Talk::open(cluster.address());
+        assert_eq!(talk.ask("PING"), "+PONG");
+        talk.send(format!("{command}\r\n"));
+        talk
+    });
+    talks.map(|mut talk| match talk.reply() {
+        reply if reply.is_empty() => (reply, String::new()),
+        reply => (reply, talk.ask("PING")),
+    })
+}
+
+#[test]
+fn a_failed_scan_in_its_own_words_breaks_the_connection() {
+    let scans = [
+        "SCAN 0 COUNT 10 MATCH *",
+        "SCAN 0 COUNT 10 MATCH * TYPE set",
+        "HSCAN key 0 COUNT 10 MATCH *",
+        "SSCAN key 0 COUNT 10 MATCH *",
+    ];
+    for (reply, _) in ask_each(&dead_cluster(), scans) {
+        assert_eq!(reply, "");
+    }
+}
+
+#[test]
+fn a_failed_scan_that_may_be_its_gets_the_last_reply_of_its_connection() {
+    let cluster = dead_cluster();
+    let scans = ["SCAN 0", "SCAN 0 MATCH *", "HSCAN key 0 COUNT 10", "SSCAN key 0"];
+    for (reply, next) in ask_each(&cluster, scans) {
+        assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+        assert_eq!(next, "");
+    }
+    let [(reply, next)] = ask_each(&cluster, ["ZSCAN key 0 COUNT 10 MATCH *"]);
+    assert!(reply.starts_with("-ERR"), "{reply}");
+    assert_eq!(next, "");
+}
+
+#[test]
+fn a_long_error_is_the_last_reply_of_its_connection() {
+    let [read, delete] = ["MGET", "DEL"].map(|name| format!("{name} {}", many_keys()));
+    let [short, long @ ..] = ask_each(&dead_cluster(), ["MGET a b", &read, &delete]);
+    assert_eq!(short.1, "+PONG");
+    for (reply, next) in long {
+        assert!(reply.starts_with("-UN") && reply.matches("product").count() == 600, "{reply}");
+        assert_eq!(next, "");
+    }
+}
+
+/// A client whose pipeline broke might send its writes again.
+#[test]
+fn other_failed_scans_leave_the_connection_open() {
+    let cluster = dead_cluster();
+    let own = "SCAN 0 COUNT 10 MATCH *";
+    let cases = [
+        ("PING", "SCAN 0 MATCH * COUNT 10".to_owned()),
+        ("PING", "scan 0".to_owned()),
+        ("HELLO 3", own.to_owned()),
+        ("CLIENT SETINFO LIB-NAME other", own.to_owned()),
+        ("PING", format!("INCR key\r\n{own}")),
+        ("PING", format!("{own}\r\nINCR key")),
+    ];
+    let talks = cases.map(|(greeting, commands)| {
+        let mut talk = Talk::open(cluster.address());
+        talk.ask(greeting);
+        talk.send(format!("{commands}\r\n"));
+        (talk, commands)
+    });
+    for (mut talk, commands) in talks {
+        commands.lines().for_each(|_| assert!(talk.reply().starts_with("-UN"), "{commands}"));
+        assert_eq!(talk.ask("PING"), "+PONG", "{commands}");
+    }
+}
+
+// Expected to fail: bug 184. Other clients send the same, and are promised the error.
+#[test]
+#[should_panic(expected = "it looks complete")]
+fn a_failed_scan_without_options_raises() {
+    let [(reply, _)] = ask_each(&dead_cluster(), ["SCAN 0"]);
+    assert!(reply.is_empty(), "it looks complete");
+}
+
+// Expected to fail: bug 184. The error must name every key, and the rest of the pipeline has run.
+#[test]
+#[should_panic(expected = "it is out of step")]
+fn a_long_error_in_a_pipeline_leaves_it_in_step() {
+    let cluster = dead_cluster();
+    let mut talk = Talk::open(cluster.address());
+    talk.send(format!("PING\r\nMGET {}\r\nPING\r\n", many_keys()));
+    let [_, error, next] = [(); 3].map(|()| talk.reply());
+    assert!(error.len() <= LINE_BYTES_MAX || next.is_empty(), "it is out of step");
+}
+
+// Expected to fail: bug 184. Other clients try again on the same connection.
+#[test]
+#[should_panic(expected = "it is out of step")]
+fn a_long_error_of_a_write_of_many_keys_leaves_it_in_step() {
+    let command = format!("MSET {}", keys("product", 1200).join(" "));
+    let [(error, next)] = ask_each(&dead_cluster(), [&command]);
+    assert!(error.len() <= LINE_BYTES_MAX || next.is_empty(), "it is out of step");
+}
+
+// Expected to fail: bug 184. It has the rest of the error before it sees the connection end.
+#[test]
+#[should_panic(expected = "it looks like a number")]
+fn the_rest_of_a_long_error_is_not_like_a_reply() {
+    let command = format!("MGET {}", keys(&":".repeat(400), 20).join(" "));
+    let [(reply, _)] = ask_each(&dead_cluster(), [&command]);
+    assert_ne!(reply.as_bytes().get(LINE_BYTES_MAX), Some(&b':'), "it looks like a number");
+}
+
+// Expected to fail: bug 184. Its release 5 reads any reply to a pipelined `EXEC` as a count.
+#[test]
+#[should_panic(expected = "it looks empty")]
+fn a_failed_transaction_in_a_pipeline_raises() {
+    let cluster = dead_cluster();
+    let mut talk = Talk::open(cluster.address());
+    talk.script("MULTI -> +OK \n INCR key -> +QUEUED \n EXEC -> ...");
+    assert!(talk.ask("PING").is_empty(), "it looks empty");
+}
