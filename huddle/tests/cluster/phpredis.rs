@@ -145,3 +145,17 @@ fn a_failed_transaction_in_a_pipeline_raises() {
     talk.script("MULTI -> +OK \n INCR key -> +QUEUED \n EXEC -> ...");
     assert!(talk.ask("PING").is_empty(), "it looks empty");
 }
+
+// Expected to fail: bug 184. Its release 6 takes any error of `EXEC` for a watch's conflict.
+#[test]
+#[should_panic(expected = "it looks like a conflict")]
+fn a_watched_transaction_of_unknown_outcome_raises() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("SET key 1 -> +OK \n WATCH key -> +OK \n MULTI -> +OK \n SET key 2 -> +QUEUED");
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
+    let reply = talk.ask("EXEC");
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
+    println!("{reply}");
+    assert!(!reply.starts_with('-'), "it looks like a conflict");
+}
