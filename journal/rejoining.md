@@ -72,7 +72,7 @@ Old disks can only go on by a start without a leader, so each such start draws a
 with a *pair's start*: two restarted replicas went on without the excluded third. The latest of those is remembered for each seat, however old. A disk has *forked* if it took
 entries in an era that a peer doesn't know, and that peer is provably further: it knows of a later seat that was taken up, or of a readmission that this disk has missed.
 
-A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead, and so is one that [may be of an abandoned start](bugs/163-a-new-cell-begins-twice.md). A sound replica takes nothing from
+A forked replica stops for good, and keeps its disk. It answers as an empty one, so two sound peers go on, and one waits for the override. A cell's disk that never had a command is emptied instead, and so is one that [may be of an abandoned start](bugs/163-a-new-cell-begins-twice.md), unless it can copy a later table. A sound replica takes nothing from
 a peer that may have forked until that one has compared pasts itself. And no server takes a map whose coordinator is of an earlier generation than its own map's.
 
 Two survivors that have *both* restarted first wait 6 s for the excluded third, and 3 s more in which [it may ignore their addresses](bugs/140-third-ignores-two-old-disks.md). Their disks may both be old, and it may only be cut off.
@@ -114,6 +114,7 @@ Milestones go to each witness that has just answered a greeting as a server of 0
   A refused pull is the echo, which every release gives.
 - A replica takes a peer's new token only once the other peer has shown the same as before. If both have changed, or that peer has the override, it rejoins. That needs no mark.
   A readmitted peer's token counts as new, since the partner may have greeted a stand-in while it was in every quorum. So does a successor's.
+  While the third is excluded, a replica that takes a new token must have its partner's log by the readmission. While it is being excluded or readmitted, the replica rejoins.
 - These guards outlast the upgrade, until a peer has shown the same token in format 7. The process then takes the lowest life, which can supersede no stand-in.
 - An old program sees no mark. So its welcome is ignored if its token had come before another of that seat.
 - An old leader makes no check for a quorum read. So beside an old program a witness first has a peer echo a number, over the token that a stand-in would have voided.
@@ -139,7 +140,7 @@ One that shows the old record is *suspect*, and C takes nothing from it. C saves
 
 One suspect learns better from its partner, and is then heard. If that partner is excluded, it is enough that the suspect neither leads nor has a later log, once the partner has had 9 s to turn up as a second suspect.
 Two suspects never learn. C tells them that both are being excluded, which every release obeys, and which only C's consent can end. So they stop, and all three disks stay as they are.
-A wrong suspicion ends with the next welcome. C gives a suspect no echo, so an upgraded one [waits while C answers with a later log](bugs/165-a-stopped-old-pair-stays-joined.md), and leaves once it is stopped.
+If C hears only one, which is still suspect after 1.2 s, it says so of that one alone. A wrong suspicion ends with the next welcome. C gives a suspect no echo, so an upgraded one [waits while C answers with a later log](bugs/165-a-stopped-old-pair-stays-joined.md), and leaves once it is stopped.
 
 | option | why not |
 |---|---|
@@ -177,6 +178,7 @@ C keeps its log in both. In the second, what the pair confirmed is lost, or stay
 - *4.* The superseded machine and one peer both run an old program, and are cut off from the rest. They get the same messages as when the third is dead, and they go on then.
   To stop that peer beforehand, an upgraded server would have to tell it something as the stand-in joins. But it takes any later hello of that id, and readmits by itself. Only keeping the stand-in out would do, and an emptied server sends the same.
   An upgraded peer refuses such a machine by its token, but only if it has had both machines' welcomes since it last began to rejoin.
+  Otherwise it gets the same messages as when that server has merely restarted, since an old third says nothing of whom it has greeted. A restarted server must count again.
 - *99.* The leader and its witness both run an old program, and make no check. An old router asks only those two.
 - *3.* The backup runs an old program, so it saved no era. Once it is upgraded, its disk and that of a backup which never served differ only as in the case above.
 

@@ -10,7 +10,7 @@
 it [stops when it meets a successor](../rejoining.md#eras), and the sound disks take neither its log nor its map.
 It still serves old values until then, if it is the coordinator's group and no server that is up has a later map: [none can know](../rejoining.md#what-no-running-server-can-know).
 While an upgrade is still under way, the backup stops when it finds that it has missed two changes of seats, also if it joined late or hears of them one at a time. Not so if it runs an old program.
-Nor is it noticed once the real group has had ten whole starts since.
+Nor is it noticed once the real group has had ten whole starts since (`forks::a_revived_disk_stops_after_more_power_cuts…`, expected to fail).
 A late greeting from a server outside counted as its answer. In format 7 it no longer does.
 
 **Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::they_do_so_during_an_upgrade_too` and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
@@ -18,6 +18,9 @@ A late greeting from a server outside counted as its answer. In format 7 it no l
 For upgrades there are `untold_eras::` and `upgrades::…hears_of_one_change_at_a_time`.
 
 **Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.
+
+**What failed.** We stopped every disk whose era is too old to tell, if it has missed two changes of seats. That noticed the fork after 40 power cuts. But a sound backup of that age shows the same,
+and stopped for good, where we promise that it catches up (seed 52 of `random::the_same_holds_beside_stand_ins…`). It was undone. To tell the two apart, the group would have to remember every era for ever.
 
 **Review.** A review revived the old group on real processes from a backup that 0.4 had made. It began no era, and the two sound disks took its log. So an era is now also begun below format 7.
 That stopped sound disks and single backups too ([bug 117](117-waits-beside-former-members.md)), so replicas now [agree on its name](../rejoining.md#during-an-upgrade).

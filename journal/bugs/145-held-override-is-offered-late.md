@@ -14,6 +14,16 @@ A tester of the core found that it still passed while the other peer had never g
 **Still open.** The two may serve before either has shown A a disk with data. A then hears the same as from an old or empty disk beside a dead server, for which the override is meant.
 `overrides::nor_does_it_if_neither_had_greeted` is expected to fail.
 
+**Why no rule can close it.** B is backed up, and A is then cut off from every server.
+
+1. B and C save `w`. C dies, B is restored, and the operator gives A the override, which gives `w` up. The cut ends.
+2. The operator gives A the override. B and C save `w`. C dies, and B is restored. The cut ends.
+
+A's disk and command are the same in both, B's backup is, and so is each message that A gets, to the millisecond (`overrides::writes_before_the_override_and_unheard_ones_after_it_look_the_same`).
+Witnesses have the same milestone too. Only the order of two events that no server saw both of differs, and we compare no clocks. In the first the cell must serve, so it does in the second.
+A time limit would only shorten the second: the override must wait for some peer, and `w` fits into any wait.
+If A does reach a witness while it waits, it could see that one's milestone rise. That would narrow the case, and hasn't been tried.
+
 **Test.** `overrides::an_override_that_was_held_back_…` and those after it, in `crates/replica/tests/group`.
 
 **Cost.** The override must be given again if both peers had greeted it, and both restart before the cell serves. Restarts during the wait don't count while both are known to be empty.

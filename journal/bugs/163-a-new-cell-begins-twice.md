@@ -9,18 +9,23 @@ The cell stopped. One emptied disk later it served again, and all its keys read 
 The first start never gets a command, but its log may be the later one. [Eras](../rejoining.md#eras) didn't show the fork, because the third server had carried the first start's era into the second.
 
 **Fix.** A cell's disk that has entries and no command is emptied wherever it may be of another start (`crates/replica/src/replica/second_starts.rs`). That is when it gets a seat again, misses two changes of seats,
-or has a later log than a leader with data, or than two peers with data. Two disks with data wait for that, and don't take its log.
+has a later log than a leader with data, or is the only disk whose log is later than all with data. The others wait for that, and don't take its log.
+If its log is not the later, it copies the table of a peer with data, and drops its own entries: its last may only seem to be one of the second start's.
+And a disk that has applied a command gives it no vote, which holds under an old program too.
 
 The judge was wrong too: it compared the *empty* entries of both starts. It now leaves out those that were applied under seats which moved twice more while the cell was new (`checks/fault-sim/src/checks/starts.rs`).
 
-**Test.** `second_starts::` in `crates/node/tests/cluster`, and the seed.
+**Test.** `second_starts::` in `crates/node/tests/cluster` and in `crates/replica/tests/group`, and the seed. Before the last three rules, such a disk lacked a command for good,
+or replaced the table of a peer with data: beside a successor, an empty disk or an excluded server, with the override, and under an old program.
 
 **Cost.** A sound disk without a command is emptied if it misses two changes of seats. Until it has caught up it is its cell's one bad disk. No new message or field.
+A new cell waits for the operator if its first command reached only one disk, another then led, and the third is emptied before any command is saved. The way out is to empty the one that led, and to give the first the override.
+A successor may wait for the override too, if the backup told it of a later life in its seat.
 
-**Still open.** One server of the first start is emptied and another replaced, and the first then gets its backup from that start. If that log's last entry has the term and index of one of the second start's, it passes for an old disk, and lacks a command.
-`second_starts::so_it_is_if_its_last_entry_…` is expected to fail: that server applies the later entries, has no items, and is never ready.
-Nor is it stopped beside a successor without data while the cell has no leader, or if it runs 0.4 or 0.3. These two follow from the code: no test shows them yet. Left to try: let a disk without a command always copy the table.
+**Still open.** The restored server runs 0.4 or 0.3, and its last entry has the term and index of one of the second start's. It then takes the later entries, and lacks a command.
+`second_starts::so_it_is_under_an_old_program` is expected to fail. If a peer runs such a program too, it can take them from that one, and no code of ours takes part.
+Left to try, beside two upgraded peers: neither count such a server nor give it entries until it is upgraded. They would have to hold every pull of an old program back until its welcome has come.
 
-**What failed.** We first emptied every such disk that rejoined beside peers with data, which closed the first of those. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
+**What failed.** We first emptied every such disk that rejoined beside peers with data, which also dealt with a log that seemed to match. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
 
 **Not chosen.** Giving the second start higher terms would order the logs, but the first start's exclusions would still count.

@@ -170,7 +170,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **fixed in part** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
-| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | **fixed in part** |
+| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
 | [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
@@ -187,4 +187,6 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | fixed |
 | [180](180-write-off-on-a-fork-deletes-items.md) | After a write-off on a forked map, a sound cell deletes its items | fixed |
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
+| [182](182-kept-disk-is-readmitted-over-and-over.md) | A server that keeps its disk is excluded and readmitted over and over | fixed |
+| [183](183-restarted-pair-stops-as-the-upgrade-ends.md) | Two sound disks that restarted after a seat had moved stop as the upgrade ends | fixed |
 | [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |

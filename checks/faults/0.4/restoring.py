@@ -73,6 +73,20 @@ def two_old_disks_of_0_3_meet_the_third(cluster):
     require(found == b"new", f"b'new' was confirmed, and GET gave {found}: the third's disk was trusted")
 
 
+def only_the_old_disk_of_0_3_hears_the_third(cluster):
+    """The other old disk has been upgraded, and is cut off from the third."""
+    cluster.programs = dict.fromkeys([0, 1, 2, 51], PREVIOUS)
+    client = cluster.found(3)
+    assert saves(client, "k", "old")
+    cluster.stop(2), time.sleep(10), cluster.back_up(0), cluster.back_up(1)
+    cluster.programs.pop(2), cluster.start(2), client.wait_for_cells(1), time.sleep(2)
+    assert saves(client, "k", "new")
+    time.sleep(2), cluster.stop(*HOSTS), cluster.restore(0), cluster.restore(1), cluster.programs.pop(1)
+    cluster.separate_only([1], [2]), cluster.start(2), time.sleep(2), cluster.start(0, 1), time.sleep(20)
+    require_latest(client, "k", b"new", "all three run", seconds=5)
+    require("has an old disk" in open(f"{cluster.folder}/2.log").read(), "the third doesn't say why it waits")
+
+
 def two_old_disks_of_0_3_give_the_thirds_seat_away(cluster):
     """The spare runs 0.3 too. The third's disk must outlast the upgrade, and the guide's way back must work."""
     cluster.programs = dict.fromkeys([*range(7), 51], PREVIOUS)
@@ -135,7 +149,7 @@ def put_kept_disk_back(cluster, client, key):
 
 
 CASES = [paused_server_of_0_3_returns_beside_its_successor, paused_server_of_0_3_returns_beside_an_upgraded_peer, two_old_disks_of_0_3_meet_the_third,
-         two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
+         only_the_old_disk_of_0_3_hears_the_third, two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

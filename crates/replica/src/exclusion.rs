@@ -193,7 +193,7 @@ impl Exclusions {
         self.peers[peer].report_at = now + self.timing.renew;
     }
 
-    fn is_heard(&self, now: Time, peer: Seat) -> bool {
+    pub fn is_heard(&self, now: Time, peer: Seat) -> bool {
         let recently = self.timing.lease.min(self.timing.exclude_after);
         self.peers[peer].heard_at.is_some_and(|heard_at| now - heard_at < recently)
     }

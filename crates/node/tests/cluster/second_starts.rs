@@ -99,9 +99,7 @@ fn a_backup_of_the_first_start_is_restored() {
     }
 }
 
-// Expected to fail: bug 163.
 #[test]
-#[should_panic(expected = "it lacks items")]
 fn so_it_is_if_its_last_entry_has_a_term_and_index_of_the_second_start() {
     // Each of the first start's eight terms has one entry.
     let (mut shop, backup) = with_second_start_beside_emptied_server(6);

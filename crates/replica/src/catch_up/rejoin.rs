@@ -41,6 +41,8 @@ pub(crate) enum Phase {
     CatchingUp {
         answers: Answers,
         source: Seat,
+        /// Whether it must first copy the source's table, whatever its own log holds.
+        needs_table: bool,
         target: Position,
         needed: Position,
     },
@@ -77,11 +79,13 @@ pub(crate) struct Answers {
 }
 
 /// What follows from the answers.
+#[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub term: u64,
     pub target: Position,
     /// The peer to fetch from.
     pub source: Option<Seat>,
+    pub source_has_data: bool,
 }
 
 impl Answers {
@@ -214,7 +218,7 @@ impl Answers {
         }
         let (plan, running) = (all.plan(own.term), self.plan(own.term));
         let is_reachable = own.last.max(running.target) >= plan.target;
-        is_reachable.then_some(Plan { source: running.source, ..plan })
+        is_reachable.then_some(Plan { term: plan.term, target: plan.target, ..running })
     }
 
     /// Whether the former holder's disk may be taken for this one, as if that server had only
@@ -266,14 +270,20 @@ impl Answers {
         // seat's new holder is the worst, because it may not have yet what it names.
         let source =
             answers().max_by_key(|(_, it)| (it.leads && it.term == term, it.last, it.trusted));
-        Plan { term, target, source: source.map(|(seat, _)| seat) }
+        let source_has_data = source.is_some_and(|(_, it)| !it.is_blank);
+        Plan { term, target, source: source.map(|(seat, _)| seat), source_has_data }
+    }
+
+    /// What is known of each disk, that of the seat's former holder too.
+    pub fn with_former(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> + Clone {
+        self.with(own).chain(self.former.map(|it| it.status))
     }
 
     fn with_earlier(&self) -> Self {
         Self { by_seat: [0, 1, 2].map(|seat| self.by_seat[seat].or(self.earlier[seat])), ..*self }
     }
 
-    fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> {
+    fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> + Clone {
         self.by_seat.into_iter().flatten().chain([own])
     }
 

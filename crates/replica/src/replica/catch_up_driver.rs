@@ -1,7 +1,7 @@
 //! Connects the parts in [`crate::catch_up`] to the log, the table and Raft.
 //!
 //! Entries are dropped only where they conflict with a log that reaches the target, or with a
-//! peer's table. Such entries were never committed.
+//! peer's table. Such entries were never committed, or have no command: see `second_starts`.
 
 use huddle_store::LogEntry;
 use huddle_wire::probe;
@@ -101,7 +101,8 @@ impl Replica {
         if !is_possible_page(&page, self.state.term) {
             return self.give_up_receiving();
         }
-        if !self.lacks(page.applied) {
+        let needs_table = matches!(self.phase, Phase::CatchingUp { needs_table: true, .. });
+        if !needs_table && !self.lacks(page.applied) {
             return self.pull_entries_instead(source, page.applied);
         }
         self.receiver.take_page(self.now, source, page, &mut *self.table);
@@ -125,6 +126,9 @@ impl Replica {
 
     fn note_table_replaced(&mut self, applied: Position) {
         probe::hit("replica: a snapshot replaces the table");
+        if let Phase::CatchingUp { needs_table, .. } = &mut self.phase {
+            *needs_table = false;
+        }
         self.applied = applied;
         self.note_written();
         self.checkpoints = Checkpoints::new(applied.index);

@@ -130,7 +130,7 @@ impl Replica {
     /// The report is sent only once the records are synced. A seat's new holder sends none before it
     /// may answer, since the readmission would hide that the former holder was excluded.
     pub(super) fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
-        if self.state.is_forked || self.reason_to_keep_quiet().is_some() {
+        if self.state.is_forked || self.reason_to_keep_quiet().is_some() || self.stays_excluded() {
             return;
         }
         let (seats, records) = (self.state.seats, self.exclusions.records());

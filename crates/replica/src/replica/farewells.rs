@@ -76,6 +76,12 @@ impl Replica {
         let standing = self.state.standing.filter(|_| self.is_seated() && !self.state.trusted);
         standing.is_some_and(|it| lineage::may_hide_departure(&known, it))
     }
+
+    /// Whether it keeps its disk, and no peer needs its consent to a readmission. If it reported its
+    /// records it would be heard, and so be readmitted after each exclusion.
+    pub(super) fn stays_excluded(&self) -> bool {
+        self.farewells.keeps_disk && self.counts_both_peers()
+    }
 }
 
 /// As a present holder.

@@ -207,9 +207,10 @@ impl Replica {
         if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
             return;
         }
-        if (peer != self.seat && self.guards.shows_stand_in(peer, token))
-            || fencing::is_marked(token)
-        {
+        let shows_stand_in = peer != self.seat
+            && (self.guards.shows_stand_in(peer, token)
+                || self.may_have_missed_third(peer, token, exclusions, answer.status.last));
+        if shows_stand_in || fencing::is_marked(token) {
             probe::hit("replica: its token shows a stand-in, and it rejoins");
             return self.begin_incarnation();
         }
@@ -246,6 +247,7 @@ impl Replica {
             return;
         }
         self.fencing.note_welcome(peer, token);
+        self.note_blank_peer(peer, answer.status);
         self.adopt_exclusions(exclusions);
         if peer != self.seat {
             self.note_welcome_for_succession(peer, answer.status);

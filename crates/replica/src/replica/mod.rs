@@ -99,6 +99,8 @@ pub struct Replica {
     /// The life that this incarnation has claimed.
     life: Option<u64>,
     former_lives: FormerLives,
+    /// Where each peer's log ended in its last welcome, if it had no command.
+    blank_logs: [Option<Position>; 3],
     guards: UpgradeGuards,
     old_programs: OldPrograms,
     farewells: Farewells,
@@ -174,6 +176,7 @@ impl Replica {
             doubts_seats: config.doubts_seats,
             life: None,
             former_lives: FormerLives::default(),
+            blank_logs: [None; 3],
             guards: UpgradeGuards::default(),
             old_programs: OldPrograms::default(),
             farewells: Farewells::default(),

@@ -8,8 +8,9 @@
 //! its own. If that is the old one, it stays *suspect*, also once both are upgraded. One old disk learns
 //! better from its partner. Two never do, and this replica stops them: it says that both are being excluded.
 //! An upgraded one of them then takes no part. Nor does it join while the third answers with a later log.
+//! If this replica hears only one, which doesn't learn better, it says so of that one alone.
 //!
-//! It leaves out a pair of which the third meets only one for long, or an upgraded one first,
+//! It leaves out a pair of which the third meets an upgraded one first, or only one whose partner it has excluded,
 //! and a pair that has given the third's seat away.
 //!
 //! Nor does such a program rejoin when a stand-in has superseded it. Its welcome then has a token from
@@ -26,6 +27,8 @@ use crate::{Seat, third_seat};
 /// With this many tokens of a seat, no old program counts in it: any token that was forgotten could be
 /// a superseded machine's. Guessed: over an hour of a restart each second.
 const TOKENS_MAX: usize = 4096;
+/// How many leases a suspect gets to learn better. Guessed: a partner that it hears tells it within one.
+const LEARNING_LEASES: u32 = 2;
 
 /// By seat.
 #[derive(Default)]
@@ -34,6 +37,8 @@ pub(super) struct OldPrograms {
     holders: [Option<ServerId>; 3],
     /// When the peer first showed its records, since it or this replica last began to rejoin.
     pub shown_at: [Option<Time>; 3],
+    /// Since when each of its welcomes has made it suspect.
+    suspect_since: [Option<Time>; 3],
     /// The tokens of its welcomes to this incarnation, by when they first came.
     pub tokens: [Vec<Token>; 3],
     /// Whether its last welcome came from a superseded process.
@@ -126,7 +131,24 @@ impl Replica {
             }
             self.welcome(peer);
         }
+        self.stop_lone_suspect(peer);
         self.state.suspects[peer]
+    }
+
+    /// A suspect that doesn't learn better hears no sound partner. So either it is no quorum anyway, or
+    /// its partner is old too, and must stop counting it.
+    fn stop_lone_suspect(&mut self, peer: Seat) {
+        let (is_suspect, third) = (self.is_suspect(peer), third_seat(self.seat, peer));
+        let since = &mut self.old_programs.suspect_since[peer];
+        *since = is_suspect.then(|| since.unwrap_or(self.now));
+        if since.is_some_and(|it| self.now >= it + self.config.timing.lease * LEARNING_LEASES)
+            && [peer, third].into_iter().all(|it| self.exclusions.stage(it) == Stage::Included)
+            && !self.exclusions.is_heard(self.now, third)
+        {
+            probe::hit("replica: it stops an old disk whose partner it doesn't hear");
+            self.set_exclusion_stage(peer, Stage::Excluding);
+            self.welcome(peer);
+        }
     }
 
     /// Whether it is one of a pair that the excluded third has stopped. No quorum can then form

@@ -53,9 +53,16 @@ impl Replica {
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
-        let Phase::CatchingUp { answers, source, target, needed } = self.phase else { return };
+        let Phase::CatchingUp { answers, source, needs_table, target, needed } = self.phase else {
+            return;
+        };
         if !self.receiver.is_idle() {
             return;
+        }
+        if needs_table {
+            probe::hit("replica: its blank disk copies the table");
+            self.receiver.request_table(self.now, source);
+            return self.advance_receiver();
         }
         if self.log().last() < target {
             probe::hit("replica: it pulls entries");
@@ -90,18 +97,23 @@ impl Replica {
         }
     }
 
-    /// What this replica tells a peer that is rejoining.
-    pub(super) fn status(&self) -> ReplicaStatus {
-        let mut table_is_empty = true;
+    pub(super) fn table_is_empty(&self) -> bool {
+        let mut is_empty = true;
         self.table.scan(FIRST_CALLER_KEY, &mut |_, _| {
-            table_is_empty = false;
+            is_empty = false;
             false
         });
+        is_empty
+    }
+
+    /// What this replica tells a peer that is rejoining.
+    pub(super) fn status(&self) -> ReplicaStatus {
         ReplicaStatus {
             term: self.state.term,
             last: self.log().last(),
             trusted: self.state.trusted,
-            is_blank: table_is_empty && self.unapplied(0).all(|entry| entry.command.is_empty()),
+            is_blank: self.table_is_empty()
+                && self.unapplied(0).all(|entry| entry.command.is_empty()),
             overrides: self.config.trust_own_disk && !self.is_override_held,
             leads: self.is_leader() && self.may_read(self.now),
             saw_seat_change: false,
@@ -208,8 +220,7 @@ impl Replica {
             let is_overridden = answers.are_overridden(replica.now, own, replica.config.timing);
             (plan.is_some() || is_overridden).then_some(plan)
         };
-        let Some(safe_plan) = judge(self, answers) else { return };
-        if safe_plan.is_some() && self.waits_for_blank_disk(&answers, own) {
+        if judge(self, answers).is_none() || self.waits_for_blank_disk(&answers, own) {
             return;
         }
         if self.must_claim() {
@@ -276,7 +287,8 @@ impl Replica {
         self.state.seats.change.map(|change| change.entry).unwrap_or_default()
     }
 
-    fn follow_plan(&mut self, Plan { term, target, source }: Plan, needed: Position) {
+    fn follow_plan(&mut self, plan: Plan, needed: Position) {
+        let (Plan { term, target, source, .. }, needs_table) = (plan, self.needs_table_for(&plan));
         let Phase::Asking(answers) = self.phase else {
             unreachable!("a plan follows from answers")
         };
@@ -287,7 +299,7 @@ impl Replica {
             self.promise_for_one_lease();
         }
         let source = source.unwrap_or(self.seat);
-        self.phase = Phase::CatchingUp { answers, source, target, needed };
+        self.phase = Phase::CatchingUp { answers, source, needs_table, target, needed };
     }
 
     pub(super) fn restart_consensus(&mut self) {

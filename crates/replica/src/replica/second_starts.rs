@@ -8,13 +8,17 @@
 //! So a *blank* disk, which has entries and no command, stops as a fork wherever it may be of another
 //! start, and the caller empties it. That loses nothing, even if it was sound.
 //!
-//! It leaves out a backup of such a disk whose last entry has a term and index of the other start.
+//! One whose log is behind the data's copies the table, since an entry that both logs seem to have proves
+//! nothing. And a disk that has applied a command votes for no blank one.
+//!
+//! It leaves out a blank disk under an old program, whose last entry has a term and index of the other start.
 
-use huddle_wire::replica::ReplicaStatus;
+use huddle_wire::replica::{Position, ReplicaStatus};
 use huddle_wire::{Seats, probe};
 
 use super::Replica;
-use crate::catch_up::rejoin::Answers;
+use crate::Seat;
+use crate::catch_up::rejoin::{Answers, Plan};
 
 impl Replica {
     /// Call it when the seats have changed from `former`, before it rejoins.
@@ -28,28 +32,38 @@ impl Replica {
         }
     }
 
-    /// Whether a blank disk, perhaps a backup, keeps it from going on with `answers`, which suffice.
+    /// Whether a blank disk, perhaps a backup, keeps it from going on with `answers`, which suffice or have the override.
     /// That disk stops once it has such answers itself.
     pub(super) fn waits_for_blank_disk(&mut self, answers: &Answers, own: ReplicaStatus) -> bool {
-        let has_data = |it: ReplicaStatus| it.trusted && !it.is_blank;
-        if own.trusted && self.may_be_of_another_start() {
-            // Only on proof: a sound disk that is emptied beside an empty one stops the cell for good.
-            let is_outrun = |it: ReplicaStatus| has_data(it) && it.last < own.last;
-            let outruns_both = self.peers().into_iter().all(|it| answers.has_answered(it))
-                && !answers.any(|it| !is_outrun(it));
-            if outruns_both || answers.any(|it| it.leads && is_outrun(it)) {
-                probe::hit("replica: its blank disk outruns the cell's data, and stops");
-                self.state.is_forked = true;
-                self.begin_incarnation();
-            }
-            return self.state.is_forked;
+        let suspect = lone_blank_ahead_of_data(answers.with_former(own));
+        if !own.trusted || !self.may_be_of_another_start() {
+            return self.config.doubts_bootstrap && suspect.is_some_and(|it| !it.overrides);
         }
-        let outruns_both = |blank: ReplicaStatus| {
-            blank.last > own.last && answers.any(|it| has_data(it) && blank.last > it.last)
-        };
-        self.config.doubts_bootstrap
-            && has_data(own)
-            && answers.any(|it| it.trusted && it.is_blank && outruns_both(it))
+        // Not for less: a sound disk that is emptied beside an empty one leaves the cell to the operator.
+        if suspect == Some(own) || answers.any(|it| it.leads && has_data(it) && it.last < own.last)
+        {
+            probe::hit("replica: its blank disk outruns the cell's data, and stops");
+            self.state.is_forked = true;
+            self.begin_incarnation();
+        }
+        self.state.is_forked || suspect.is_some_and(|it| !it.overrides)
+    }
+
+    /// Whether it must drop its entries for the source's table. None of them has a command.
+    pub(super) fn needs_table_for(&self, plan: &Plan) -> bool {
+        self.is_blank_with_entries() && plan.source_has_data && plan.target >= self.last()
+    }
+
+    pub(super) fn note_blank_peer(&mut self, peer: Seat, status: ReplicaStatus) {
+        // An empty disk may name the end of a log that it has yet to fetch.
+        let is_blank = status.trusted && status.is_blank;
+        let is_doubted = self.config.doubts_bootstrap && is_blank && !status.overrides;
+        self.blank_logs[peer] = is_doubted.then_some(status.last);
+    }
+
+    /// Whether a candidate whose log ends at `last` lacks a command that this replica has applied.
+    pub(super) fn is_blank_candidate(&self, peer: Seat, last: Position) -> bool {
+        self.blank_logs[peer] == Some(last) && !self.table_is_empty()
     }
 
     /// A fork answers as an empty disk, which a seat's new holder may do only with a floor.
@@ -58,9 +72,24 @@ impl Replica {
     }
 
     fn may_be_of_another_start(&self) -> bool {
-        self.config.doubts_bootstrap
-            && !self.config.trust_own_disk
-            && self.last_index() > 0
-            && self.status().is_blank
+        !self.config.trust_own_disk && self.is_blank_with_entries()
     }
+
+    fn is_blank_with_entries(&self) -> bool {
+        self.config.doubts_bootstrap && self.last_index() > 0 && self.status().is_blank
+    }
+}
+
+fn has_data(status: ReplicaStatus) -> bool {
+    status.trusted && !status.is_blank
+}
+
+/// The only blank disk whose log is later than all with data. Two would be a quorum, which shows that
+/// those commands were never saved.
+fn lone_blank_ahead_of_data(
+    all: impl Iterator<Item = ReplicaStatus> + Clone,
+) -> Option<ReplicaStatus> {
+    let data = all.clone().filter(|&it| has_data(it)).map(|it| it.last).max()?;
+    let mut ahead = all.filter(|it| it.trusted && it.last > data);
+    ahead.next().filter(|_| ahead.next().is_none())
 }

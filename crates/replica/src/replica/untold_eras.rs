@@ -116,8 +116,12 @@ impl Replica {
             && self.state.lineage.lives == [0; 3]
             && self.state.written_era.generation + 1 == generation;
         let is_untold = self.has_told_no_era() || is_just_late;
-        if is_untold && latest.name != NO_NAME && latest.generation < generation {
+        let is_over = |era: Era| is_untold && era.name != NO_NAME && era.generation < generation;
+        if is_over(latest) {
             lineage::begin_era(&mut self.state.lineage, generation, NO_NAME);
+        }
+        // A start among the new seats may have begun another, in which it has taken no entries yet.
+        if is_over(latest) || is_over(self.state.written_era) {
             self.state.written_era = Era::default();
         }
     }

@@ -6,6 +6,9 @@
 //! - A peer's token may also change because a stand-in has greeted that peer. So it takes a new one
 //!   only once the other peer has shown the same as before, and rejoins if that has changed too.
 //!   So it does with the token of a peer that has been readmitted, or is new in its seat.
+//! - Beside a third that doesn't count, nobody can vouch for the partner's new token. If the third is
+//!   excluded, the partner has all that a stand-in saved, and it must have that too by the readmission.
+//!   Otherwise it rejoins.
 //! - Once its answers suffice, a replica asks for an *echo* over each token that they came with. So at
 //!   one instant it held all those tokens, and of two processes with one id, one came wholly later.
 //!
@@ -20,6 +23,7 @@ use rand::Rng;
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, Phase};
+use crate::exclusion::Records;
 use crate::{Seat, lineage, third_seat};
 
 /// After this many leases without a peer, a replica suspects a stand-in. Derived: less than the 3 s
@@ -42,6 +46,8 @@ pub(super) struct UpgradeGuards {
     taken: [Option<Token>; 3],
     /// A peer's new token, which it hasn't taken yet.
     doubted: Option<(Seat, Token)>,
+    /// The end of its partner's log, when that showed a new token beside an exclusion.
+    owed: Position,
 }
 
 /// Every release refuses a pull of entries that it lacks, and repeats the pull in its refusal.
@@ -61,6 +67,7 @@ impl Default for UpgradeGuards {
             echoes: None,
             taken: [None; 3],
             doubted: None,
+            owed: Position::default(),
         }
     }
 }
@@ -68,7 +75,7 @@ impl Default for UpgradeGuards {
 impl UpgradeGuards {
     pub fn note_new_incarnation(&mut self) {
         (self.tokens_before_solitude, self.echoes) = (None, None);
-        (self.taken, self.doubted) = ([None; 3], None);
+        (self.taken, self.doubted, self.owed) = ([None; 3], None, Position::default());
     }
 
     /// Whether it waits for this peer's welcome, before it takes the other's new token.
@@ -106,7 +113,7 @@ impl Replica {
         !self.format_version.is_at_least_0_5() || (has_begun && self.life.is_none())
     }
 
-    fn counts_both_peers(&self) -> bool {
+    pub(super) fn counts_both_peers(&self) -> bool {
         self.peers().into_iter().all(|it| self.exclusions.counts(it))
     }
 
@@ -141,7 +148,32 @@ impl Replica {
             self.guards.solitude_ends = Time::NEVER;
             self.suspect_stand_in();
         }
+        if self.guards.owed > self.last() && self.counts_both_peers() {
+            probe::hit(
+                "replica: it may lack what a stand-in saved beside an exclusion, and rejoins",
+            );
+            self.begin_incarnation();
+        }
         self.advance_untold_eras();
+    }
+
+    /// Takes a welcome with the partner's `records` and the `last` entry of its log, and says whether a
+    /// stand-in may have saved writes with a third that this replica doesn't count.
+    pub(super) fn may_have_missed_third(
+        &mut self,
+        peer: Seat,
+        token: Token,
+        records: Records,
+        last: Position,
+    ) -> bool {
+        let third = third_seat(self.seat, peer);
+        let is_new = self.guards.taken[peer].is_some_and(|it| it != token);
+        let has_begun = !matches!(self.phase, Phase::Asking(_));
+        if !(is_new && has_begun && self.is_guarded()) || self.exclusions.counts(third) {
+            return false;
+        }
+        self.guards.owed = self.guards.owed.max(last);
+        records[third].max(self.exclusions.records()[third]).stage != Stage::Excluded
     }
 
     /// Whether the token of a peer's welcome may be taken. Beside an exclusion the partner is in

@@ -157,6 +157,33 @@ fn revive_beside_two_successors(format_of_backup: FormatVersion, upgrade: fn(&mu
     group.settle();
 }
 
+// Expected to fail: bug 3. The successors no longer know whether that era was theirs.
+#[test]
+#[should_panic(expected = "the fork isn't noticed")]
+fn a_revived_disk_stops_after_more_power_cuts_than_the_successors_remember() {
+    let mut group = Group::started();
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    let successors = [1, 2].map(|seat| {
+        group.crash(seat);
+        let successor = group.hand_over_by(seat, Position::default());
+        group.settle();
+        successor
+    });
+    for _ in 0..40 {
+        group.seated().into_iter().for_each(|server| group.start(server));
+        group.settle();
+    }
+    successors.into_iter().for_each(|server| group.crash(server));
+    group.wipe(2);
+    restore(&mut group, 0, backup);
+    (1..3).for_each(|server| group.start(server));
+    go_on_apart(&mut group, &[0, 1, 2]);
+    successors.into_iter().for_each(|server| group.start(server));
+    group.run(5000);
+    assert_eq!(group.replica(0).wait(), Some(Wait::Forked), "the fork isn't noticed");
+}
+
 #[test]
 fn sound_disks_do_not_fork_on_an_era_in_which_nobody_joined() {
     for seed in 0..8 {

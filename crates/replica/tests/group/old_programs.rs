@@ -276,6 +276,17 @@ fn so_it_does_if_it_gets_a_seat_there_again() {
     }
 }
 
+#[test]
+fn the_other_two_exclude_such_a_server_once() {
+    let (mut group, _) = with_thirds_seat_given_to_an_old_program();
+    give_seat_back(&mut group);
+    group.run(20_000);
+    let readmissions = group.replica(0).readmissions();
+    group.run(20_000);
+    assert_eq!(group.replica(2).wait(), Some(Wait::KeptDisk), "set-up");
+    assert_eq!(group.replica(0).readmissions(), readmissions, "it is readmitted over and over");
+}
+
 /// Server 3 dies, and server 2 succeeds it.
 fn give_seat_back(group: &mut Group) {
     group.crash(3);

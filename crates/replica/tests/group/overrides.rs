@@ -1,5 +1,9 @@
 //! What an override must not take from, or give to, the servers that it did without.
 
+use huddle_wire::replica::ReplicaMessage;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
 use crate::forks::go_on_apart;
 use crate::group::Group;
 
@@ -146,4 +150,54 @@ fn a_restored_peer_gets_no_held_override_though_the_other_never_greeted() {
 #[should_panic(expected = "an old disk has used the override")]
 fn nor_does_it_if_neither_had_greeted() {
     assert_the_held_override_is_not_used(false);
+}
+
+/// Servers 1 and 2 save writes out of server 0's reach, before or after that gets the override. Then
+/// server 2 dies, and server 1 is restored. Returns all that server 0 hears from its start until it serves.
+fn heard_by_the_overridden(writes_come_first: bool) -> Vec<(u64, ReplicaMessage)> {
+    let mut group = Group::started();
+    group.write(5);
+    group.settle();
+    let backup = group.servers[1].disk.image();
+    group.crash(0);
+    group.isolate(0);
+    let write_or_idle = |group: &mut Group, writes: bool| {
+        let ends = group.millis + 10_000;
+        group.write(if writes { 5 } else { 0 });
+        group.run(ends - group.millis);
+    };
+    // Chance is the same in both.
+    let start = |group: &mut Group, server: usize| {
+        group.random = SmallRng::seed_from_u64(server as u64);
+        group.start(server);
+    };
+    write_or_idle(&mut group, writes_come_first);
+    group.servers[0].config.trust_own_disk = true;
+    start(&mut group, 0);
+    group.replica_mut(0).hold_override(true);
+    write_or_idle(&mut group, !writes_come_first);
+
+    (1..3).for_each(|server| group.crash(server));
+    group.servers[1].disk.restore(backup);
+    group.servers[..2].iter_mut().for_each(|it| it.is_unchecked = true);
+    group.cuts = [(1, 0)].into();
+    group.swallowed.clear();
+    start(&mut group, 1);
+    group.replica_mut(0).hold_override(false);
+    let mut heard = Vec::new();
+    while !group.may_read(0) {
+        assert!(group.millis < 60_000, "the override doesn't act");
+        group.run(1);
+        for packet in group.take_swallowed((1, 0), |_| true) {
+            heard.push((group.millis, packet.2.clone()));
+            group.deliver(packet);
+        }
+    }
+    heard
+}
+
+/// The twins of bug 145. The override must act in the first, and loses writes in the second.
+#[test]
+fn writes_before_the_override_and_unheard_ones_after_it_look_the_same() {
+    assert_eq!(heard_by_the_overridden(true), heard_by_the_overridden(false));
 }

@@ -20,6 +20,8 @@ pub struct Server {
     pub old_peers: Vec<ServerId>,
     /// Whether it is known to have another history than the checker's.
     pub is_unchecked: bool,
+    /// Whether entries without a command leave its table as it is, as they do a cell's.
+    pub skips_empty_entries: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
     /// The most messages that it takes in a millisecond.
@@ -48,6 +50,7 @@ impl Server {
             paused: false,
             old_peers: Vec::new(),
             is_unchecked: false,
+            skips_empty_entries: false,
             sync_millis: 2,
             table_stalled: false,
             reads_max: usize::MAX,
@@ -121,7 +124,9 @@ impl Server {
             if !self.is_unchecked {
                 checker.note_applied(&entry);
             }
-            apply(replica.table_mut(), &entry);
+            if !(self.skips_empty_entries && entry.command.is_empty()) {
+                apply(replica.table_mut(), &entry);
+            }
         }
         self.has_backlog = replica.applied() == limit_index;
         replica.advance(now);

@@ -2,7 +2,7 @@
 
 use huddle_replica::{Position, Wait};
 use huddle_wire::ServerId;
-use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::replica::{Body, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -134,6 +134,104 @@ fn during_an_upgrade_a_superseded_machine_rejoins_though_the_peer_that_it_meets_
     group.heal();
     group.settle();
     group.write(1);
+}
+
+/// The first machine's clock stops once its leases have run out, so only its tokens can show that it was superseded.
+fn start_stand_in_for_frozen(group: &mut Group, server: usize) {
+    group.start_stand_in(server);
+    group.run(1000);
+    group.absent.as_mut().unwrap().clock_rate = 0;
+    group.wait_until("the stand-in joins", |group| group.joined(server));
+}
+
+fn thaw(group: &mut Group, server: usize) {
+    group.swap_machines(server);
+    group.servers[server].clock_rate = 1000;
+}
+
+fn restart(group: &mut Group, server: usize, times: usize) {
+    for _ in 0..times {
+        group.start(server);
+        group.wait_until("it joins", |group| group.joined(server));
+    }
+}
+
+#[test]
+fn during_an_upgrade_a_superseded_machine_rejoins_though_its_peers_have_forgotten_it() {
+    let mut group = Group::started_in(FormatVersion(6));
+    start_stand_in_for_frozen(&mut group, 2);
+    restart(&mut group, 2, 20);
+    group.run(500);
+    group.isolate(1);
+    group.write(5);
+    thaw(&mut group, 2);
+    group.heal();
+    group.isolate(0);
+    group.run(5000);
+    assert_eq!(group.leader(), None);
+    group.heal();
+    group.settle();
+}
+
+/// Server 0 forgets the first machine because it restarts, or because the stand-in does so often.
+#[test]
+fn so_it_does_if_it_wakes_during_an_exclusion() {
+    for (restarted, times) in [(2, 0), (2, 20), (0, 1)] {
+        let mut group = Group::started_in(FormatVersion(6));
+        group.isolate(1);
+        group.run(10_000);
+        start_stand_in_for_frozen(&mut group, 2);
+        restart(&mut group, restarted, times);
+        group.write(5);
+
+        // Server 1 is readmitted before either has got those entries.
+        thaw(&mut group, 2);
+        for millis in 0..3000 {
+            if millis == 500 {
+                group.heal();
+            }
+            group.cuts.extend([(0, 1), (0, 2)]);
+            group.run(1);
+            let arrives = |to| to == 2 || (to == 1 && millis >= 500);
+            for packet in std::mem::take(&mut group.swallowed) {
+                if packet.0 == 0 && arrives(packet.1) && !has_entries(&packet.2) {
+                    group.deliver(packet);
+                }
+            }
+        }
+        group.heal();
+        group.isolate(0);
+        group.run(5000);
+        group.heal();
+        group.settle();
+        group.write(1);
+    }
+}
+
+#[test]
+fn so_it_does_if_it_had_just_begun_an_exclusion() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.isolate(1);
+    group.wait_until("it begins", |group| group.replica(2).exclusions().count() == 1);
+    group.heal();
+    start_stand_in_for_frozen(&mut group, 2);
+    restart(&mut group, 2, 20);
+    group.run(500);
+    group.isolate(0);
+    group.wait_until("another leads", |group| group.leader().is_some_and(|it| it != 0));
+    group.write(5);
+    thaw(&mut group, 2);
+    group.heal();
+    group.isolate(1);
+    group.run(5000);
+    assert_eq!(group.leader(), None);
+    group.heal();
+    group.settle();
+}
+
+fn has_entries(message: &ReplicaMessage) -> bool {
+    let ReplicaMessage::Linked { body, .. } = message else { return false };
+    matches!(body, Body::Raft(RaftMessage::Append { .. }) | Body::Pulled(_))
 }
 
 /// Whether a witness that was just superseded, and meets only the deposed leader, gives that one's stamp.

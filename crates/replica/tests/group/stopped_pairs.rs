@@ -1,6 +1,6 @@
 //! Two old disks hear a readmitted third that hides its return from them, as in `old_programs`.
 
-use huddle_replica::Wait;
+use huddle_replica::{Position, Wait};
 use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
@@ -68,16 +68,68 @@ fn the_override_lets_a_stopped_pair_go_on_without_the_third() {
     group.wait_until("both serve", |group| (0..2).all(|it| group.may_read(it)));
 }
 
-// Expected to fail: bug 165. The third has one suspect, which may be a lone backup.
+/// Only server 0 hears the third. As an old program it makes nothing of the third's later log.
+fn run_with_old_program_between(group: &mut Group, millis: u64) {
+    group.cut(1, 2);
+    group.cuts.insert((2, 0));
+    for _ in 0..millis {
+        group.run(1);
+        for mut packet in group.take_swallowed((2, 0), |_| true) {
+            if let ReplicaMessage::Welcome { status, .. } = &mut packet.2 {
+                status.last = Position::default();
+            }
+            group.deliver(packet);
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "two old disks serve")]
 fn two_old_disks_do_not_serve_if_only_the_old_program_hears_the_third() {
     let mut group = with_two_old_disks(FORMAT);
     start_third(&mut group);
-    group.cut(1, 2);
     group.servers[..2].iter_mut().for_each(|it| it.is_unchecked = true);
-    // An old program makes nothing of the third's later log.
-    group.run_losing(30_000, (2, 0), |it| matches!(it, ReplicaMessage::Welcome { .. }));
-    assert_eq!(group.replica(2).wait(), Some(Wait::OldDisk(ServerId(0))), "set-up");
-    assert_eq!(group.leader(), None, "two old disks serve");
+    for _ in 0..300 {
+        run_with_old_program_between(&mut group, 100);
+        assert_eq!(group.leader(), None, "two old disks serve");
+    }
+    assert_eq!(group.replica(2).wait(), Some(Wait::OldDisk(ServerId(0))));
+}
+
+#[test]
+fn two_that_had_gone_on_stop_if_only_the_old_program_hears_the_third() {
+    let mut group = with_two_old_disks(FORMAT);
+    go_on_apart(&mut group, &[0, 1]);
+    start_third(&mut group);
+    run_with_old_program_between(&mut group, 3000);
+    for _ in 0..300 {
+        assert_eq!(group.leader(), None, "two old disks serve");
+        run_with_old_program_between(&mut group, 100);
+    }
+}
+
+#[test]
+fn one_backup_that_was_stopped_so_catches_up_when_its_partner_returns() {
+    for backup_dies in [false, true] {
+        let mut group = Group::started_in(FORMAT);
+        group.servers[2].old_peers = vec![ServerId(0)];
+        group.crash(2);
+        group.run(10_000);
+        let backup = group.servers[0].disk.image();
+        group.start(2);
+        group.write(5);
+        group.settle();
+        group.isolate(1);
+        group.crash(0);
+        group.servers[0].disk.restore(backup);
+        group.start(0);
+        group.run(20_000);
+        group.heal();
+        if backup_dies {
+            group.crash(0);
+            group.write(1);
+            group.start(0);
+        }
+        group.write(1);
+        group.settle();
+    }
 }

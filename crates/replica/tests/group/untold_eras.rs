@@ -193,3 +193,27 @@ fn so_they_do_if_they_restart_just_then() {
     }
     assert_eq!(stopped, [], "a sound disk has stopped");
 }
+
+#[test]
+fn so_they_do_if_they_have_restarted_since_the_seat_moved_and_saved_nothing() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.crash(2);
+    group.run(10_000);
+    (0..2).for_each(|server| group.start(server));
+    group.write(5);
+    let successor = group.hand_over_by(2, Position::default());
+    group.crash(successor);
+    let seats = group.seats;
+    (0..3).for_each(|server| group.servers[server].config.seats = seats);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("both join", |group| group.joined(0) && group.joined(1));
+    group.start(successor);
+    group.wait_until("it joins", |group| group.joined(successor));
+    assert_eq!(group.leader(), None, "set-up");
+    group.end_upgrade();
+    (0..2).for_each(|server| group.start(server));
+    group.run(500);
+    let has_stopped = (0..2).any(|it| group.replica(it).wait() == Some(Wait::Forked));
+    assert!(!has_stopped, "a sound disk has stopped");
+    group.settle();
+}

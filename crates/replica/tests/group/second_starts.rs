@@ -1,0 +1,192 @@
+//! Server 1 gets a backup from an abandoned start of its cell, which has entries and no command.
+
+use huddle_replica::{Position, Wait};
+use huddle_store::memory_disk::Image;
+use huddle_wire::ServerId;
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
+
+use crate::group::Group;
+
+const OLD_FORMAT: FormatVersion = FormatVersion(6);
+
+fn unstarted_cell(format_version: FormatVersion) -> Group {
+    let mut group = Group::unstarted(1);
+    group.format_version = format_version;
+    group.servers.iter_mut().for_each(|it| it.config.doubts_bootstrap = true);
+    group
+}
+
+fn started_cell(format_version: FormatVersion) -> Group {
+    let mut group = unstarted_cell(format_version);
+    (0..3).for_each(|server| group.start(server));
+    group.settle();
+    group
+}
+
+/// It has one entry in each term, and has applied them all.
+fn blank_backup(format_version: FormatVersion, terms: u64) -> (Image, Position) {
+    let mut group = unstarted_cell(format_version);
+    group.servers.iter_mut().for_each(|it| it.skips_empty_entries = true);
+    for term in 1..=terms {
+        (0..3).for_each(|server| group.start(server));
+        group.wait_until("it has applied", |group| group.replica(1).applied() == term);
+        group.run(1000);
+    }
+    group.run(30_000);
+    (group.servers[1].disk.image(), group.replica(1).last())
+}
+
+fn restore(group: &mut Group, backup: Image) {
+    group.crash(1);
+    group.servers[1].disk.restore(backup);
+    group.start(1);
+}
+
+/// The rules for its own disk are all that an old program lacks here.
+fn run_old_program(group: &mut Group) {
+    group.servers[1].config.doubts_bootstrap = false;
+    [0, 2].into_iter().for_each(|server| group.servers[server].old_peers = vec![ServerId(1)]);
+}
+
+fn with_data(format_version: FormatVersion) -> Group {
+    let mut group = started_cell(format_version);
+    group.write(5);
+    group.settle();
+    group.run(1000);
+    group
+}
+
+/// As a server does.
+fn empty_blank_fork(group: &mut Group) {
+    group.wait_until("the blank disk stops", |group| group.replica(1).is_blank_fork());
+    group.wipe(1);
+    group.start(1);
+}
+
+#[test]
+fn a_later_blank_log_stops_beside_one_disk_with_data_and_a_successor() {
+    let mut group = with_data(WIRE_VERSION);
+    // Or the backup would know of a later life in that seat, and the successor would wait for that.
+    for _ in 0..10 {
+        group.start(2);
+        group.settle();
+    }
+    (0..3).for_each(|server| group.crash(server));
+    let successor = group.hand_over_by(2, Position::default());
+    group.servers[successor].config.doubts_bootstrap = true;
+    [successor, 0, 2].into_iter().for_each(|server| group.start(server));
+    restore(&mut group, blank_backup(WIRE_VERSION, 8).0);
+    empty_blank_fork(&mut group);
+    group.write(1);
+    group.settle();
+}
+
+#[test]
+fn so_it_does_beside_an_excluded_server() {
+    let mut group = with_data(WIRE_VERSION);
+    group.crash(2);
+    group.run(10_000);
+    group.start(0);
+    restore(&mut group, blank_backup(WIRE_VERSION, 8).0);
+    empty_blank_fork(&mut group);
+    group.start(2);
+    group.write(1);
+    group.settle();
+}
+
+#[test]
+fn beside_an_empty_disk_the_override_then_brings_the_data_back() {
+    let mut group = with_data(WIRE_VERSION);
+    group.wipe(2);
+    [0, 2].into_iter().for_each(|server| group.start(server));
+    restore(&mut group, blank_backup(WIRE_VERSION, 8).0);
+    empty_blank_fork(&mut group);
+    group.run(10_000);
+    assert_eq!(group.replica(0).wait(), Some(Wait::SoundDisk));
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    group.write(1);
+    group.settle();
+}
+
+#[test]
+fn so_it_does_beside_a_dead_server() {
+    let mut group = with_data(WIRE_VERSION);
+    group.crash(2);
+    group.servers[0].config.trust_own_disk = true;
+    group.start(0);
+    restore(&mut group, blank_backup(WIRE_VERSION, 8).0);
+    empty_blank_fork(&mut group);
+    group.write(1);
+    group.start(2);
+    group.settle();
+}
+
+/// It names the end of the log that it is about to fetch.
+#[test]
+fn a_successor_is_not_taken_for_a_blank_candidate() {
+    let mut group = with_data(WIRE_VERSION);
+    group.cut(0, 1);
+    group.write(5);
+    group.run(300);
+    group.crash(0);
+    let successor = group.hand_over_by(2, Position::default());
+    group.servers[successor].sync_millis = 100;
+    group.wait_until("it leads", |group| group.leader() == Some(successor));
+}
+
+#[test]
+fn under_an_old_program_it_wins_no_election() {
+    let mut group = with_data(OLD_FORMAT);
+    run_old_program(&mut group);
+    restore(&mut group, blank_backup(OLD_FORMAT, 8).0);
+    group.servers[1].is_unchecked = true;
+    group.wait_until("it joins", |group| group.joined(1));
+    for _ in 0..20 {
+        let leader = group.leader().filter(|&it| it != 1);
+        leader.into_iter().for_each(|it| group.servers[it].paused = true);
+        group.run(1500);
+        let is_blank = group.replica(1).table().get(b"digest").is_none();
+        assert!(!is_blank || group.replica(1).leader() != Some(ServerId(1)), "a blank disk leads");
+        group.servers.iter_mut().for_each(|it| it.paused = false);
+        group.run(1500);
+    }
+    group.write(1);
+}
+
+/// The cell's log has a command at index 2, and then the entry that ends the backup's.
+fn with_matching_backup(format_version: FormatVersion, later_writes: usize) -> (Group, Image) {
+    let (backup, last) = blank_backup(format_version, 3);
+    let mut group = started_cell(format_version);
+    group.write(1);
+    group.settle();
+    // Term 2 has no entry: its candidate dies as soon as it stands.
+    group.start(0);
+    group.wait_until("one stands", |group| (0..3).any(|it| group.replica(it).term() == 2));
+    group.run(group.servers[0].sync_millis + 1);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("one leads", |group| group.leader().is_some());
+    group.settle();
+    assert_eq!(group.replica(0).last(), last, "set-up");
+    group.write(later_writes);
+    (group, backup)
+}
+
+#[test]
+fn a_blank_log_that_seems_to_be_part_of_the_cells_is_replaced() {
+    for later_writes in [0, 5] {
+        let (mut group, backup) = with_matching_backup(WIRE_VERSION, later_writes);
+        restore(&mut group, backup);
+        group.settle();
+    }
+}
+
+// Expected to fail: bug 163.
+#[test]
+#[should_panic(expected = "a table doesn't match the history")]
+fn so_it_is_under_an_old_program() {
+    let (mut group, backup) = with_matching_backup(OLD_FORMAT, 0);
+    run_old_program(&mut group);
+    restore(&mut group, backup);
+    group.settle();
+}
