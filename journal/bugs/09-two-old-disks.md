@@ -40,9 +40,9 @@ One backup from its exclusion may wait 9 s more beside a dead partner.
 Two backups of which only one runs an old program wait for the operator too.
 A sound server that was replaced before the upgrade had ended, or was excluded from then on, keeps its disk for the operator too, if its seat was ever readmitted.
 If it gets a seat in that group again it waits, and the other two have no server to spare. A lineage is up to a few bytes longer.
-The coordinator seats such a spare if it is the only one. A tester of the fix showed that on real processes, in four runs of four: after the upgrade, `replace` of a healthy server left its cell and the coordinator on two servers until the kept folders were moved.
-Before the fix they healed at once. The status gives no warning beforehand. With an empty spare too, that one was chosen, in the one run made. It is listed with [bug 127](127-disk-that-is-behind-stops.md).
-Not tried: refusing to replace a running server while the only spare keeps a disk of that group. `write_offs_in_upgrades::replacing_a_healthy_server_…` is expected to fail.
+The coordinator seats such a spare in place of a server that is down, if it is the only one. It used to do so for a healthy one too. A tester of the fix showed that on real processes, in four runs of four: after the upgrade, `replace` of a healthy server left its cell and the coordinator on two servers until the kept folders were moved.
+So `replace` now gives the seat of a server that has caught up to none that keeps a disk of that group which was once readmitted, and is refused if there is no other (`write_offs_in_upgrades::replacing_a_healthy_server_…`).
+A heartbeat of format 7 lists such a disk twice. A spare that has just started says so only in its second. Refusing every spare with a disk of the group was too much: most only await their deletion.
 During an upgrade each milestone takes a greeting and its answer first.
 
 **Review.** With backups that 0.4 had made, a review got the old fault back on real processes: reads alternated with all three up. And four power cuts of the real group hid a fork. Both are mended

@@ -14,6 +14,7 @@ use crate::draining;
 use crate::layout::{Draft, Layout};
 use crate::liveness::Liveness;
 use crate::memory::Memory;
+use crate::recovery::SILENCE_MIN;
 use crate::seat_assignment::SeatAssigner;
 
 /// Why an order wasn't carried out.
@@ -109,6 +110,7 @@ impl<'a> Observations<'a> {
             replaced: &layout.replaced,
             liveness,
             needs_data_port: true,
+            avoids_kept_disks: false,
             memory,
         }
     }
@@ -153,10 +155,13 @@ impl<'a> Observations<'a> {
         let cells = map.live_cells().filter(|(_, cell)| cell.stage != CellStage::Draining);
         let (added, staying): (Vec<_>, Vec<_>) = cells.partition(|(_, cell)| cell.is_being_added());
         // If all that stay are lost, no write-off is possible without another new cell.
-        let is_any_up = staying.iter().any(|&(id, _)| self.bids.recent(self.now, id).is_some());
+        let silent = self.liveness.silent(self.now, map, SILENCE_MIN);
+        let is_any_up =
+            staying.iter().flat_map(|(_, cell)| cell.seats.servers).any(|it| !silent.contains(&it));
         if is_any_up && added.len() >= staying.len() {
-            let reason = "most cells would be new, which can stop the others: \
-                          wait until the new ones are active, or replace their dead servers";
+            let reason = "most cells would be new, which can stop the others: wait until the new \
+                          ones are active, or replace their dead servers. If the others are lost, \
+                          stop their servers for 10 s";
             return Err(NotYet(reason.into()));
         }
         Ok(())
@@ -168,7 +173,7 @@ impl<'a> Observations<'a> {
         server: ServerId,
         overdue: bool,
     ) -> Result<(), Refusal> {
-        let assigner = self.assigner(draft);
+        let assigner = SeatAssigner { avoids_kept_disks: true, ..self.assigner(draft) };
         let groups = assigner.groups_of(server);
         if groups.is_empty() {
             return Err(Never(format!("server {server} has no seat")));

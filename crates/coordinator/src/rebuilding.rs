@@ -20,6 +20,7 @@ use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellStage, Group, Map, ServerId};
 
 use crate::layout::{Draft, Layout};
+use crate::memory::Memory;
 use crate::orders::{Observations, Refusal};
 use crate::permits::Permits;
 use crate::state::State;
@@ -44,6 +45,10 @@ pub(crate) fn begin_again(stray: &Layout, earlier: &Map) -> Layout {
     if !stray.map.has_inherited_settings() {
         map.capacity_serial =
             stray.map.version.max(stray.map.capacity_serial.max(earlier.capacity_serial) + 1);
+    } else if stray.map.lacks_a_cell_of(earlier) {
+        // A fork's serial counts other orders, so a higher one says nothing.
+        let serial = stray.map.capacity_serial + u64::from(stray.map.settings != earlier.settings);
+        map.capacity_serial = earlier.capacity_serial.max(serial);
     } else if stray.map.capacity_serial > earlier.capacity_serial {
         map.inherit_settings(&stray.map);
     }
@@ -113,14 +118,15 @@ pub(crate) fn recall_cells(draft: &mut Draft<'_>, earlier: &Map) -> Option<Serve
 }
 
 impl Layout {
-    /// Whether `server`'s disk is of the group that the map means by that name. A rebuild beside
-    /// programs of 0.4 can forget a cell, and its number may then be given to another.
-    pub fn knows_disk(&self, server: ServerId, group: Group) -> bool {
+    /// Whether `server`'s disk is of the group that the map means by that name. An override, or a
+    /// rebuild beside programs of 0.4, can forget a cell, and its number may then be given to another.
+    pub fn knows_disk(&self, server: ServerId, group: Group, memory: Memory) -> bool {
         let Group::Cell(cell) = group else { return true };
         let had_seat = self.map.cell(cell).is_some_and(|entry| {
             entry.seats.servers.contains(&server) || entry.seats.seat_left_by(server).is_some()
         });
-        !self.map.is_rebuilt() || had_seat || self.replaced.contains(&server)
+        let is_whole = memory == Memory::Whole && !self.map.is_rebuilt();
+        is_whole || had_seat || self.replaced.contains(&server)
     }
 }
 

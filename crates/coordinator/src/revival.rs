@@ -3,7 +3,7 @@
 //! Its disk may be old, and only version numbers show that. Each map that it made would bring it closer to
 //! the true map's number, and once past that it would undo all that it has forgotten. So it logs nothing until
 //! each cell has answered with no later map, or the operator has asked to write that cell off. Its first
-//! entry then ends the wait for later leaders too: see `memory`.
+//! entry then ends the wait for later leaders too: see `memory`. Below format 7 no entry can, so each leader waits.
 
 use std::collections::BTreeSet;
 

@@ -62,6 +62,9 @@ pub(crate) struct SeatAssigner<'a> {
     pub liveness: &'a Liveness,
     /// Whether a spare must have answered at its data address.
     pub needs_data_port: bool,
+    /// Whether a sound holder's seat is withheld from a server with a disk that the group hasn't
+    /// released. That server may take no part, rather than overwrite it.
+    pub avoids_kept_disks: bool,
     pub memory: Memory,
 }
 
@@ -202,6 +205,9 @@ impl<'a> SeatAssigner<'a> {
                 return Err("no spare server has been upgraded".to_owned());
             }
         }
+        if self.avoids_kept_disks && self.liveness.is_ready(self.now, leaver, group, seats) {
+            self.drop_keepers(&mut candidates, group)?;
+        }
         let domain_conflicts = |candidate: &&ServerEntry| {
             let holders = others().filter_map(|other| self.map.server(other));
             holders.filter(|holder| holder.domain == candidate.domain).count()
@@ -221,6 +227,22 @@ impl<'a> SeatAssigner<'a> {
         });
         let shortage = || self.explain("there is no spare server".to_owned(), Some(group));
         best.map(|server| server.id).ok_or_else(shortage)
+    }
+
+    /// Drops the candidates that guard a disk of `group`, or says why that leaves none.
+    fn drop_keepers(self, candidates: &mut Vec<&ServerEntry>, group: Group) -> Result<(), String> {
+        let Some(first) = candidates.first().map(|it| it.id) else { return Ok(()) };
+        candidates.retain(|candidate| {
+            let heartbeat = self.liveness.alive(self.now, candidate.id);
+            heartbeat.is_some_and(|it| !it.guards_disk(group))
+        });
+        if candidates.is_empty() {
+            return Err(format!(
+                "server {first} keeps a disk from an earlier seat in this group, and might take no \
+                 part: add an empty spare, or see \"A disk that is kept\" in operating.md"
+            ));
+        }
+        Ok(())
     }
 
     fn is_upgraded(self, server: ServerId) -> bool {

@@ -72,11 +72,14 @@ impl State {
 
     /// Whether an entry of `term` would be the first since an override. Only format 7 keeps track.
     pub fn is_first_since_override(&self, term: u64) -> bool {
+        self.format_version().is_at_least_0_5() && self.has_unmarked_override(term)
+    }
+
+    /// Whether `term` follows an override, since which there has been no entry of format 7.
+    pub fn has_unmarked_override(&self, term: u64) -> bool {
         let history = term / OVERRIDE_TERM_GAP;
         self.map().is_some_and(|map| {
-            map.format_version.is_at_least_0_5()
-                && history != self.marked_history
-                && history > map.rebuilt_at() / OVERRIDE_TERM_GAP
+            history != self.marked_history && history > map.rebuilt_at() / OVERRIDE_TERM_GAP
         })
     }
 

@@ -25,7 +25,8 @@ pub struct Heartbeat {
     pub newest_version: FormatVersion,
     /// The groups in which it has caught up, each with the generation of the seats that it knows.
     pub ready: Vec<(Group, u64)>,
-    /// The groups of which it keeps a disk, whether or not it still has a seat there.
+    /// The groups of which it keeps a disk, whether or not it still has a seat there. From format 7 it
+    /// lists a second time each that it guards: see [`Self::guards_disk`].
     pub disks: Vec<Group>,
     /// Whether it has done as [`HeartbeatReply::vacate`] asked.
     pub vacated: bool,
@@ -33,6 +34,14 @@ pub struct Heartbeat {
     pub wants_reply: bool,
     /// Its latest reading of its CPU time, if it has a seat in a cell.
     pub usage: Option<Usage>,
+}
+
+impl Heartbeat {
+    /// Whether the server keeps its disk of `group` against the coordinator's word, and may refuse to
+    /// overwrite it if it gets a seat there again.
+    pub fn guards_disk(&self, group: Group) -> bool {
+        self.disks.iter().filter(|&&it| it == group).count() > 1
+    }
 }
 
 /// The answer to a heartbeat. Only a leader that holds its lease sends one.

@@ -103,7 +103,7 @@ pub struct CellEntry {
     /// Its stage.
     pub stage: CellStage,
     /// The slots that it is home to from its first log entry. A cell added later starts with none,
-    /// and may have [`Self::IN_DOUBT`] here while it is new.
+    /// and may have [`Self::IN_DOUBT`] here while it is new, and afterwards its [`Self::name`].
     pub founding_slots: Option<SlotRange>,
 }
 
@@ -115,6 +115,21 @@ impl CellEntry {
     /// Whether it is new, and not one of the cluster's first cells.
     pub fn is_being_added(&self) -> bool {
         self.stage == CellStage::New && self.founding_slots.is_none_or(|it| it == Self::IN_DOUBT)
+    }
+
+    /// What tells an added cell from another that an override has given its number: a hash of its first
+    /// three servers, in the shape of an empty run. It is lost if a seat first changes hands while the
+    /// cell is new, or below format 7.
+    pub fn name(&self) -> Option<SlotRange> {
+        match self.founding_slots {
+            None if self.seats.generation == 0 => {
+                let servers = self.seats.servers.map(|it| it.0.to_le_bytes());
+                let hash = KeyHash::of(servers.as_flattened()).0;
+                let (first, last) = (hash as u16 | 0x8000, (hash >> 16) as u16 & 0x7fff);
+                Some(SlotRange { first: Slot(first), last: Slot(last) })
+            }
+            slots => slots.filter(|&it| it.first > it.last && it != Self::IN_DOUBT),
+        }
     }
 }
 

@@ -69,8 +69,12 @@ impl Losses {
     /// Whether the present history of `cell` began with the override that has this mark. Two
     /// overrides that know nothing of each other have one count, and only one may have it here.
     pub fn names(&self, cell: CellId, mark: u64) -> bool {
-        let last = self.cells.iter().rposition(|&it| it == Self::history_of(cell));
-        last.is_some_and(|at| self.cells[at + 1..].starts_with(&Self::name_of(mark)))
+        self.present_name(cell) == Some(Self::name_of(mark))
+    }
+
+    fn present_name(&self, cell: CellId) -> Option<[CellId; 3]> {
+        let last = self.cells.iter().rposition(|&it| it == Self::history_of(cell))?;
+        self.cells[last + 1..].first_chunk().copied()
     }
 
     fn name_of(mark: u64) -> [CellId; 3] {
@@ -116,11 +120,14 @@ impl Losses {
         }
         let mut entries = Vec::new();
         for cell in cells {
-            let lacking = self.override_count(cell)..stray.override_count(cell);
-            let last = stray.cells.iter().rposition(|&it| it == Self::history_of(cell));
-            if let Some(at) = last.filter(|_| !lacking.is_empty()) {
+            let Some(name) = stray.present_name(cell) else { continue };
+            let (own, theirs) = (self.override_count(cell), stray.override_count(cell));
+            // Two histories with one count are both left behind, and the operator overrides one again.
+            let is_rival = own == theirs && self.present_name(cell) != Some(name);
+            let lacking = own..theirs + u64::from(is_rival);
+            if !lacking.is_empty() {
                 entries.extend(lacking.map(|_| Self::history_of(cell)));
-                entries.extend(stray.cells[at + 1..].iter().take(3));
+                entries.extend(name);
             }
         }
         if !entries.is_empty() {
@@ -223,8 +230,12 @@ const TIE_BREAK_BITS: u32 = 20;
 /// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
 const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
 
-/// Whether two entries can't be of one cell: they share no server, which takes three changes of seats.
+/// Whether two entries can't be of one cell: they have different names, or else share no server, which
+/// takes three changes of seats.
 fn are_twins(one: &CellEntry, other: &CellEntry) -> bool {
+    if let Some((name, other_name)) = one.name().zip(other.name()) {
+        return name != other_name;
+    }
     one.seats.generation.saturating_add(other.seats.generation) < 3
         && one.seats.servers.iter().all(|it| !other.seats.servers.contains(it))
 }
@@ -307,6 +318,11 @@ impl Map {
     /// may hold data.
     pub fn has_strayed_from(&self, earlier: &Self) -> bool {
         self.has_strayed(earlier, self.twins_in(earlier).next().is_some())
+    }
+
+    /// Whether it lacks a cell of `earlier` that may hold data, or has given its number to another.
+    pub fn lacks_a_cell_of(&self, earlier: &Self) -> bool {
+        self.lacks_a_cell(earlier) || self.twins_in(earlier).next().is_some()
     }
 
     /// Whether `server` must keep the map that it has `held`, since this one has strayed. Two cells of

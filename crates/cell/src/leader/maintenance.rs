@@ -101,7 +101,8 @@ impl Leader {
         if totals.phase == Phase::Unfounded {
             // Until the coordinator knows that the cell's Raft group has started, three empty disks
             // could start it again. So until then it must be home to nothing.
-            let found = Command::Found { slots: entry.founding_slots, capacity };
+            let slots = entry.founding_slots.filter(|it| it.first <= it.last);
+            let found = Command::Found { slots, capacity };
             (entry.stage != CellStage::New).then_some(found)
         } else if totals.capacity_serial < capacity.serial {
             Some(Command::SetCapacity(capacity))

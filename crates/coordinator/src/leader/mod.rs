@@ -7,7 +7,7 @@
 mod drafting;
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,6 +83,8 @@ pub(crate) struct Leader {
     has_forked: bool,
     /// That cell and its servers, if this map has given its number to another.
     twin: Option<(CellId, [ServerId; 3])>,
+    /// The servers for which it has made a map, to see whether they refuse it.
+    probed: BTreeSet<ServerId>,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
@@ -126,6 +128,7 @@ impl Leader {
             revival: Revival::default(),
             has_forked: false,
             twin: None,
+            probed: BTreeSet::new(),
             earlier_map: None,
             drain_wait: None,
             in_flight: None,
@@ -174,20 +177,23 @@ impl Leader {
         self.revival.wait()
     }
 
-    /// Whether a server of 0.5 has another map of the same version, with a cell that `map` lacks.
-    fn has_namesake(&self, now: Time, map: &Map) -> bool {
+    /// Whether a server of 0.5 may have another map of the same version, with a cell that `map` lacks.
+    /// Its disk may only be left over, so unless it is ready in that cell it counts once.
+    fn has_namesake(&mut self, now: Time, map: &Map) -> bool {
         let is_unknown = |group| matches!(group, Group::Cell(cell) if map.cell(cell).is_none());
         self.liveness.heartbeats().any(|it| {
             it.map_version == map.version
                 && it.newest_version.is_at_least_0_5()
-                && it.ready.iter().any(|&(group, _)| is_unknown(group))
+                && it.disks.iter().any(|&group| is_unknown(group))
                 && self.liveness.alive(now, it.server.id).is_some()
+                && (it.ready.iter().any(|&(group, _)| is_unknown(group))
+                    || self.probed.insert(it.server.id))
         })
     }
 
-    /// Whether nothing has been logged since an override.
+    /// Whether nothing in the log shows that the cells have answered since an override.
     fn is_just_revived(&self, memory: Memory, state: &State) -> bool {
-        memory == Memory::Unmarked && state.is_first_since_override(self.term)
+        memory == Memory::Unmarked && state.has_unmarked_override(self.term)
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
@@ -391,6 +397,8 @@ impl Leader {
             if self.revival.wait().is_some() {
                 return None;
             }
+        }
+        if context.memory == Memory::Unmarked && state.is_first_since_override(self.term) {
             // This entry counts the budget as spent, before any order or grant can rely on it.
             let update = PermitUpdate { clock: self.clock(now), ..PermitUpdate::default() };
             let mut draft = Cow::Borrowed(committed);
@@ -472,7 +480,7 @@ impl Leader {
         let discard = map.map(|map| self.liveness.unneeded_disks(context.now, heartbeat, map));
         let mut discard = discard.unwrap_or_default();
         if let Some(layout) = &context.state.layout {
-            discard.retain(|&group| layout.knows_disk(heartbeat.server.id, group));
+            discard.retain(|&group| layout.knows_disk(heartbeat.server.id, group, context.memory));
         }
         let reply = HeartbeatReply {
             incarnation: heartbeat.incarnation,

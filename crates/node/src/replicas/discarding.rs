@@ -74,6 +74,15 @@ impl Replicas {
         overdue.map(|(&group, _)| group).filter(|&group| self.each().all(|it| it.0 != group))
     }
 
+    /// The unreleased disks that it may refuse to overwrite if it gets a seat in their groups again.
+    pub(super) fn guarded_disks(&self) -> impl Iterator<Item = Group> {
+        let host = self.former_host.iter().map(|it| (Group::Coordinator, it));
+        let former = host.chain(self.former_seat.iter().map(|(id, it)| (Group::Cell(*id), it)));
+        former
+            .filter(|(group, it)| self.kept_since.contains_key(group) && it.was_readmitted())
+            .map(|(group, _)| group)
+    }
+
     /// Deletes a disk, unless the server has a seat in its group.
     pub(super) fn discard(&mut self, group: Group) {
         self.kept_since.remove(&group);

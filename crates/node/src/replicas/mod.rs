@@ -444,13 +444,15 @@ impl Replicas {
 
     pub fn heartbeat(&self, now: Time, membership: &Membership) -> Heartbeat {
         let heartbeat_state = self.heartbeat_state(now);
+        let may_repeat = self.format_version.is_some_and(FormatVersion::is_at_least_0_5);
+        let guarded = self.guarded_disks().filter(|_| may_repeat);
         Heartbeat {
             server: membership.me().clone(),
             incarnation: membership.incarnation(),
             map_version: membership.synced_version(),
             newest_version: membership.identity.versions().supported.newest,
             ready: heartbeat_state.ready.into_iter().flatten().collect(),
-            disks: self.disks.iter().copied().collect(),
+            disks: self.disks.iter().copied().chain(guarded).collect(),
             vacated: heartbeat_state.vacated,
             wants_reply: membership.awaits_reply(),
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use huddle_router::Options;
+use huddle_router::{Found, Options, Want};
 use huddle_wire::coordination::Order;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::version::{FormatVersion, rehearsal};
 use huddle_wire::{CellId, Group, MovePrice, ServerId, Settings};
 
@@ -186,7 +187,7 @@ fn an_overridden_coordinator_grants_no_budget_twice() {
     assert!(shop.gather(ITEMS, CellId(0)) > 0, "the budget never returns");
 }
 
-// Expected to fail: bug 176. Below format 7 the coordinator doesn't wait.
+// Expected to fail: bug 176. A coordinator that runs an earlier release doesn't wait.
 #[test]
 #[should_panic(expected = "the capacity is forgotten")]
 fn nor_is_a_setting_forgotten_during_an_upgrade() {
@@ -208,8 +209,7 @@ fn has_wait(shop: &mut Shop, words: &str) -> bool {
     shop.node(leader).waits(now).iter().any(|it| it.contains(words))
 }
 
-#[test]
-fn a_fork_that_has_reached_the_true_version_forgets_no_cell() {
+fn fork_to_the_true_version() -> (Shop, Vec<u32>) {
     let mut shop = Shop::open(6, 3);
     let items = grow_without_server_0(&mut shop);
     give_orders(&mut shop);
@@ -222,6 +222,12 @@ fn a_fork_that_has_reached_the_true_version_forgets_no_cell() {
         shop.run(seconds(1));
     }
     assert_eq!(shop.map().version, version, "set-up");
+    (shop, items)
+}
+
+#[test]
+fn a_fork_that_has_reached_the_true_version_forgets_no_cell() {
+    let (mut shop, items) = fork_to_the_true_version();
     start_and_rebuild(&mut shop, 3..6);
     assert_nothing_is_lost(&mut shop, 2, &items);
 }
@@ -251,16 +257,7 @@ fn nor_does_one_that_shares_no_seat_with_the_true_map() {
 
 #[test]
 fn a_fork_that_has_used_a_cells_number_again_lets_the_operator_choose() {
-    let mut shop = Shop::open(9, 3);
-    (6..9).for_each(|server| shop.kill(server));
-    shop.run(seconds(5));
-    let items = grow_without_server_0(&mut shop);
-    override_alone(&mut shop);
-    (6..9).for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    order(&mut shop, Order::AddCell).unwrap();
-    shop.run(seconds(20));
-    give_orders(&mut shop);
+    let (mut shop, items) = fork_with_a_twin();
     start_and_rebuild(&mut shop, 3..6);
     assert!(has_wait(&mut shop, "hold another cell 1") && shop.overview().is_none());
 
@@ -269,14 +266,12 @@ fn a_fork_that_has_used_a_cells_number_again_lets_the_operator_choose() {
     assert_nothing_is_lost(&mut shop, 2, &items);
 }
 
-// Expected to fail: bug 176. A cell has no name but its number and its seats.
 #[test]
-#[should_panic(expected = "the cell is forgotten")]
 fn two_cells_of_one_number_are_told_apart_after_many_changes_of_seats() {
     let mut shop = Shop::open(12, 3);
     (6..12).for_each(|server| shop.kill(server));
     shop.run(seconds(5));
-    grow_without_server_0(&mut shop);
+    let items = grow_without_server_0(&mut shop);
     override_alone(&mut shop);
     (6..12).for_each(|server| shop.start(server));
     shop.run(seconds(5));
@@ -288,12 +283,13 @@ fn two_cells_of_one_number_are_told_apart_after_many_changes_of_seats() {
     give_orders(&mut shop);
     start_and_rebuild(&mut shop, 3..6);
     assert!(has_wait(&mut shop, "hold another cell 1"), "the cell is forgotten");
+
+    (6..12).for_each(|server| shop.kill(server));
+    start_and_rebuild(&mut shop, 0..0);
+    assert_nothing_is_lost(&mut shop, 2, &items);
 }
 
-// Expected to fail: bug 176. A server tells the coordinator of its cell only once it has joined it,
-// and two that have restarted wait for the third.
 #[test]
-#[should_panic(expected = "the fork goes unnoticed")]
 fn a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down() {
     let mut shop = Shop::open(6, 3);
     grow_without_server_0(&mut shop);
@@ -302,4 +298,230 @@ fn a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down() {
     (4..6).for_each(|server| shop.start(server));
     shop.run(seconds(60));
     assert!(shop.overview().is_none() || shop.map().cells.len() == 2, "the fork goes unnoticed");
+}
+
+/// Of the forgotten cell only these servers return, and the coordinator is rebuilt.
+fn join_with_only(returning: Range<u32>) -> (Shop, Vec<u32>) {
+    let mut shop = Shop::open(6, 3);
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    returning.for_each(|server| shop.start(server));
+    shop.run(seconds(15));
+    start_and_rebuild(&mut shop, 0..0);
+    assert_eq!(shop.map().cells.len(), 2, "the map has forgotten a cell");
+    shop.restart_router(Options::default());
+    let found = shop.query(items[0]..items[0] + 1, Want::Values).found;
+    assert!(!matches!(found[0], Found::Value(_) | Found::Absent(_)), "{found:?}");
+    (shop, items)
+}
+
+#[test]
+fn that_cell_keeps_its_items_if_the_third_returns_or_another_gets_the_override() {
+    for server in [3, 4] {
+        let (mut shop, items) = join_with_only(4..6);
+        shop.kill(server);
+        shop.servers[server as usize].trusts_own_disk = server == 4;
+        shop.start(server);
+        shop.run(seconds(40));
+        assert_nothing_is_lost(&mut shop, 2, &items);
+    }
+}
+
+#[test]
+fn a_write_off_ends_the_wait_for_a_cell_of_which_one_disk_has_turned_up() {
+    let (mut shop, _) = join_with_only(5..6);
+    shop.kill(5);
+    shop.run(seconds(11));
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+    shop.start(5);
+    shop.run(seconds(30));
+    assert!(shop.overview().is_some());
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn a_fork_of_the_true_version_is_noticed_while_a_server_stays_down() {
+    let (mut shop, items) = fork_to_the_true_version();
+    (4..6).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    assert!(shop.overview().is_none(), "the fork goes unnoticed");
+    start_and_rebuild(&mut shop, 3..4);
+    assert_nothing_is_lost(&mut shop, 2, &items);
+}
+
+/// The fork has given the forgotten cell's number to servers 6, 7 and 8.
+fn fork_with_a_twin() -> (Shop, Vec<u32>) {
+    let mut shop = Shop::open(9, 3);
+    (6..9).for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(20));
+    give_orders(&mut shop);
+    (shop, items)
+}
+
+#[test]
+fn one_disk_of_a_second_cell_of_that_number_stops_the_coordinator_until_it_is_moved_aside() {
+    let (mut shop, _) = fork_with_a_twin();
+    shop.write(ITEMS);
+    start_and_rebuild(&mut shop, 0..0);
+    shop.start(5);
+    shop.run(seconds(30));
+    assert!(has_wait(&mut shop, "hold another cell 1"), "the fork goes unnoticed");
+    shop.read(ITEMS);
+    shop.wipe(5);
+    start_and_rebuild(&mut shop, 5..6);
+    assert!(shop.overview().is_some());
+    shop.read(ITEMS);
+}
+
+#[test]
+fn the_disks_of_a_forgotten_cell_outlast_the_drain_of_another_of_its_number() {
+    let shop = drain_the_twin_and_start_the_forgotten_cell();
+    let has_disk =
+        |it: usize| shop.servers[it].folder.borrow().disks.contains_key(&Group::Cell(CellId(1)));
+    assert!((3..6).all(has_disk), "a disk is deleted");
+}
+
+// Expected to fail: bug 176. The map shows the number as that of a cell that was drained.
+#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
+fn a_forgotten_cell_is_noticed_after_the_drain_of_another_of_its_number() {
+    let shop = drain_the_twin_and_start_the_forgotten_cell();
+    assert!(shop.overview().is_none() || !shop.is_removed(CellId(1)), "the fork goes unnoticed");
+}
+
+fn drain_the_twin_and_start_the_forgotten_cell() -> Shop {
+    let (mut shop, _) = fork_with_a_twin();
+    order(&mut shop, Order::DrainCell(CellId(1))).unwrap();
+    shop.run(seconds(90));
+    assert!(shop.is_removed(CellId(1)), "set-up");
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    shop
+}
+
+#[test]
+fn an_upgraded_coordinator_forgets_no_setting_on_a_disk_from_before_the_upgrades_end() {
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(1));
+    shop.kill(0);
+    shop.order(Order::SetCapacity(1 << 40)).unwrap();
+    shop.run(seconds(5));
+    rehearsal::support_at_most(None);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 3..9);
+    assert!(shop.map().settings.capacity_bytes == 1 << 40, "the capacity is forgotten");
+}
+
+#[test]
+fn a_write_off_ends_that_wait_during_an_upgrade_too() {
+    rehearsal::support_at_most(Some(FormatVersion(6)));
+    let mut shop = Shop::open(9, 9);
+    shop.run(seconds(1));
+    rehearsal::support_at_most(None);
+    (0..9).for_each(|server| shop.kill(server));
+    (1..3)
+        .for_each(|it| _ = shop.servers[it].folder.borrow_mut().disks.remove(&Group::Coordinator));
+    shop.servers[0].trusts_own_disk = true;
+    (0..6).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    assert!(has_wait(&mut shop, "until cell 2 has shown"));
+    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+    assert_eq!(shop.map().format_version, FormatVersion(6), "set-up");
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.read(ITEMS);
+}
+
+#[test]
+fn the_joined_map_has_the_true_settings_whatever_the_fork_was_told() {
+    for is_heard_at_once in [false, true] {
+        let mut shop = Shop::open(6, 3);
+        grow_without_server_0(&mut shop);
+        shop.order(Order::SetCapacity(1 << 40)).unwrap();
+        shop.run(seconds(3));
+        let (settings, true_map) = (shop.map().settings.clone(), shop.map());
+        override_alone(&mut shop);
+        give_orders(&mut shop);
+        (3..6).for_each(|server| shop.start(server));
+        shop.run(seconds(20));
+        rebuild_coordinator(&mut shop, [0, 1, 2]).unwrap();
+        if is_heard_at_once {
+            shop.wait_until("it leads", |it| {
+                it.nodes().any(|(_, node)| node.coordinator().is_some_and(|it| it.leads()))
+            });
+            let (now, leader) = (shop.now, shop.coordinator_leader().unwrap());
+            let sender = shop.node(3).as_sender();
+            shop.node(leader).handle_peer(now, sender, PeerMessage::Map(true_map));
+        }
+        shop.run(seconds(40));
+        assert_eq!((shop.map().cells.len(), &shop.map().settings), (2, &settings));
+    }
+}
+
+/// Restarts this host with the override, beside two empty ones. Server 0 stays as it is.
+fn override_again(shop: &mut Shop, host: u32) {
+    shop.kill(host);
+    shop.servers[host as usize].trusts_own_disk = false;
+    shop.start(host);
+    shop.run(seconds(1));
+    shop.kill(host);
+    (host + 1..3).for_each(|server| shop.wipe(server));
+    shop.servers[host as usize].trusts_own_disk = true;
+    (host..3).for_each(|server| shop.start(server));
+    shop.run(seconds(30));
+    shop.servers[host as usize].trusts_own_disk = false;
+}
+
+fn assert_items_are_kept(shop: &mut Shop, items: &[u32]) {
+    assert_eq!((shop.map().cells.len(), shop.map().losses.step), (3, None));
+    shop.restart_router(Options::default());
+    items.iter().for_each(|&item| _ = shop.read(item..item + 1));
+}
+
+#[test]
+fn a_second_override_on_the_fork_deletes_no_item_of_a_forgotten_cell() {
+    let mut shop = Shop::open(9, 6);
+    let items = grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.run(seconds(30));
+    let count = shop.map().losses.override_count(CellId(0));
+    override_again(&mut shop, 0);
+    assert!(shop.map().losses.override_count(CellId(0)) > count, "set-up");
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 6..9);
+    assert_items_are_kept(&mut shop, &items);
+}
+
+#[test]
+fn nor_does_an_override_on_the_fork_that_has_the_number_of_one_on_the_true_map() {
+    let mut shop = Shop::open(9, 6);
+    let items = grow_without_server_0(&mut shop);
+    override_again(&mut shop, 1);
+    let count = shop.map().losses.override_count(CellId(0));
+    override_alone(&mut shop);
+    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    shop.run(seconds(30));
+    assert_eq!(shop.map().losses.override_count(CellId(0)), count, "set-up");
+    give_orders(&mut shop);
+    start_and_rebuild(&mut shop, 6..9);
+    let now = shop.now;
+    if shop.node(0).waits(now).iter().any(|it| it.contains("has left its disk behind")) {
+        override_again(&mut shop, 0);
+        start_and_rebuild(&mut shop, 0..0);
+    }
+    assert_items_are_kept(&mut shop, &items);
 }

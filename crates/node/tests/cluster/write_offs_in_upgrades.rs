@@ -358,7 +358,6 @@ fn assert_a_rebuild_forgets_no_cell(format: Option<FormatVersion>) {
 
 /// Bug 127. The only spare keeps a disk of the cell, since it was replaced during the upgrade.
 #[test]
-#[should_panic(expected = "the cell is left with two servers")]
 fn replacing_a_healthy_server_after_an_upgrade_leaves_its_cell_with_three() {
     let mut shop = open_with_spares(6, 4, 3, 0..2);
     shop.kill(3);
@@ -377,8 +376,7 @@ fn replacing_a_healthy_server_after_an_upgrade_leaves_its_cell_with_three() {
     shop.run(seconds(30));
     assert_eq!(shop.map().format_version, FormatVersion(7), "set-up");
 
-    // A refusal would do.
-    _ = order(&mut shop, Order::Replace(ServerId(3)));
+    let outcome = order(&mut shop, Order::Replace(ServerId(3)));
     shop.run(seconds(60));
     for server in shop.map().cells[0].seats.servers {
         let (now, node) = (shop.now, shop.node(server.0));
@@ -388,4 +386,13 @@ fn replacing_a_healthy_server_after_an_upgrade_leaves_its_cell_with_three() {
             "the cell is left with two servers: {waits:?}"
         );
     }
+    let reason = outcome.unwrap_err();
+    assert!(reason.contains("server 2 keeps a disk"), "{reason}");
+
+    shop.wipe(2);
+    shop.start(2);
+    shop.run(seconds(10));
+    order(&mut shop, Order::Replace(ServerId(3))).unwrap();
+    shop.wait_until_ready();
+    shop.read(ITEMS);
 }
