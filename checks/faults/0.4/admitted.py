@@ -10,7 +10,7 @@ import contextlib, glob, os, socket, subprocess, sys, threading, time
 
 sys.dont_write_bytecode = True
 from known import BASE_PORT, HOSTS, HUDDLE, PREVIOUS, Error, move_all, nft, obeys, passes, require, require_latest, saves, within
-from replicas import Client, is_ready
+from replicas import is_ready
 
 FIRST_GATEWAY = f"127.0.0.1:{BASE_PORT + 51}"
 
@@ -82,11 +82,10 @@ def old_giver_splices_two_transfers(cluster):
     assert within(20, lambda: "packets 0 " not in subprocess.check_output(["nft", "list", "ruleset"], text=True)), "no page was sent"
     cluster.pause(2), cluster.heal(), time.sleep(1), client.fill(keys, b"new"), time.sleep(35), cluster.resume(2)
     if not within(30, lambda: is_ready(client, 2)): return
-    port = cluster.gateway(HOSTS).socket.getpeername()[1]
+    near = cluster.gateway(HOSTS)
     for _ in range(30):
         time.sleep(0.1)
-        # A long error ends its connection (bug 184).
-        if not isinstance(values := Client(port)("MGET", *keys), Error):
+        if not isinstance(values := near("MGET", *keys), Error):
             require(set(values) == {b"new"}, f"{len(keys) - values.count(b'new')} of {len(keys)} keys have lost their confirmed value")
 
 

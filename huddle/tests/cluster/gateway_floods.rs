@@ -147,14 +147,12 @@ fn many_clients_that_never_read_large_values_stay_within_the_budget() {
         talk.send(&pipeline);
         talk
     };
-    let stalled: Vec<_> = (0..200).map(stall).collect();
+    let mut stalled: Vec<_> = (0..200).map(stall).collect();
     let mut asked_at = std::time::Instant::now();
     wait_until("the greediest are closed", || {
-        // A client whose reads ran out of time on a busy machine holds only short errors, so it asks again.
-        if asked_at.elapsed().as_secs() >= 4 {
-            for talk in &stalled {
-                let _it_may_be_closed = talk.0.get_ref().write_all(pipeline.as_bytes());
-            }
+        // A client whose reads ran out of time on a busy machine holds only short errors, so more come.
+        if asked_at.elapsed().as_secs() >= 4 && stalled.len() < 600 {
+            stalled.extend((0..100).map(stall));
             asked_at = std::time::Instant::now();
         }
         metric(&cluster, "huddle_connections_refused_total") >= 50

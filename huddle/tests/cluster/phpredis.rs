@@ -50,27 +50,14 @@ fn a_failed_scan_in_its_own_words_breaks_the_connection() {
     }
 }
 
+/// Another client would lose its database, its watch or its next command with the connection.
 #[test]
-fn a_failed_scan_that_may_be_its_gets_the_last_reply_of_its_connection() {
-    let cluster = dead_cluster();
-    let scans = ["SCAN 0", "SCAN 0 MATCH *", "HSCAN key 0 COUNT 10", "SSCAN key 0"];
-    for (reply, next) in ask_each(&cluster, scans) {
-        assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
-        assert_eq!(next, "");
-    }
-    let [(reply, next)] = ask_each(&cluster, ["ZSCAN key 0 COUNT 10 MATCH *"]);
-    assert!(reply.starts_with("-ERR"), "{reply}");
-    assert_eq!(next, "");
-}
-
-#[test]
-fn a_long_error_is_the_last_reply_of_its_connection() {
+fn errors_that_any_client_may_get_leave_the_connection_open() {
     let [read, delete] = ["MGET", "DEL"].map(|name| format!("{name} {}", many_keys()));
-    let [short, long @ ..] = ask_each(&dead_cluster(), ["MGET a b", &read, &delete]);
-    assert_eq!(short.1, "+PONG");
-    for (reply, next) in long {
-        assert!(reply.starts_with("-UN") && reply.matches("product").count() == 600, "{reply}");
-        assert_eq!(next, "");
+    let commands = ["SCAN 0", "SCAN 0 MATCH *", "HSCAN key 0 COUNT 10", &read, &delete];
+    for (reply, next) in ask_each(&dead_cluster(), commands) {
+        assert!(reply.starts_with("-UN"), "{reply}");
+        assert_eq!(next, "+PONG");
     }
 }
 
@@ -107,33 +94,13 @@ fn a_failed_scan_without_options_raises() {
     assert!(reply.is_empty(), "it looks complete");
 }
 
-// Expected to fail: bug 184. The error must name every key, and the rest of the pipeline has run.
+// Expected to fail: bug 184. The error must name every key, and other clients go on using the connection.
 #[test]
 #[should_panic(expected = "it is out of step")]
-fn a_long_error_in_a_pipeline_leaves_it_in_step() {
-    let cluster = dead_cluster();
-    let mut talk = Talk::open(cluster.address());
-    talk.send(format!("PING\r\nMGET {}\r\nPING\r\n", many_keys()));
-    let [_, error, next] = [(); 3].map(|()| talk.reply());
-    assert!(error.len() <= LINE_BYTES_MAX || next.is_empty(), "it is out of step");
-}
-
-// Expected to fail: bug 184. Other clients try again on the same connection.
-#[test]
-#[should_panic(expected = "it is out of step")]
-fn a_long_error_of_a_write_of_many_keys_leaves_it_in_step() {
+fn a_long_error_leaves_it_in_step() {
     let command = format!("MSET {}", keys("product", 1200).join(" "));
     let [(error, next)] = ask_each(&dead_cluster(), [&command]);
     assert!(error.len() <= LINE_BYTES_MAX || next.is_empty(), "it is out of step");
-}
-
-// Expected to fail: bug 184. It has the rest of the error before it sees the connection end.
-#[test]
-#[should_panic(expected = "it looks like a number")]
-fn the_rest_of_a_long_error_is_not_like_a_reply() {
-    let command = format!("MGET {}", keys(&":".repeat(400), 20).join(" "));
-    let [(reply, _)] = ask_each(&dead_cluster(), [&command]);
-    assert_ne!(reply.as_bytes().get(LINE_BYTES_MAX), Some(&b':'), "it looks like a number");
 }
 
 // Expected to fail: bug 184. Its release 5 reads any reply to a pipelined `EXEC` as a count.

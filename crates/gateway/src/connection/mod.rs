@@ -42,7 +42,7 @@ use crate::step::Step;
 pub use backlog::Overload;
 use input::{INPUT_BYTES_USUAL, Input, READ_BYTES_MAX};
 use output::{Output, SocketOf};
-use phpredis::{Ending, Sent};
+use phpredis::Sent;
 use running::Greedy;
 pub use stopping::LAST_REPLIES_TIMEOUT;
 pub use turnstile::Turnstile;
@@ -270,10 +270,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             {
                 self.history.note_backlog();
             }
-            if let Some(ending) = self.sent.ending(&self.outbox)
-                && self.input.is_empty()
-            {
-                Box::pin(self.end_for_phpredis(ending)).await?;
+            if self.sent.would_misread(self.outbox.chunk()) && self.input.is_empty() {
                 return Err(io::ErrorKind::ConnectionAborted.into());
             }
             if self.setbacks.has_open() {
@@ -468,30 +465,18 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
         self.close().await
     }
 
-    async fn end_for_phpredis(&mut self, ending: Ending) -> io::Result<()> {
-        let record = self.session.record().clone();
-        match ending {
-            Ending::WithoutReply => Ok(()),
-            // It may stay, like an idle one. If phpredis can't send while it has a part of the error
-            // unread, it gives `false` for every command, and never reconnects.
-            Ending::AfterReply => record.unless_woken(self.linger()).await,
-        }
-    }
-
     /// Closing with input unread would reset the connection, and could lose the last reply.
     async fn close(&mut self) -> io::Result<()> {
-        timeout(LINGER_TIMEOUT, self.linger()).await?
-    }
-
-    /// Sends the last replies and the end of the stream, and drops input until the client closes.
-    async fn linger(&mut self) -> io::Result<()> {
         (self.input, self.deferred, self.queue) = Default::default();
         self.session.forget_transaction();
         self.reservation.set(0);
         self.reservation.repay_down_to(0);
-        poll_fn(|context| self.poll_write(context)).await?;
-        self.stream.shutdown().await?;
-        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        let linger = async {
+            poll_fn(|context| self.poll_write(context)).await?;
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        };
+        timeout(LINGER_TIMEOUT, linger).await?
     }
 }
 
