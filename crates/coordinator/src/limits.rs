@@ -71,7 +71,19 @@ impl Observations<'_> {
             return Some(Effect::Pending);
         }
         let is_safe = self.is_spread(committed) && !committed.has_inherited_settings();
-        (!is_lowering && is_safe).then_some(Effect::Done)
+        let is_obeyed = *order != Order::PauseMoves(true) || !self.may_move_unaware(committed);
+        (!is_lowering && is_safe && is_obeyed).then_some(Effect::Done)
+    }
+
+    /// A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
+    fn may_move_unaware(self, committed: &Map) -> bool {
+        let has_heard = |server| {
+            self.liveness
+                .alive(self.now, server)
+                .is_some_and(|it| it.map_version >= committed.version)
+        };
+        let mut seated = committed.live_cells().flat_map(|(_, entry)| entry.seats.servers);
+        self.has_permits_out && !seated.all(has_heard)
     }
 
     /// Promises the budget that was asked for, as soon as that is safe.

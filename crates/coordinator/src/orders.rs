@@ -40,6 +40,8 @@ pub(crate) struct Observations<'a> {
     pub bids: &'a Bids,
     /// Permits that are outstanding or cooling.
     pub permits_taken: u64,
+    /// Whether some cell may hold a permit.
+    pub has_permits_out: bool,
     /// The committed map, if it is spread.
     pub spread: Option<&'a Map>,
     pub memory: Memory,

@@ -95,6 +95,7 @@ impl Leader {
             liveness,
             bids,
             permits_taken,
+            has_permits_out: permits.unaccounted(&committed.map) || permits.outstanding() > 0,
             spread: is_spread.then_some(&*committed.map),
             memory: context.memory,
         };
