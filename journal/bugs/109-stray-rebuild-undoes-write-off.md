@@ -55,4 +55,6 @@ The same tester found that `write_off_beside_a_stray_rebuild` checked nothing in
 
 - Beside servers of 0.4 or 0.3, the write-off is still undone if the rebuild gets past the gateway: on a false word, behind a firewall that rejects connections to the old hosts, while those are stopped and start again out of reach, or through an earlier gateway onto earlier hosts.
   Those servers take any map with a higher version, and the cut-off side gets the same messages as if the others were dead.
+  The old values need a real earlier program: `stray_rebuild_beside_0_3_undoes_a_write_off`, in `checks/faults/0.4/restoring.py`, reads one.
 - A setting that the old coordinator confirms after such a rebuild can be forgotten, also among upgraded servers. Earlier programs don't count changes of settings, so nothing says whose is the later.
+  Left to try: counting them below format 7 where both coordinators are upgraded. A rebuild would then have to keep the serial, which brings bug 36 back if an earlier program comes to lead it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Cases that were added in 0.5: what is left of bugs 4 and 17, and the guide's way back to a kept disk.
+"""Cases that were added in 0.5: what is left of bugs 4, 17 and 109, and the guide's way back to a kept disk.
 
     restoring.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
 """
@@ -7,7 +7,7 @@
 import os, shutil, sys, time
 
 sys.dont_write_bytecode = True
-from known import HOSTS, PREVIOUS, passes, read, require, require_latest, saves, within
+from known import HOSTS, PREVIOUS, obeys, passes, read, require, require_latest, saves, within
 from replicas import roles, touch, with_sync_faults
 
 
@@ -120,6 +120,21 @@ def leader_of_0_3_cuts_a_transaction(cluster):
     require(client("HGET", "h", "a") is not None, f"the hash is gone, and EXEC said {reply}")
 
 
+def stray_rebuild_beside_0_3_undoes_a_write_off(cluster):
+    """Only cell 2 is upgraded. While it is cut off and written off, the coordinator is rebuilt on it, on a false word."""
+    cluster.programs = dict.fromkeys([*range(9), 51], PREVIOUS)
+    client = cluster.found(9)
+    [key] = client.keys_of(2, 1, cells=3)
+    for server in (6, 7, 8): cluster.stop(server), cluster.programs.pop(server), cluster.start(server), client.wait_for_cells(3)
+    stranded = cluster.gateway([6, 7, 8])
+    assert saves(stranded, key, "old")
+    cluster.separate([6, 7, 8, 52], [*range(6), 51]), time.sleep(11)
+    assert obeys(client, "WRITE-OFF", 2, "ACCEPT-DATA-LOSS") and saves(client, key, "new", 25)
+    assert obeys(stranded, "REBUILD-COORDINATOR", "OTHERS-ARE-STOPPED")
+    time.sleep(3), cluster.heal()
+    require(not within(30, lambda: stranded("GET", key) == b"old"), "after 'new' was saved, GET gave the written-off value")
+
+
 def kept_disk_is_put_back(cluster):
     """operating.md, "A disk that is kept". Two old disks have given the last sound one's seat away."""
     client = cluster.found(6, spares=[6])
@@ -149,7 +164,8 @@ def put_kept_disk_back(cluster, client, key):
 
 
 CASES = [paused_server_of_0_3_returns_beside_its_successor, paused_server_of_0_3_returns_beside_an_upgraded_peer, two_old_disks_of_0_3_meet_the_third,
-         only_the_old_disk_of_0_3_hears_the_third, two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction, kept_disk_is_put_back]
+         only_the_old_disk_of_0_3_hears_the_third, two_old_disks_of_0_3_give_the_thirds_seat_away, leader_of_0_3_cuts_a_transaction,
+         stray_rebuild_beside_0_3_undoes_a_write_off, kept_disk_is_put_back]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}
