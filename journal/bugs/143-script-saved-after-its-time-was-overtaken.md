@@ -37,7 +37,9 @@ On real processes, with gateways of 0.4, 92 of 370 holders of the lock had an ea
 That costs a leader up to 2 MB. Such scripts now pay the costs above even if they ignore the time, and one may run once more because an earlier one on its key changed nothing.
 Before version 7, a script that only reads `TIME` is a write: it ends watches of its key, and can starve a writer of over 50 ms.
 
-**What is left.** A leader of 0.4 runs none of this code, and nor does a gateway of 0.4. With such a leader, a gateway of 0.5 could use `WATCH`'s versions, which lost above; that was not built.
+**What is left.** A leader of 0.4 runs none of this code, and nor does a gateway of 0.4. For such a leader we built a gateway that, below version 7, saves a script that used the time only if `WATCH`'s version still holds.
+On real servers of 0.4, none of 1,060 holders of the lock then had an earlier `TIME`, where 102 of 1,052 had. But a watch gets no turn: beside four clients of `INCR`, a limiter's script succeeded 3 times in 10 s, and not 833.
+It would starve so under upgraded leaders too, where it is right without that. It was undone: upgrading the gateways last, as the guide says, leaves this case to gateways of 0.4.
 A gateway of 0.4 answers a script that changes nothing from its read alone, and that read looks like the one that begins any script. If each of them failed the writers before it, two gateways would fail each other's first tries,
 and a polling reader every try, since reads wait for no turn.
 A plain read doesn't see a script's write until it is saved, which is after the `TIME` that the script saw.

@@ -11,6 +11,7 @@ It also took no fault but the cut, if that came 0.2 s after a sound cell's follo
 Peers only borrow the stand-in, for 2 s at a time, and go on asking for a true pass.
 
 **Still open.** A cell that has had no true pass since its server started with the override, and is then written off while it runs out of reach. [No rule can stop it](../recovery.md#what-no-rule-can-do).
+Nor would it help to do without the stand-in. The operator would then make the cell serve by a rebuild and by writing the others off, and the same cut would give the same old values. Any order that lets one cell serve alone has this gap.
 
 **Test.** `crates/node/tests/cluster/stand_ins.rs`. `a_cell_that_has_reached_no_other_…` is expected to fail.
 

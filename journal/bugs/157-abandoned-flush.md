@@ -21,7 +21,8 @@ And while a flush runs, TCP probes a silent client every second, and gives up af
 With its client's packets dropped, a flush of 700,000 keys ended after 3.9 s. That was run by hand, and has no test.
 
 **Still open.** A flush goes on for those 4 s, or for longer if an earlier reply was still unacknowledged, since TCP then doesn't probe. It goes on to its end if a proxy keeps the connection open.
-The gateway then gets the very same packets as from a client that waits, so no rule can stop the one flush and finish the other. Only a flush that spares younger keys would be harmless: see below.
+The gateway then gets the very same packets as from a client that waits, so no rule can stop the one flush and finish the other. A flush that spares younger keys would narrow this: see below. It would not end it,
+since a proxy may as well hold the command itself back until after those writes, and the gateway must then delete them.
 What had been sent when a client left may still be applied, as after any broken connection. So may one more batch or chunk, if the reset takes longer than the wait for it.
 
 **Options that lost.** Urgent data would probe without touching the reply, but some firewalls turn it into ordinary data.

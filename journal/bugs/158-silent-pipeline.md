@@ -23,12 +23,19 @@ So a pipeline that reads back each such write takes a sync for every 32 of them.
 **Commands on a whole database** can't be answered in parts. If the connection has sent a write since it last had every reply, `KEYS`, `DBSIZE` and a flush now fail after one deadline, and say to send them alone
 (`crates/gateway/src/silence.rs`). A flush first ends its batch. That costs patient clients too, and those that share one connection among many callers.
 
-**Still open.** Such a command that arrives only after the writes before it were answered looks as if it were alone. Other single commands can still be silent for longer: `HUDDLE.MOVE`, or a pipelined command or transaction that itself takes several batches.
-So can a reply that waits for later writes, if those 32, or plain `SET`s over large items, take several batches. To refuse those after one batch would bring bug 73 back, and was not built.
-The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
+**Writes that take several batches** could still keep every reply back: one pipelined command or transaction on many large items, or later writes that a reply waits for. Those are now given up, as `UNAVAILABLE`,
+once the client has had no reply for a whole deadline (`give_up_for` in `crates/gateway/src/chunk/write.rs`). With a deadline of 0.3 s, a transaction on 2,000 large items was silent for 4.6 s, and now is for 0.3 s.
+Such a command fails as it would alone. The later writes fail although they might each have succeeded, which brings back a little of bug 73. Behind a write, `HUDDLE.MOVE` ends as `UNKNOWN` after one deadline; that has no test.
+
+**Still open.** The batch that is under way isn't cut short, and the next phase has its own deadline. So a reply that waits for later writes can take up to three deadlines, if its cell is that slow throughout.
+To cut that batch short would turn writes into `UNKNOWN`, and was not built. Nor can any bound end the bug: the network, or a gateway that is paused, may be silent for longer than any client waits.
+
+A command on a whole database that arrives only after the writes before it were answered looks as if it were alone. The gateway gets the same packets from a client that has read those replies and from one that hasn't,
+and must let the first take as long as it needs. The protocol has no way to say that a reply is coming, and clients' parsers refuse padding. A client that gives up then, and resends, repeats the commands before it.
 
 **Test.** `a_slow_chunk_answers_what_is_finished_before_it_goes_on` and `so_do_scripts_that_take_several_deadlines`, in `huddle/tests/cluster/hanging_up.rs`, and `the_oldest_write_does_not_hold_back_every_reply_for_another_deadline`.
-`a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent` is beside them. `no_reply_waits_for_more_than_one_batch_of_later_writes`, in `crates/gateway/src/chunk/tests.rs`, is expected to fail.
+`a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent` is beside them, with `nor_does_a_transaction_on_many_large_items`.
+`nor_does_one_that_arrives_after_the_write_was_answered` there, and `no_reply_waits_for_more_than_one_batch_of_later_writes` in `crates/gateway/src/chunk/tests.rs`, are expected to fail.
 
 **Cost.** A phase's second batch waits for that phase's reads. The oldest write fails as `UNAVAILABLE` if its cell didn't come to it within a deadline, where it used to get another while other cells worked.
 A command that answers an early `UNKNOWN` while its chunk still runs is refused as in doubt.

@@ -7,12 +7,16 @@
 **Cause.** While it worked, a connection read no more than 2 MiB ahead. It read further only once 8 MiB of replies were unread, which small replies never reach.
 
 **Fix.** Once input has been left in the socket for 250 ms, a connection reads ahead to its usual bound after each chunk (`read_on_if_slow` in `crates/gateway/src/connection/mod.rs`).
-One whose reads are being refused doesn't.
+One whose reads are being refused doesn't. It also does so between a slow chunk's batches, and between rounds of scripts (`read_on` in `output.rs`). A send of 20 MB of slow writes blocked for 7.1 s without that, and for 3.1 s with it.
 
-**Still open.** A send can still block behind more than that bound, which is 32 MiB and less when memory is scarce, or while one chunk takes many seconds. No bounded buffer can take every pipeline, and
+**Still open.** A send can still block behind more than that bound, which is 32 MiB and less when memory is scarce, or for the deadline of one batch. No bounded buffer can take every pipeline, and
 the gateway can't tell a client's second try from a new call. Closing the connection would only bring the resend sooner.
 
+**What failed.** We built a gateway that refuses the rest of a pipeline once its sender has been held up for a second. A send of 60 MiB still timed out, at 51 MiB instead of 37: each refusal is a reply that must be kept, and is longer than its command.
+And `redis-cli --pipe`, which would have waited, had 3.9 million of 4 million increments refused on a busy machine. Counting the refusals would save their memory, but not that client: nothing shows how long a sender will wait. It was undone.
+
 **Test.** `a_slow_pipeline_is_taken_long_before_it_has_run`, in `huddle/tests/cluster/hanging_up.rs`. The one after it is expected to fail.
+`a_slow_chunk_reads_on_between_its_phases` is in `crates/gateway/src/connection/tests.rs`.
 
 **Cost.** A slow pipeline holds more of the gateway's budget.
 

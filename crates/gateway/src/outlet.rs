@@ -18,6 +18,7 @@ use socket2::TcpKeepalive;
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep};
 
+use crate::memory_budget::Reservation;
 use crate::resp::Outbox;
 
 /// A chunk that has run for this long is *slow*. Guessed: far longer than a sync, and with a
@@ -65,9 +66,11 @@ pub trait Link {
     fn poll_write(&mut self, context: &mut Context, outbox: &mut Outbox) -> Poll<io::Result<()>>;
     /// Reads ahead, as far as there is room. Gives the memory that its input then holds.
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>>;
+    /// Reads what has come of a slow pipeline, as far as `reservation` can borrow for it.
+    fn read_on(&mut self, context: &mut Context, reservation: &Reservation) -> io::Result<()>;
     /// When the socket last took a byte.
     fn written_at(&self) -> Instant;
-    /// What it keeps of replies that have left the outbox.
+    /// Its input, and what it keeps of replies that have left the outbox.
     fn held_bytes(&self) -> usize;
     fn presence(&self) -> Presence;
     /// Whether it reads no further ahead.
@@ -149,6 +152,12 @@ impl<'a, L: Link> Outlet<'a, L> {
         self.outbox.unshare();
     }
 
+    /// A client that can't send for long may send it all again. The caller charges what is then held.
+    pub fn read_on(&mut self, reservation: &Reservation) {
+        let read = poll_fn(|context| Poll::Ready(self.link.read_on(context, reservation)));
+        self.has_ended |= matches!(unconstrained(read).now_or_never(), Some(Err(_)));
+    }
+
     /// Like [`Link::poll_read`]. A failure ends the connection, and is never ready.
     pub fn poll_read(&mut self, context: &mut Context) -> Poll<usize> {
         let read = ready!(self.link.poll_read(context));
@@ -184,6 +193,10 @@ mod tests {
 
         fn poll_read(&mut self, _: &mut Context) -> Poll<io::Result<usize>> {
             Poll::Pending
+        }
+
+        fn read_on(&mut self, _: &mut Context, _: &Reservation) -> io::Result<()> {
+            Ok(())
         }
 
         fn written_at(&self) -> Instant {

@@ -1,4 +1,4 @@
-//! How long a command on a whole database may keep its pipeline without a reply.
+//! How long a command on a whole database, or a move, may keep its pipeline without a reply.
 //!
 //! The protocol can't say that a reply is coming. A client that hears nothing for long may send its whole
 //! pipeline again, and so repeat the writes in it. Behind a write, such a command therefore fails after one
@@ -21,16 +21,16 @@ impl Silence {
         Self(follows_write.then(|| Instant::now() + deadline))
     }
 
-    /// Awaits `read`, which must change nothing, since it may be given up with `error`.
+    /// Awaits `work`, which must change no value, since it may be given up with `error`.
     pub async fn bound<T>(
         self,
-        read: impl Future<Output = Result<T, Error>>,
+        work: impl Future<Output = Result<T, Error>>,
         error: impl FnOnce(String) -> Error,
     ) -> Result<T, Error> {
         let result = match self.0 {
-            None => Some(read.await),
+            None => Some(work.await),
             Some(end) if end <= Instant::now() => None,
-            Some(end) => timeout_at(end, read).await.ok(),
+            Some(end) => timeout_at(end, work).await.ok(),
         };
         result.unwrap_or_else(|| Err(error(TOO_LONG.into())))
     }

@@ -124,7 +124,9 @@ async fn attempt(
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
         Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
         Task::Move(target, keys) => {
-            match run_errand(chunk, client.admin().move_to(*target, keys.clone()), 1).await {
+            let admin = client.admin();
+            let moving = silence.bound(admin.move_to(*target, keys.clone()), Error::Unknown);
+            match run_errand(chunk, moving, 1).await {
                 Err(Error::Unknown(reason)) => {
                     Reply::Error(name_all(Failure::Unknown, keys, &reason))
                 }

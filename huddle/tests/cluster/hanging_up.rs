@@ -230,20 +230,10 @@ fn a_flush_stops_if_its_client_hangs_up_behind_a_proxy_that_stays() {
 /// The protocol has no way to say that a reply is coming, and its client might send the write again.
 #[test]
 fn a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent() {
-    let cluster = TestCluster::start_with(3, |options, _| {
-        options.gateway_args.push("--deadline-ms=500".into());
-    });
+    let cluster = hasty_cluster(500);
     let (mut talk, mut thousands) = (Talk::open(cluster.address()), 0..3200);
     for command in ["KEYS none", "DBSIZE", "FLUSHDB"] {
-        let behind_a_write = |talk: &mut Talk| {
-            talk.send(format!("INCR n\r\n{command}\r\n"));
-            [talk.reply(), talk.reply()]
-        };
-        while !behind_a_write(&mut talk)[1].contains("send it alone") {
-            assert!(!thousands.is_empty(), "{command} was never given up");
-            let more = thousands.by_ref().take(50);
-            more.for_each(|it| set_keys(&mut talk, it * 1000..(it + 1) * 1000));
-        }
+        fill_until_given_up(&mut talk, command, &mut thousands);
         wait_until("it succeeds alone", || {
             let reply = talk.ask(command);
             assert!(!reply.contains("send it alone"));
@@ -251,6 +241,54 @@ fn a_command_on_a_large_database_keeps_no_pipeline_with_writes_silent() {
         });
     }
     wait_until("the flush has left nothing", || talk.ask("DBSIZE") == ":0");
+}
+
+/// Expected to fail: bug 158. The client reads nothing in between, but the gateway can't know that.
+#[test]
+#[should_panic(expected = "it was not given up")]
+fn nor_does_one_that_arrives_after_the_write_was_answered() {
+    let cluster = hasty_cluster(500);
+    let mut talk = Talk::open(cluster.address());
+    fill_until_given_up(&mut talk, "KEYS none", &mut (0..3200));
+    // A gateway that is held up may see the two together.
+    for _ in 0..5 {
+        talk.send("INCR n\r\n");
+        talk.0.get_ref().peek(&mut [0]).unwrap();
+        sleep(SLOW);
+        talk.send("KEYS none\r\n");
+        assert!([talk.reply(), talk.reply()][1].contains("send it alone"), "it was not given up");
+    }
+}
+
+#[test]
+fn nor_does_a_transaction_on_many_large_items() {
+    let cluster = hasty_cluster(200);
+    let mut talk = Talk::open(cluster.address());
+    let writes = (0..2000).map(|it| format!("SETRANGE b{it} 1000000 x\r\nDEL b{it}\r\n"));
+    let pipeline = format!("MULTI\r\n{}EXEC\r\nINCR n\r\n", String::from_iter(writes));
+    eventually("it is given up after one deadline", || {
+        talk.send(&pipeline);
+        let replies = Vec::from_iter((0..4003).map(|_| talk.reply()));
+        replies[4001].contains("without a reply for too long").then_some(())
+    });
+}
+
+fn hasty_cluster(deadline_millis: u32) -> TestCluster {
+    TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push(format!("--deadline-ms={deadline_millis}"));
+    })
+}
+
+/// Adds keys until `command` takes too long behind a write.
+fn fill_until_given_up(talk: &mut Talk, command: &str, thousands: &mut Range<usize>) {
+    let behind_a_write = |talk: &mut Talk| {
+        talk.send(format!("INCR n\r\n{command}\r\n"));
+        [talk.reply(), talk.reply()]
+    };
+    while !behind_a_write(talk)[1].contains("send it alone") {
+        assert!(thousands.start < thousands.end, "{command} was never given up");
+        thousands.by_ref().take(50).for_each(|it| set_keys(talk, it * 1000..(it + 1) * 1000));
+    }
 }
 
 fn set_keys(talk: &mut Talk, numbers: Range<usize>) {

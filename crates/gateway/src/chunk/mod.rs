@@ -7,7 +7,7 @@
 //! Nothing is sent for a key that is [in doubt](crate::setbacks).
 //!
 //! Each phase and each batch may take a deadline. So before the next one, a slow chunk answers the steps that
-//! are finished, and stops if its client has left.
+//! are finished, reads on, and stops if its client has left.
 //!
 //! The size of values is unknown until they arrive. A chunk reads as many keys as should bring
 //! [`VALUE_BYTES_USUAL`], judging by the previous chunk. If far more comes and the chunk has
@@ -216,6 +216,7 @@ impl Chunk<'_> {
         let has_parts = plan.phases.iter().map(parts).sum::<usize>() > 1;
         let has_several_reads = plan.has_several_reads();
         let mut phases = std::mem::take(&mut plan.phases).into_iter();
+        let mut silent_since = began;
         while let Some(Phase { queries, runs }) = phases.next() {
             let mut spent = began.elapsed();
             if !results.phases.is_empty() {
@@ -245,7 +246,8 @@ impl Chunk<'_> {
             results.phases.push((answers, outcomes));
             loop {
                 let oldest_run = writes.oldest();
-                if (oldest_run.is_some() || phases.len() > 0) && outlet.is_slow() {
+                let is_slow = outlet.is_slow();
+                if (oldest_run.is_some() || phases.len() > 0) && is_slow {
                     let held_bytes = outlet.held_bytes();
                     let reply = self.reply_early(
                         queue,
@@ -256,7 +258,11 @@ impl Chunk<'_> {
                         outlet.outbox,
                     );
                     Box::pin(reply).await;
+                    if outlet.outbox.has_remaining() {
+                        silent_since = Instant::now();
+                    }
                     outlet.send();
+                    outlet.read_on(self.reservation);
                     if let bytes @ 1.. = outlet.held_bytes().saturating_sub(held_bytes) {
                         self.charge(bytes, value_bytes);
                     }
@@ -266,7 +272,12 @@ impl Chunk<'_> {
                     }
                 }
                 let Some((_, outcomes)) = oldest_run.and(results.phases.last_mut()) else { break };
-                writes.send(self, &client, outcomes, Duration::ZERO, value_bytes).await;
+                let deadline = self.worker.gateway.deadline();
+                if is_slow && self.setbacks.note_time(silent_since.elapsed(), deadline) {
+                    writes.give_up_for(results.answered_steps, self.setbacks, outcomes);
+                } else {
+                    writes.send(self, &client, outcomes, Duration::ZERO, value_bytes).await;
+                }
             }
         }
         results

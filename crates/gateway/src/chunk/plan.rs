@@ -71,7 +71,7 @@ pub struct Run {
     /// Whether these are several commands of one transaction, which may be undone together.
     pub is_transaction: bool,
     /// Which of the chunk's steps it is for.
-    step: usize,
+    pub step: usize,
     pub size: RunSize,
     /// Whether an earlier run of its phase has the same key.
     pub has_predecessor: bool,

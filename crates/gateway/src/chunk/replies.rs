@@ -11,7 +11,7 @@ use huddle_client::{ItemError, Value};
 
 use super::plan::Source;
 use super::read::{Answers, Overflow};
-use super::write::Outcomes;
+use super::write::{KEPT_REPLIES_BACK, Outcomes};
 use super::{ChunkHistory, unwritten};
 use crate::failure::{Failure, name_keys};
 use crate::observe::ThreadCounters;
@@ -118,6 +118,9 @@ impl Results {
         }
         let error = match source {
             Source::Query { phase, index } => &self.phases[phase].0[index].error,
+            Source::Run { phase, index } if self.phases[phase].1.given_up.contains(&index) => {
+                return Some(format!(" ({KEPT_REPLIES_BACK})"));
+            }
             Source::Run { phase, index } => match self.phases[phase].1.undone.get(&index) {
                 Some(limit) => return Some(format!(" ({limit})")),
                 None => &self.phases[phase].1.error,

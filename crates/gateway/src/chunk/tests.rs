@@ -87,7 +87,7 @@ fn a_reply_waits_for_few_later_writes_that_may_be_slow() {
     assert_eq!(steps_left("INCR n, GET n", ", SET k# 1"), 0);
 }
 
-// Expected to fail: bug 158. On large items each of these writes may take a batch, and a deadline.
+// Expected to fail: bug 158. On large items these writes may keep the read's reply back for a deadline or two.
 #[test]
 #[should_panic(expected = "the read's reply waits for later writes")]
 fn no_reply_waits_for_more_than_one_batch_of_later_writes() {

@@ -6,6 +6,7 @@
 //!
 //! Commands on large items may be too many for one deadline. Those that their cell hadn't come to are
 //! sent again, for as long as each batch saves some. The oldest has had its turn, so every batch ends it.
+//! Those that have kept every reply back for a whole deadline are given up, since the client might resend.
 //!
 //! Invariants: only a write that is saved yields values, and only one that can never be applied is
 //! called unavailable. A run is sent only once the cell has judged the earlier ones on its key.
@@ -22,6 +23,10 @@ use huddle_wire::{SeededMap, SeededSet};
 use super::Chunk;
 use super::plan::Run;
 use crate::failure::Failure;
+use crate::setbacks::Setbacks;
+
+/// The reason in the error of a write that was given up.
+pub const KEPT_REPLIES_BACK: &str = "its pipeline had been without a reply for too long";
 
 /// What became of a phase's writes.
 #[derive(Default)]
@@ -34,6 +39,8 @@ pub struct Outcomes {
     pub undone: SeededMap<usize, ItemError>,
     /// The positions of the runs that weren't sent, because their key was in doubt.
     pub in_doubt: SeededSet<usize>,
+    /// And of those that were given up.
+    pub given_up: SeededSet<usize>,
 }
 
 /// Consecutive runs of one key, which are sent as one write.
@@ -104,7 +111,7 @@ impl Writes {
         spent: Duration,
         chunk_bytes: &AtomicUsize,
     ) {
-        let &mut Self { database, ref mut runs, can_undo, are_several_commands, .. } = self;
+        let &mut Self { ref mut runs, can_undo, are_several_commands, .. } = self;
         let groups = std::mem::take(&mut self.groups);
         if groups.is_empty() {
             return;
@@ -131,10 +138,24 @@ impl Writes {
         let ended = groups.into_iter().zip(forms).zip(written).collect();
         self.groups = outcomes.record_all(ended, runs, is_late && are_several_commands);
         self.groups.sort_unstable_by_key(|group| group.first);
+        self.note_doubts_if_ended(setbacks, outcomes);
+    }
+
+    /// Sends no more of what the reply to `step` waits for: its own runs, or all if it is of a later phase.
+    pub fn give_up_for(&mut self, step: usize, setbacks: &Setbacks, outcomes: &mut Outcomes) {
+        let is_own = |group: &Group| self.runs[group.first].step == step;
+        let has_own = self.groups.first().is_some_and(is_own);
+        for group in self.groups.extract_if(.., |group| !has_own || is_own(group)) {
+            outcomes.given_up.extend(same_key(group.first, &self.runs));
+        }
+        self.note_doubts_if_ended(setbacks, outcomes);
+    }
+
+    fn note_doubts_if_ended(&self, setbacks: &Setbacks, outcomes: &Outcomes) {
         if self.groups.is_empty() {
-            for (run, outcome) in runs.iter().zip(&outcomes.runs) {
+            for (run, outcome) in self.runs.iter().zip(&outcomes.runs) {
                 if matches!(outcome, Err(Failure::Unknown)) {
-                    setbacks.doubt(database, &run.key);
+                    setbacks.doubt(self.database, &run.key);
                 }
             }
         }
@@ -346,6 +367,32 @@ mod tests {
     fn the_oldest_write_does_not_hold_back_every_reply_for_another_deadline() {
         let saved = Written::Ran(vec![Value::Integer(1)]);
         assert_eq!(sent_again([Written::NotApplied, saved, Written::NotApplied]), [2]);
+    }
+
+    /// The runs of the first phase that are given up for `step`, once those `ended` have ended as unknown.
+    /// And whether key `a` is then in doubt.
+    fn given_up(pipeline: &str, ended: usize, step: usize) -> (Vec<usize>, bool) {
+        let runs = Plan::new(queue_of(pipeline).iter(), &Default::default()).phases.remove(0).runs;
+        let firsts = (ended..runs.len()).filter(|&at| !runs[at].has_predecessor);
+        let groups = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
+        let mut outcomes =
+            Outcomes { runs: vec![Err(Failure::Unknown); ended], ..Outcomes::default() };
+        let (database, can_undo, are_several_commands, is_late) = Default::default();
+        let setbacks = Setbacks::default();
+        Writes { database, runs, groups, can_undo, are_several_commands, is_late }.give_up_for(
+            step,
+            &setbacks,
+            &mut outcomes,
+        );
+        let mut positions = Vec::from_iter(outcomes.given_up);
+        positions.sort_unstable();
+        (positions, setbacks.is_in_doubt(database, b"a"))
+    }
+
+    #[test]
+    fn only_the_writes_that_the_next_reply_waits_for_are_given_up() {
+        assert_eq!(given_up("DEL a b c, INCR d, INCR c", 1, 0).0, [1, 2, 4]);
+        assert_eq!(given_up("INCR a, GET a, INCR b, INCR c", 1, 1), (vec![1, 2], true));
     }
 
     #[test]

@@ -13,8 +13,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
 use super::TLS_UNSENT_BYTES_MAX;
-use super::input::Input;
+use super::input::{Input, READ_BYTES_MAX};
 use crate::gateway::Worker;
+use crate::memory_budget::Reservation;
 use crate::outlet::{Link, Presence, Probing};
 use crate::resp::{Limits, Outbox};
 
@@ -103,12 +104,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Link for Output<'_, S> {
         Poll::Ready(Ok(self.input.held_bytes()))
     }
 
+    fn read_on(&mut self, context: &mut Context, reservation: &Reservation) -> io::Result<()> {
+        let memory = &self.worker.gateway.memory;
+        while (self.input.bytes.len() < READ_BYTES_MAX
+            || self.input.backlog.keeps_sender_waiting(huddle_net::clock::now))
+            && !memory.is_tight()
+            && reservation.try_borrow(self.input.excess_bytes(self.input.growth_bytes()))
+        {
+            let bytes_max = self.input.bytes_max(memory.read_ahead_bytes(), self.limits);
+            let read = self.poll_read_to(context, bytes_max);
+            reservation.repay_down_to(self.input.excess_bytes(0));
+            if read?.is_pending() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn written_at(&self) -> Instant {
         *self.written_at
     }
 
     fn held_bytes(&self) -> usize {
-        tls_bytes(self.worker, *self.is_flushed)
+        self.input.held_bytes() + tls_bytes(self.worker, *self.is_flushed)
     }
 
     fn presence(&self) -> Presence {

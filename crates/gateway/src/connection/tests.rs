@@ -196,6 +196,21 @@ async fn slow_pipelines_keep_nobody_else_from_reading_ahead() {
     assert_eq!(worker.gateway.memory.read_ahead_bytes(), usize::MAX);
 }
 
+/// Without a cluster, its writes wait out their deadline.
+#[tokio::test(start_paused = true)]
+async fn a_slow_chunk_reads_on_between_its_phases() {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
+    let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
+    it.queue = crate::chunk::tests::queue_of("INCR a, GET a");
+    it.input.backlog.set_held_back(true);
+    wait_until_its_sender_waits(&it);
+    assert!(it.run_chunk(Instant::now()).await.is_ok());
+    assert!(it.input.bytes.len() > 16 << 20, "its sender waited for the whole chunk");
+    assert!(worker.gateway.memory.held_bytes() >= it.input.held_bytes());
+    assert_eq!(worker.gateway.memory.read_ahead_bytes(), usize::MAX);
+}
+
 /// The backlog's clock is the real one.
 fn wait_until_its_sender_waits<S>(connection: &Connection<S>) {
     while !connection.input.backlog.keeps_sender_waiting(huddle_net::clock::now) {

@@ -34,6 +34,7 @@ pub async fn run(chunk: &Chunk<'_>, scripts: &[Prepared], outlet: &mut Outlet<'_
                 answered += 1;
             }
             outlet.send();
+            outlet.read_on(chunk.reservation);
             if let bytes @ 1.. = outlet.held_bytes().saturating_sub(held_bytes) {
                 chunk.reservation.force(chunk.other_bytes + bytes);
             }
