@@ -57,10 +57,16 @@ fn under_hash_placement_items_move_only_when_told() {
 #[test]
 fn the_cluster_measures_its_price_and_says_what_it_saved() {
     let cluster = TestCluster::start_without_copies(12);
-    let (mut redis, mut random) = (cluster.redis(), SmallRng::seed_from_u64(1));
-    let sets = filled_sets(&mut redis);
+    let sets = &filled_sets(&mut cluster.redis());
+    // A measurement takes over 300 visits a second, which one client doesn't make on a busy machine.
+    let mut readers =
+        Vec::from_iter((1..=16).map(|seed| (cluster.redis(), SmallRng::seed_from_u64(seed))));
     wait_until("the price is measured, and moves have paid for themselves", || {
-        (0..10).for_each(|_| _ = read_sets(&mut redis, &sets, &mut random));
+        std::thread::scope(|scope| {
+            for (redis, random) in &mut readers {
+                scope.spawn(|| (0..2).for_each(|_| _ = read_sets(redis, sets, random)));
+            }
+        });
         let status = cluster.status();
         status["measured_costs"].is_object()
             && status["visits"]["spent_on_moves"].as_f64() > Some(0.0)
