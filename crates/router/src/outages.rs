@@ -94,6 +94,15 @@ impl Outages {
         }
     }
 
+    /// Whether a hasty read should stop waiting for a fence. That it is still missing renews the note.
+    pub fn gives_up_fence(&mut self, now: Time, cell: CellId) -> bool {
+        let is_down = now < self.record(cell, Service::Writes).down_until;
+        if is_down {
+            self.note_miss(now, cell, Service::Writes);
+        }
+        is_down
+    }
+
     fn is_silent(&self, now: Time, cell: CellId, service: Service) -> bool {
         self.silence(now, cell, service) >= self.deadline / SILENCE_DIVISOR
     }

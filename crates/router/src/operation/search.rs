@@ -194,7 +194,11 @@ impl Search {
                 Stage::Sent(_) => service == Service::Reads,
                 _ => false,
             };
-            if may_end && shared.outages.gives_up(now, self.began_at, key_search.cell, service) {
+            let (outages, cell) = (&mut shared.outages, key_search.cell);
+            if may_end
+                && (outages.gives_up(now, self.began_at, cell, service)
+                    || key_search.stage == Stage::InDoubt && outages.gives_up_fence(now, cell))
+            {
                 key_search.stage = Stage::Done;
                 given_up.push(position);
             }
@@ -207,7 +211,13 @@ impl Search {
         if self.deadline <= now {
             let waiting =
                 self.per_key.iter().filter(|it| it.is_under_way() || it.stage == Stage::InDoubt);
-            waiting.for_each(|it| shared.outages.note_miss(now, it.cell, service));
+            for key_search in waiting {
+                shared.outages.note_miss(now, key_search.cell, service);
+                // A fence is a write. The cell may go on answering for its other keys.
+                if key_search.stage == Stage::InDoubt {
+                    shared.outages.note_miss(now, key_search.cell, Service::Writes);
+                }
+            }
         }
     }
 

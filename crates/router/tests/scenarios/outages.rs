@@ -56,6 +56,35 @@ fn a_cell_that_missed_a_write_gets_one_short_chance_to_answer_a_read() {
 }
 
 #[test]
+fn a_cell_that_answers_only_reads_costs_one_deadline_for_all_its_keys_in_doubt() {
+    let (mut cluster, _, free) = with_a_frozen_cell(plain());
+    let stuck: Vec<_> =
+        keys("stuck", 60).into_iter().filter(|it| cluster.home(it) == DOWN).collect();
+    let written = cluster.write(stuck.iter().map(|key| Change::set(key.clone(), "1")).collect());
+    assert!(written.iter().all(|it| *it == Written::Unknown));
+    cluster.busy.extend(seats(DOWN));
+    cluster.paused.clear();
+    cluster.wait(millis(4000));
+    cluster.router.follow_writes(Some(cluster.now));
+
+    let first = cluster.begin_read(&stuck[..1], Want::Values);
+    for _ in 0..30 {
+        assert_eq!(read_hastily(&mut cluster, &[&free]).0, [true]);
+        cluster.wait(millis(100));
+    }
+    assert_eq!(cluster.end_read(first).found, [Found::Unreachable]);
+    for key in &stuck {
+        let (reached, took) = read_hastily(&mut cluster, &[&free, key]);
+        assert!(reached == [true, false] && took < 20, "{reached:?} after {took} ms");
+        cluster.wait(millis(500));
+    }
+
+    cluster.busy.clear();
+    cluster.wait(millis(30_000));
+    assert_eq!(read_hastily(&mut cluster, &[&stuck[0]]).0, [true]);
+}
+
+#[test]
 fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
     let (mut cluster, well, lost) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
     let stranded = cluster.begin_read(&[&well[..], &[lost]].concat(), Want::Values);
