@@ -15,6 +15,9 @@
 //! leaves a *placeholder* for a minute, which reads as absent and keeps the key in this cell. Only
 //! when that expires in turn does it become a tombstone, and go home.
 //!
+//! A delete would undo a move, as a write does. So an item that a drain has frozen is left alone, and
+//! its readers ask again. It moves though it is due, and its new cell deletes it.
+//!
 //! Nothing here is durable. A new leader starts from the index of expiries.
 
 use std::collections::VecDeque;
@@ -114,7 +117,13 @@ impl Expiry {
     }
 
     /// Has a batch of due items deleted, if it is time to. Only a leader may call it.
-    pub fn sweep_if_due(&mut self, now: Time, context: &mut Context, wall_clock: WallClock) {
+    pub fn sweep_if_due(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        wall_clock: WallClock,
+        is_frozen: impl Fn(&[u8]) -> bool,
+    ) {
         let wall_time = wall_clock.at(now);
         if self.unproposed.is_empty() {
             if now < self.sweep_at(&context.state, wall_clock) {
@@ -127,6 +136,7 @@ impl Expiry {
             let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
             let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
             (self.is_behind, self.unproposed) = (keys.len() == count_max, keys.into());
+            self.unproposed.retain(|key| !is_frozen(key));
         }
         while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
             let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };

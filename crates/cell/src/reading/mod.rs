@@ -122,8 +122,9 @@ impl Reading<'_> {
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
             self.read_again(now, held.wall_time, held.requester, &held.read);
         }
-        if self.leader.is_some() {
-            self.expiry.sweep_if_due(now, self.context, self.wall_clock);
+        if let Some(leader) = &self.leader {
+            let is_frozen = |key: &[u8]| leader.in_flight.is_frozen(now, key);
+            self.expiry.sweep_if_due(now, self.context, self.wall_clock, is_frozen);
         }
         self.advance_refills(now);
     }
@@ -160,7 +161,12 @@ impl Reading<'_> {
         let wall_time = self.wall_clock.at(now);
         let results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
         let is_held = !results.due.is_empty()
-            && self.leader.is_some()
+            && self.leader.as_ref().is_some_and(|leader| {
+                !results
+                    .due
+                    .iter()
+                    .any(|&at| leader.in_flight.is_frozen(now, &read.lookups[at].key))
+            })
             && pending_keys == PendingKeys::Answer
             && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
         if !is_held {

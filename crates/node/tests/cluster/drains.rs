@@ -6,7 +6,7 @@ use bytes::Bytes;
 use huddle_router::{Change, Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::item::Operation;
+use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 
 use crate::harness::Cluster;
@@ -107,6 +107,42 @@ fn a_drain_moves_an_item_that_is_never_left_alone_to_a_slow_cell() {
     drain_beside_writers(100_000, |shop| {
         shop.servers[..3].iter_mut().for_each(|it| it.wait_time = Duration::from_millis(130));
     });
+}
+
+/// Drains a cell while three clients keep setting one of its keys, with each time to live that may end
+/// during a move.
+fn drain_beside_short_expiries(has_reader: bool) {
+    for millis in [20, 40, 60] {
+        let mut shop = Shop::open_with(6, 6, hashed());
+        let key = fill(&mut shop, CellId(1), 1, 1).remove(0);
+        let expiry = Expiry::Set(Deadline::AfterMillis(millis));
+        let set = Change::run(key.clone(), vec![Operation::set("v", expiry)]);
+        shop.servers[..3].iter_mut().for_each(|it| it.wait_time = Duration::from_millis(20));
+        shop.order(Order::DrainCell(CellId(1))).unwrap();
+        let (began, mut writing, mut reading) = (shop.now, Vec::new(), None);
+        while !shop.is_removed(CellId(1)) {
+            assert!(shop.now - began < seconds(30), "the drain doesn't end at {millis} ms");
+            let now = shop.now;
+            writing.retain(|ticket| shop.finished.remove(ticket).is_none());
+            while writing.len() < 3 {
+                writing.push(shop.router().write(now, vec![set.clone()]).unwrap());
+            }
+            if has_reader && reading.is_none_or(|ticket| shop.finished.remove(&ticket).is_some()) {
+                reading = Some(shop.router().read(now, vec![key.clone()], Want::Values).unwrap());
+            }
+            shop.step();
+        }
+    }
+}
+
+#[test]
+fn a_drain_moves_an_item_that_is_kept_set_with_a_short_expiry() {
+    drain_beside_short_expiries(false);
+}
+
+#[test]
+fn a_drain_moves_an_item_that_is_kept_set_with_a_short_expiry_and_read() {
+    drain_beside_short_expiries(true);
 }
 
 #[test]

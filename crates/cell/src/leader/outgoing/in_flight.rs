@@ -47,6 +47,11 @@ impl InFlight {
         hashes.iter().filter_map(|hash| self.items.get(hash)).any(|&until| now < until)
     }
 
+    /// Whether its expiry should wait, for the same reason.
+    pub fn is_frozen(&self, now: Time, key: &[u8]) -> bool {
+        !self.items.is_empty() && self.is_any_frozen(now, &[KeyHash::of(key)])
+    }
+
     /// Whether any was frozen, and is no longer.
     pub(super) fn has_thawed(&self, now: Time, hashes: &[KeyHash]) -> bool {
         let mut ends = hashes.iter().filter_map(|hash| self.items.get(hash));
