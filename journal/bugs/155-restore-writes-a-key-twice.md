@@ -1,6 +1,6 @@
 # 155. After a lost reply, a restore writes a key twice, and undoes what followed the first time
 
-**Fixed.** Found by a tester of the operator's tools.
+**Fixed in part.** Found by a tester of the operator's tools.
 
 **How it showed.** On real processes. A batch is applied, and its gateway is killed before the reply leaves. A client reads the restored 100, and increments it.
 The restore sends the batch again and exits with 0, and the counter is 100. `--only-missing` undid a `DEL` in the same way. An import shares the code.
@@ -31,3 +31,7 @@ The failure stays, since the key looks just as after the write and a client's `D
 
 **A weaker test.** A later tester saw 5 of 10 restores fail in that way, with constant moves and a leader killed in each. And the audit's second run hid what the first had left.
 It now checks first that only the keys in doubt differ. It doesn't check that those had moved, since the cluster also moves items by itself.
+
+**Still open.** That failure breaks the promise that an import copies every database. A tester of the clients saw it in 2 of 6 runs of the check's `imports`, where no client wrote the keys: they had only moved.
+The first fix above was the attempt to go on, and it undid clients' writes. A sound one needs a move to carry its item's version.
+`a_restore_goes_on_if_a_key_in_doubt_has_only_moved` is expected to fail.

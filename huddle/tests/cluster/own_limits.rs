@@ -78,3 +78,21 @@ fn a_founder_that_is_a_spare_refuses_a_lower_budget_however_late_it_gets_its_map
     restart_with(&mut cluster, spare, "--move-budget=10");
     assert_refuses(&mut cluster, spare, "this server has --move-budget 10");
 }
+
+// Expected to fail: bug 188.
+#[test]
+#[should_panic(expected = "the successor refused")]
+fn an_order_replaces_the_budget_of_a_successor_that_loses_its_folder() {
+    let mut cluster = TestCluster::start(4);
+    let successor = Process::Server(3);
+    succeeds(cluster.command("admin replace 2"));
+    wait_until("it has the seat", || cluster.servers()[3]["cell"] == 0);
+    wait_until("it has caught up", || cluster.is_ready(successor));
+    succeeds(cluster.command("admin move-budget 120000"));
+    empty(&mut cluster, 3);
+    restart_with(&mut cluster, 3, "--move-budget=60000");
+    wait_until("it stops or serves", || {
+        !cluster.is_running(successor) || cluster.is_ready(successor)
+    });
+    assert!(cluster.is_running(successor), "the successor refused");
+}

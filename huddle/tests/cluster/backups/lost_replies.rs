@@ -139,3 +139,12 @@ fn nor_if_the_key_was_put_back_as_it_had_been() {
         fails_saying(output, "\"k\" in database 0");
     }
 }
+
+// Expected to fail: bug 155. It looks just like the test above.
+#[test]
+#[should_panic(expected = "the restore gave up")]
+fn a_restore_goes_on_if_a_key_in_doubt_has_only_moved() {
+    let cluster = TestCluster::start(6);
+    let (output, value) = restore(&cluster, REPLACE, Some(5), false, |it| move_away(&cluster, it));
+    assert!(output.status.success() && value == Some(100), "the restore gave up");
+}
