@@ -81,7 +81,7 @@ Two survivors that have *both* restarted first wait 6 s for the excluded third, 
 
 Once a seat has been excluded, the leader tells eight servers outside its group how often each seat was readmitted. While an exclusion holds, it also tells them each second
 what it has applied. They save that. A pair asks every server of the map during its wait. If one knows more than both disks, the pair waits for the third, or for the override.
-A pair that has gone on stops when a witness tells it of a readmission that it has missed. An override asks too, and is numbered above the last that a witness knows.
+A pair that has gone on stops when a witness tells it of a readmission that it has missed. An override asks too, and is numbered above the last that a witness knows. A cell's [lapses](bugs/145-held-override-is-offered-late.md) if a witness's milestone rises while it waits.
 
 | option | why not |
 |---|---|

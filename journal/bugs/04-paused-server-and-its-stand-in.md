@@ -19,7 +19,7 @@ Still open:
 - The peer that it meets runs an old program too. The case `paused_server_of_0_3_returns_beside_its_successor` shows that, and is expected to fail.
 - An upgraded peer that has started or rejoined since the first machine froze, as in a rolling upgrade, or never had the stand-in's welcome, gets a token that is new to it, as from a restarted server.
   It takes that once the third has answered, and a write can be lost for good. `stand_ins::…_a_peer_that_never_saw_both_machines` is expected to fail.
-  If the third runs an old program too, [none can know](../rejoining.md#what-no-running-server-can-know). Left to try, if it is upgraded: ask it which incarnation last greeted it, which takes a new message.
+  If the third runs an old program too, [none can know](../rejoining.md#what-no-running-server-can-know). If it is upgraded, asking it failed: see below.
 
 **Test.** In `crates/replica/tests/group`: `stand_ins::`, in formats 5 to 7, and the seeded `random::the_same_holds_beside_stand_ins_and_with_old_disks_beside_successors`.
 
@@ -34,6 +34,10 @@ If the third dies while a peer is doubted, the two wait for it or for the overri
 A peer at first remembered eight tokens. A tester of the core restarted the stand-in eight times, and the superseded machine passed for new. Now none is forgotten (`stand_ins::…has_restarted_many_times`).
 Rejoining at *every* readmission after a partner's new token stalled a sound pair beside a cut (`stand_ins::…a_readmission_gives…`).
 Rejoining after *any* 2.4 s without a peer made an outage of one death and a short cut.
+We built a question to an upgraded third: has another incarnation greeted it since this one? An old program didn't count until the answer had come. That caught the machine if the third had run since before it froze.
+It didn't if both peers had restarted since, as they do in a rolling upgrade: the third then knows no more than the asker (`stand_ins::…_two_such_peers`, expected to fail).
+And if the third died within 0.1 s of a peer's joining, the other two had no leader, in an ordinary upgrade with no stand-in. Asking before joining might mend that, and wasn't built.
+0.4 also takes its token from a hello, and then names no incarnation, so it had to be made to greet. That never ran against a real program. We took the rule out.
 
 **Review.** A review's random runs in format 7, with stand-ins on empty and copied disks, lost nothing. During an upgrade it made a lasting outage of one death and a cut of 2.5 s, which is mended (`upgrades::`).
 The wide simulation no longer excuses two machines with one id, in any format.

@@ -13,6 +13,10 @@ has a later log than a leader with data, or is the only disk whose log is later 
 If its log is not the later, it copies the table of a peer with data, and drops its own entries: its last may only seem to be one of the second start's.
 And a disk that has applied a command gives it no vote, which holds under an old program too.
 
+An old program neither empties such a disk nor copies a table for it. So an upgraded peer looks whether that server's blank log seems to be part of its own, though its own has a command by then, or is trimmed.
+It then doesn't count that server, and refuses it entries, so that it copies a table if it lacks any. A pull that could be from such a log waits for its sender's welcome.
+That is only one whose index is no higher than its term, so a cell in use holds none back.
+
 The judge was wrong too: it compared the *empty* entries of both starts. It now leaves out those that were applied under seats which moved twice more while the cell was new (`checks/fault-sim/src/checks/starts.rs`).
 
 **Test.** `second_starts::` in `crates/node/tests/cluster` and in `crates/replica/tests/group`, and the seed. Before the last three rules, such a disk lacked a command for good,
@@ -21,10 +25,11 @@ or replaced the table of a peer with data: beside a successor, an empty disk or 
 **Cost.** A sound disk without a command is emptied if it misses two changes of seats. Until it has caught up it is its cell's one bad disk. No new message or field.
 A new cell waits for the operator if its first command reached only one disk, another then led, and the third is emptied before any command is saved. The way out is to empty the one that led, and to give the first the override.
 A successor may wait for the override too, if the backup told it of a later life in its seat.
+A server of 0.4 or 0.3 with such a log may not count until it is upgraded or emptied, and its peers say so. That can also be a sound one which missed its cell's first command, beside a trimmed log.
 
-**Still open.** The restored server runs 0.4 or 0.3, and its last entry has the term and index of one of the second start's. It then takes the later entries, and lacks a command.
-`second_starts::so_it_is_under_an_old_program` is expected to fail. If a peer runs such a program too, it can take them from that one, and no code of ours takes part.
-Left to try, beside two upgraded peers: neither count such a server nor give it entries until it is upgraded. They would have to hold every pull of an old program back until its welcome has come.
+**Still open.** The restored server runs 0.4 or 0.3, its last entry has the term and index of one of the second start's, and a peer runs such a program too. It takes the later entries or a lease from that one, and lacks a command.
+No code of ours takes part. `second_starts::it_is_replaced_though_its_peers_run_old_programs_too` is expected to fail.
+The rule for two upgraded peers was tested in virtual time only, with this program in the place of the old one.
 
 **What failed.** We first emptied every such disk that rejoined beside peers with data, which also dealt with a log that seemed to match. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
 

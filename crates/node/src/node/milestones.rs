@@ -4,6 +4,8 @@
 //! an excluded peer ask every server meanwhile. A milestone only ever makes them wait, so an answer
 //! needn't be fresh, and none is waited for.
 //!
+//! A cell's override lapses if a witness's answers show that the other two still save writes.
+//!
 //! During an upgrade each is first greeted, and sent a milestone only if its answer is from 0.5 or later.
 //!
 //! It leaves out the last moments before two disks were restored, and witnesses that are all down.
@@ -14,7 +16,7 @@ use std::time::Duration;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Milestone;
-use huddle_wire::{Group, Map, Seats, ServerId, Time};
+use huddle_wire::{Group, Map, Seats, ServerId, Time, probe};
 
 use super::Node;
 use crate::witnesses::VERSION_THAT_ASKS;
@@ -34,11 +36,21 @@ pub(super) struct Milestones {
     sent: BTreeMap<Group, (Time, Option<Milestone>)>,
     /// For the same groups: the last message, and the servers whose greeting it awaits.
     owed: BTreeMap<Group, (PeerMessage, BTreeSet<ServerId>)>,
+    /// The servers of the map that have answered while its cell's override waited.
+    answered: BTreeSet<ServerId>,
+    /// Whether one of them has then shown that the cell serves without it.
+    pub has_seen_cell_serve: bool,
 }
 
 impl Milestones {
     pub fn new(known: BTreeMap<Group, Milestone>) -> Self {
-        Self { known, sent: BTreeMap::new(), owed: BTreeMap::new() }
+        Self {
+            known,
+            sent: BTreeMap::new(),
+            owed: BTreeMap::new(),
+            answered: BTreeSet::new(),
+            has_seen_cell_serve: false,
+        }
     }
 }
 
@@ -84,6 +96,25 @@ impl Node {
             let due =
                 owed.filter_map(|(it, servers)| servers.remove(&to.server).then(|| it.clone()));
             Vec::from_iter(due).into_iter().for_each(|message| self.send(to.server, message));
+        }
+    }
+
+    /// Call it before [`Node::note_milestone`]. A witness's first answer may be of writes from before
+    /// the override, which the operator has given up. What it learns after that is newer.
+    pub(super) fn watch_milestone_rise(&mut self, from: ServerId, group: Group, told: Milestone) {
+        let is_listed = self.map().is_some_and(|map| map.server(from).is_some());
+        let Some(replica) = self.replicas.seated_replica(group) else { return };
+        if group == Group::Coordinator || !is_listed || !replica.has_unused_override() {
+            return;
+        }
+        let known = self.milestones.known.get(&group).copied().unwrap_or_default();
+        // Peers that serve by this very override have a higher count.
+        let has_risen = told.overrides == known.overrides && told.applied > known.applied;
+        if !self.milestones.answered.insert(from) && has_risen {
+            probe::hit("node: its cell serves without it, and the override lapses");
+            replica.withdraw_override();
+            self.roll_call.stand_in.end();
+            self.milestones.has_seen_cell_serve = true;
         }
     }
 

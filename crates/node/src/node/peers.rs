@@ -206,6 +206,9 @@ impl Node {
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
             PeerMessage::Milestone { group, milestone: told, is_reply } => {
+                if is_reply {
+                    self.watch_milestone_rise(from, group, told);
+                }
                 let milestone = self.note_milestone(group, told);
                 if !is_reply && milestone != told {
                     self.send(from, PeerMessage::Milestone { group, milestone, is_reply: true });

@@ -55,6 +55,7 @@ impl Node {
             )
         });
         let has_joined = self.cell().is_some_and(|cell| cell.replica().joined());
+        let misses_override = self.cell().is_some_and(|cell| cell.replica().misses_override());
         let overridden = if self.cell().is_some_and(Cell::has_taken_number) {
             Some(
                 "two overrides of its cell got the same number: to keep this disk, use the \
@@ -62,7 +63,12 @@ impl Node {
             )
         } else if self.is_left_behind() && has_joined {
             Some("an override has left its disk behind: stop it, and move its folder aside")
-        } else if self.cell().is_some_and(|cell| cell.replica().misses_override()) {
+        } else if misses_override && self.milestones.has_seen_cell_serve {
+            Some(
+                "--trust-own-disk is ignored, since the other two have saved writes while it \
+                 waited: to give those up, stop them, and first start once without it",
+            )
+        } else if misses_override {
             Some(
                 "--trust-own-disk is ignored, since this folder is from before its cell's last \
                  override: to use it even so, first start once without it",

@@ -388,3 +388,47 @@ fn the_trusted_disk_is_not_told_so_if_it_restarts_alone() {
     let waits = shop.node(3).waits(now).concat();
     assert!(!waits.contains("move its folder aside"), "{waits}");
 }
+
+/// Server 3 waits with the override, and reaches all but its two peers, which save writes. Then one
+/// of those dies, and the other is emptied.
+fn lose_the_pair_that_served_beside_an_override() -> Shop {
+    let mut shop = Shop::open(9, 9);
+    kill_one_of_cell_1(&mut shop);
+    shop.run(seconds(8));
+    shop.loses = Box::new(|packet| match packet {
+        Packet::Peer { from, to, .. } => {
+            [from, to].iter().all(|it| (3..6).contains(&it.0)) && [from.0, to.0].contains(&3)
+        }
+        _ => false,
+    });
+    shop.servers[3].trusts_own_disk = true;
+    shop.start(3);
+    for _ in 0..2 {
+        shop.run(seconds(3));
+        shop.write(ITEMS);
+    }
+    shop.run(seconds(3));
+    shop.kill(5);
+    shop.wipe(4);
+    shop.loses = Box::new(|_| false);
+    shop.start(4);
+    shop.run(seconds(15));
+    shop
+}
+
+#[test]
+fn an_override_lapses_when_a_witness_shows_that_the_other_two_still_save_writes() {
+    let mut shop = lose_the_pair_that_served_beside_an_override();
+    assert_eq!(shop.leader_of(CellId(1)), None, "the override has given up later writes");
+    shop.start(5);
+    shop.wait_until_ready();
+    shop.read(ITEMS);
+}
+
+#[test]
+fn such_an_override_acts_once_it_is_given_again() {
+    let mut shop = lose_the_pair_that_served_beside_an_override();
+    override_again(&mut shop, 3);
+    shop.run(seconds(15));
+    assert!(shop.leader_of(CellId(1)).is_some(), "the override doesn't act");
+}

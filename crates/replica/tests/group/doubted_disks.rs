@@ -6,7 +6,7 @@
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{SeatChange, ServerId};
+use huddle_wire::{SeatChange, Seats, ServerId};
 
 use crate::forks::go_on_apart;
 use crate::group::Group;
@@ -103,6 +103,54 @@ fn a_group_goes_on_with_such_a_backup_when_its_excluded_partner_returns() {
     group.start(1);
     group.run(20_000);
     assert!(group.leader().is_some(), "the whole group has stopped");
+}
+
+/// Two seats move in turn. Server 0 hears of each change, and goes on with server 1 in between.
+fn tell_of_two_changes(group: &mut Group, changes: [Seats; 2]) {
+    (0..2).for_each(|server| group.replica_mut(server).set_seats(changes[0]));
+    group.run(1000);
+    assert!(group.may_read(0), "set-up");
+    group.replica_mut(0).set_seats(changes[1]);
+    group.run(100);
+}
+
+// Expected to fail: bug 127.
+#[test]
+#[should_panic(expected = "a sound disk has stopped")]
+fn a_holder_goes_on_when_two_seats_move_before_it_hears_the_first_successor() {
+    let mut group = Group::started_in(FormatVersion(6));
+    (0..3).for_each(|server| group.start(server));
+    group.write(5);
+    group.crash(2);
+    let changes = [2, 1].map(|seat| {
+        let successor = group.hand_over_by(seat, Position::default());
+        group.crash(successor);
+        group.seats
+    });
+    tell_of_two_changes(&mut group, changes);
+    assert_ne!(group.replica(0).wait(), Some(Wait::Forked), "a sound disk has stopped");
+}
+
+#[test]
+fn a_backup_that_went_on_with_former_members_stops_though_it_hears_of_each_change_in_turn() {
+    let mut group = Group::started_in(FormatVersion(6));
+    group.write(5);
+    let backup = group.servers[0].disk.image();
+    let changes = [2, 1].map(|seat| {
+        group.crash(seat);
+        group.hand_over_by(seat, Position::default());
+        group.settle();
+        group.seats
+    });
+    group.write(5);
+    [0, 3, 4].into_iter().for_each(|server| group.crash(server));
+    restore(&mut group, 0, backup);
+    group.wipe(1);
+    (1..3).for_each(|server| group.start(server));
+    go_on_apart(&mut group, &[0, 1, 2]);
+    group.crash(2);
+    tell_of_two_changes(&mut group, changes);
+    assert_eq!(group.replica(0).wait(), Some(Wait::Forked));
 }
 
 #[test]

@@ -428,16 +428,16 @@ fn nor_does_it_count_after_its_stand_in_has_restarted_many_times() {
     assert_eq!(group.replica(1).wait(), Some(Wait::Superseded(ServerId(2))));
 }
 
-// Expected to fail: bug 4. To the restarted peer, the first machine's token is the later one.
-#[test]
-#[should_panic(expected = "a superseded machine counts")]
-fn nor_does_it_count_beside_a_peer_that_never_saw_both_machines() {
+/// These peers restart after the stand-in has come, and the first machine then wakes beside server 1.
+fn assert_it_does_not_count_after_restarts_of(peers: &[usize]) {
     let mut group = Group::started_in(FormatVersion(6));
     (0..2).for_each(|server| group.servers[server].old_peers = vec![ServerId(2)]);
     group.start_stand_in(2);
     group.settle();
-    group.start(1);
-    group.settle();
+    for &peer in peers {
+        group.start(peer);
+        group.settle();
+    }
     group.write(5);
     group.swap_machines(2);
     group.cut(0, 2);
@@ -445,4 +445,18 @@ fn nor_does_it_count_beside_a_peer_that_never_saw_both_machines() {
     assert!(group.joined(2), "set-up");
     let wait = group.replica(1).wait();
     assert!(wait.is_some() || !group.joined(1), "a superseded machine counts");
+}
+
+// Expected to fail: bug 4. To the restarted peer, the first machine's token is the later one.
+#[test]
+#[should_panic(expected = "a superseded machine counts")]
+fn nor_does_it_count_beside_a_peer_that_never_saw_both_machines() {
+    assert_it_does_not_count_after_restarts_of(&[1]);
+}
+
+// Expected to fail: bug 4. Here the third knows no better.
+#[test]
+#[should_panic(expected = "a superseded machine counts")]
+fn nor_beside_two_such_peers() {
+    assert_it_does_not_count_after_restarts_of(&[0, 1]);
 }
