@@ -194,3 +194,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | **open** |
+| [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |

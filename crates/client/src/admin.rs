@@ -181,10 +181,13 @@ impl Client {
     }
 
     /// Asks the coordinator's hosts, the servers that aren't ready, and those that may refuse `map`.
+    /// During a drain it asks all, since any of their disks may hold that up.
     async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
         let is_upgrading = !map.format_version.is_at_least_0_5();
+        let is_draining = map.live_cells().any(|(_, cell)| cell.stage == CellStage::Draining);
         let may_wait = |status: &&ServerStatus| {
-            map.coordinator.servers.contains(&status.id)
+            is_draining
+                || map.coordinator.servers.contains(&status.id)
                 || status.cell.as_ref().is_some_and(|cell| !cell.ready)
                 || (map.is_rebuilt() && status.map_version < map.version)
         };

@@ -38,12 +38,8 @@ impl StatusLog {
         }
         self.waits = waits;
         let is_short = node.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
-        match (std::mem::replace(&mut self.is_short_of_space, is_short), is_short) {
-            (false, true) => tracing::warn!(
-                "the disk is short of space, so the cell may refuse to grow: delete keys, or make room"
-            ),
-            (true, false) => tracing::info!("the disk has room for growth again"),
-            _ => {}
+        if std::mem::replace(&mut self.is_short_of_space, is_short) && !is_short {
+            tracing::info!("the disk has room for growth again");
         }
         let status = node.status(now).cell;
         let latest = Status {

@@ -125,7 +125,7 @@ pub struct Server {
     pub items_served: u64,
     pub staged_bytes: u64,
     pub open_moves: u32,
-    /// Why its replicas take no part, a sentence for each.
+    /// Why its replicas take no part or may not grow, a sentence for each.
     #[serde(default)]
     pub waits: Vec<String>,
 }

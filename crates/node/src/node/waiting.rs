@@ -23,7 +23,7 @@ pub(super) fn waits_for_format(map: &Map, server: ServerId) -> bool {
 }
 
 impl Node {
-    /// Why its replicas take no part, a sentence for each. An operator may have to act.
+    /// Why its replicas take no part or may not grow, a sentence for each. An operator may have to act.
     pub fn waits(&self, now: Time) -> Vec<String> {
         let is_held_back = self.map().is_some_and(|map| waits_for_format(map, self.id()));
         let is_doubted = |cell| {
@@ -112,7 +112,13 @@ impl Node {
             "too few other cells confirm that its cell wasn't written off, so its answers wait: \
              bring them back, or write them off",
         );
+        let is_short = self.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
+        let short = is_short.then_some(
+            "its disk is short of space, so its cell may refuse new keys, and a drain may wait: \
+             enlarge the disk, delete keys, add a cell, or cancel the drain",
+        );
         waits
+            .chain(short.map(str::to_owned))
             .chain(unsigned.map(str::to_owned))
             .chain(uninvited)
             .chain(overridden.map(str::to_owned))

@@ -291,3 +291,63 @@ fn a_server_is_not_replaced_just_after_another_of_its_group_has_died() {
         shop.order(Order::SetMoveBudget(70_000)).unwrap();
     }
 }
+
+fn set_short_of_space(shop: &Shop, cell: CellId, is_short: bool) {
+    for server in shop.map().cell(cell).unwrap().seats.servers {
+        let folder = shop.servers[server.0 as usize].folder.borrow();
+        folder.disks[&Group::Cell(cell)].set_short_of_space(is_short);
+    }
+}
+
+/// Gives an order without writing meanwhile, since a short cell refuses new keys.
+fn is_accepted(shop: &mut Shop, order: Order) -> bool {
+    let host = shop.coordinator_leader().unwrap();
+    shop.tell(host, Control::Order { id: RequestId(1), order });
+    shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());
+    matches!(shop.notices.remove(0), Notice::Ordered { result: Ok(_), .. })
+}
+
+/// Bug 189.
+#[test]
+fn a_cell_that_is_short_of_space_hands_over_slots_only_as_their_items_follow() {
+    let mut shop = Shop::open_with(6, 6, Settings { move_budget: 0.into(), ..hashed() });
+    let keys = fill(&mut shop, CellId(1), 6000, 1);
+    set_short_of_space(&shop, CellId(1), true);
+    assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
+    shop.run(seconds(10));
+    let map = shop.map();
+    let left_behind = keys.iter().filter(|key| map.home(KeyHash::of(key)) != CellId(1)).count();
+    assert!((1..2500).contains(&left_behind), "{left_behind} items were left behind");
+
+    assert!(is_accepted(&mut shop, Order::SetMoveBudget(1_000_000)));
+    shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
+    assert_present(&mut shop, keys);
+}
+
+/// Bug 189.
+#[test]
+fn a_drain_that_waits_for_disk_space_says_so_and_ends_once_there_is_some() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(2));
+    let says_so = |shop: &Shop| {
+        shop.nodes().flat_map(|(_, it)| it.waits(shop.now)).any(|it| it.contains("short of space"))
+    };
+    set_short_of_space(&shop, CellId(0), true);
+    assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
+    shop.run(seconds(5));
+    assert!(!shop.is_removed(CellId(1)) && says_so(&shop));
+
+    set_short_of_space(&shop, CellId(0), false);
+    shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 1);
+    assert!(!says_so(&shop));
+}
+
+/// Expected to fail: bug 189. Reports say nothing of disks.
+#[test]
+#[should_panic(expected = "the drain was accepted")]
+fn a_drain_that_the_other_disks_cannot_take_is_refused() {
+    let mut shop = Shop::open(6, 6);
+    set_short_of_space(&shop, CellId(0), true);
+    shop.run(seconds(3));
+    assert!(!is_accepted(&mut shop, Order::DrainCell(CellId(1))), "the drain was accepted");
+}
