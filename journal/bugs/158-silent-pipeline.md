@@ -39,6 +39,7 @@ and must let the first take as long as it needs. The protocol has no way to say 
 
 **Cost.** A phase's second batch waits for that phase's reads. The oldest write fails as `UNAVAILABLE` if its cell didn't come to it within a deadline, where it used to get another while other cells worked.
 A command that answers an early `UNKNOWN` while its chunk still runs is refused as in doubt.
+Giving up writes that keep every reply back can hit small items too, on slow disks. With syncs of 200 ms, 2 of ten `SPOP s 2` behind an `INCR` and its `GET` were `UNAVAILABLE`, where all had succeeded in 4 s.
 
 **Second review.** A tester found that those short chunks brought bug 66 back: beside a frozen cell each waited a second, so 600 pairs of `HINCRBY` and `HGET` took 21 s. We first stopped cutting a pipeline in which a write had ended as `UNKNOWN`.
 Another tester showed that one killed leader then brought the silence back, and with it the repeated increments. So that exception is undone, and [bug 66's cause](66-pipeline-to-a-dead-cell.md) is mended instead. Short chunks also cost fan-out: 200 such pairs on three cells touch 7 to 9 servers, not 3. We kept that, since increments that apply twice are worse.

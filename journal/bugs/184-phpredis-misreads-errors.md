@@ -15,7 +15,7 @@ that is sent alone, outside a transaction, in RESP2, by a client that has named 
 
 **Test.** `phpredis` in `huddle/tests/cluster`.
 
-**Cost.** Another client that sends just such a scan loses its connection, and the error's text.
+**Cost.** Another client that sends just such a scan loses its connection, and the error's text. If that scan was a late piece of a pipeline, and the client resends all of it, its writes repeat. We know of no library that does.
 
 **What failed.** We also ended the connection after any other failed scan, and after an error of over 4,094 bytes for a lone `MGET` or `DEL`. phpredis then stayed in step.
 We undid that, because a tester of the fix showed that it gave other clients wrong answers. With the connection, redis-py before 5 and Predis lost their `SELECT`, and wrote to database 0 unawares.

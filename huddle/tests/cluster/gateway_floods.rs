@@ -151,7 +151,7 @@ fn many_clients_that_never_read_large_values_stay_within_the_budget() {
     let mut asked_at = std::time::Instant::now();
     wait_until("the greediest are closed", || {
         // A client whose reads ran out of time on a busy machine holds only short errors, so more come.
-        if asked_at.elapsed().as_secs() >= 4 && stalled.len() < 600 {
+        if asked_at.elapsed().as_secs() >= 4 && stalled.len() < 1500 {
             stalled.extend((0..100).map(stall));
             asked_at = std::time::Instant::now();
         }
