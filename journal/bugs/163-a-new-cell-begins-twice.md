@@ -13,6 +13,9 @@ has a later log than a leader with data, or is the only disk whose log is later 
 If its log is not the later, it copies the table of a peer with data, and drops its own entries: its last may only seem to be one of the second start's.
 And a disk that has applied a command gives it no vote, which holds under an old program too.
 
+The wait first held for a peer that had joined too, which never judges its disk again. A tester of the fix showed on real processes that a cell then stayed down with three sound disks, or beside one empty one:
+its first command had reached only its leader, and another server had then won an election. Such a peer has passed these rules, so now nobody waits for it, unless it runs an old program, or the one that asks has applied a command.
+
 An old program neither empties such a disk nor copies a table for it. So an upgraded peer looks whether that server's blank log seems to be part of its own, though its own has a command by then, or is trimmed.
 It then doesn't count that server, and refuses it entries, so that it copies a table if it lacks any. A pull that could be from such a log waits for its sender's welcome.
 That is only one whose index is no higher than its term, so a cell in use holds none back.
@@ -21,15 +24,20 @@ The judge was wrong too: it compared the *empty* entries of both starts. It now 
 
 **Test.** `second_starts::` in `crates/node/tests/cluster` and in `crates/replica/tests/group`, and the seed. Before the last three rules, such a disk lacked a command for good,
 or replaced the table of a peer with data: beside a successor, an empty disk or an excluded server, with the override, and under an old program.
+`a_sound_blank_disk_that_has_joined_…` and the test after it show the needless wait. On real processes the cell now served in all 9 runs that hit the tester's window.
 
 **Cost.** A sound disk without a command is emptied if it misses two changes of seats. Until it has caught up it is its cell's one bad disk. No new message or field.
-A new cell waits for the operator if its first command reached only one disk, another then led, and the third is emptied before any command is saved. The way out is to empty the one that led, and to give the first the override.
+A new cell may wait if its first command reached only one disk, and another then led and alone has the later log. If that one runs an old program, the wait lasts until it is upgraded. If it was replaced, its successor may wait until it is emptied. These two follow from the code.
 A successor may wait for the override too, if the backup told it of a later life in its seat.
 A server of 0.4 or 0.3 with such a log may not count until it is upgraded or emptied, and its peers say so. That can also be a sound one which missed its cell's first command, beside a trimmed log.
 
 **Still open.** The restored server runs 0.4 or 0.3, its last entry has the term and index of one of the second start's, and a peer runs such a program too. It takes the later entries or a lease from that one, and lacks a command.
 No code of ours takes part. `second_starts::it_is_replaced_though_its_peers_run_old_programs_too` is expected to fail.
 The rule for two upgraded peers was tested in virtual time only, with this program in the place of the old one.
+
+And the fix left one outage. A cell's first command reached only one disk, and another server then led. Before any command is saved, the third is emptied, and both others restart.
+The one that led empties its sound disk, and the cell waits until the first gets the override. Nothing is lost. `second_starts::nor_does_it_beside_an_empty_disk_if_it_has_restarted` is expected to fail.
+The three answer just as they do if the commands were confirmed, and the later log is a backup of an abandoned start. To go on would lose every key then, so we kept the wait. Not tried: telling the two apart by the era in which each disk last wrote.
 
 **What failed.** We first emptied every such disk that rejoined beside peers with data, which also dealt with a log that seemed to match. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
 

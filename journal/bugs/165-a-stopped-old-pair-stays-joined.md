@@ -1,6 +1,6 @@
 # 165. Two old disks join although they have heard the third
 
-**Fixed.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
+**Fixed in part.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
 
 **How it showed.** During an upgrade the third stopped two backups, by saying that both are being excluded. They joined all the same, though they could form no quorum.
 A script then showed a lost write. If only one of the two hears the third, nothing stops them, and they served their old values, though the third was up and had answered with a later log.
@@ -16,13 +16,17 @@ The second seed now ends in the wait that bug 9 describes. The simulation's oper
 If the only one that heard the third ran 0.4 or 0.3, the pair still served. A tester of the core showed that on real processes. The third then has one suspect, which may be a lone backup.
 But a backup that hears a sound partner learns better at once, and one that hears none is no quorum. So if it is still suspect after 1.2 s, and the third doesn't hear its partner,
 the third says that this one alone is being excluded (`stop_lone_suspect`). It passes that on, and its partner stops counting it.
-What they served before that is [bug 9](09-two-old-disks.md), and so is a pair of which the third has excluded the other.
+A pair of which the third has excluded the other is [bug 9](09-two-old-disks.md).
 
 **Test.** `stopped_pairs::` in `crates/replica/tests/group`, the seeds, and the case `only_the_old_disk_of_0_3_hears_the_third`.
 
 **Cost.** If an excluded server answers with entries that both others lack, and dies at once, a restarted partner waits up to 6 s more. No new message or field.
 A lone backup that was stopped so counts again only once the other two hear it and each other.
 A stopped server that runs an old program stays joined, and is no quorum. If the third falls silent before it has stopped the two, they go on after 6 s, as in bug 9.
+
+**Still open.** Two backups that both run 0.3 join at once, and elect a leader before those 1.2 s are over. If the third hears only one, they serve old values for about a second, and may confirm writes that are lost.
+A tester of the fix saw those values in 4 of 4 runs on real processes, and none without the cut, or under 0.4. `stopped_pairs::nor_do_two_that_join_at_once` is expected to fail.
+No fix can close this: 0.3 doesn't wait for an excluded third, so any stop races with its election. A shorter delay would win more often, but would also stop a lone backup that was about to learn better. We didn't try that.
 
 **What failed.** We let the third stop the pair on a lone suspect whose last entry is of a later term than the third's own. That proof comes only once the two have elected a leader:
 on real processes they still gave the old value before they stopped, in 2 of 3 runs. By argument, it also misses a third whose term is as high as theirs, and a late welcome from before an ordinary readmission

@@ -170,7 +170,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **fixed in part** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
-| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
+| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | **fixed in part** |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
 | [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |

@@ -111,6 +111,11 @@ impl Exclusions {
         (self.peers[peer].saved, self.peers[peer].term) = (saved, term);
     }
 
+    /// Whether the peer's last report had the seat's readmission under way.
+    pub fn is_readmitting_at(&self, peer: Seat, seat: Seat) -> bool {
+        self.peers[peer].saved[seat].stage == Stage::Readmitting
+    }
+
     /// A claim may have reached only this replica. Its era would later pass for a fork, unless the
     /// peers are told.
     pub fn note_own_era(&mut self, era: Era) {

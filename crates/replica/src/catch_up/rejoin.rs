@@ -141,6 +141,11 @@ impl Answers {
         self.by_seat.into_iter().flatten().any(holds)
     }
 
+    /// The peer's answer, if it had joined.
+    pub fn of_joined(&self, peer: Seat) -> Option<ReplicaStatus> {
+        self.by_seat[peer].filter(|_| self.joined[peer])
+    }
+
     pub fn is_any_joined(&self) -> bool {
         self.joined.contains(&true)
     }

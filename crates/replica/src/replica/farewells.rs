@@ -14,7 +14,7 @@ use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::Answers;
-use crate::{Event, lineage};
+use crate::{Event, lineage, third_seat};
 
 /// What a former holder has heard since it started.
 #[derive(Default)]
@@ -80,7 +80,11 @@ impl Replica {
     /// Whether it keeps its disk, and no peer needs its consent to a readmission. If it reported its
     /// records it would be heard, and so be readmitted after each exclusion.
     pub(super) fn stays_excluded(&self) -> bool {
-        self.farewells.keeps_disk && self.counts_both_peers()
+        // Its consent may have been lost, after it had itself finished the readmission.
+        let lacks_consent = |it| self.exclusions.is_readmitting_at(it, third_seat(self.seat, it));
+        self.farewells.keeps_disk
+            && self.counts_both_peers()
+            && !self.peers().into_iter().any(lacks_consent)
     }
 }
 

@@ -15,6 +15,7 @@
 //! doesn't count, and gets a table and no entries.
 //!
 //! It leaves out such a disk beside a peer that runs an old program too.
+//! And a sound one that restarts beside an unsaved command and an empty disk leaves the cell to the operator.
 
 use huddle_wire::replica::{Position, Pull, ReplicaStatus};
 use huddle_wire::{Seats, probe};
@@ -36,9 +37,10 @@ impl Replica {
     }
 
     /// Whether a blank disk, perhaps a backup, keeps it from going on with `answers`, which suffice or have the override.
-    /// That disk stops once it has such answers itself.
+    /// That disk stops once it has such answers itself, unless it runs an old program.
     pub(super) fn waits_for_blank_disk(&mut self, answers: &Answers, own: ReplicaStatus) -> bool {
-        let suspect = lone_blank_ahead_of_data(answers.with_former(own));
+        let suspect = lone_blank_ahead_of_data(answers.with_former(own))
+            .filter(|&it| !self.is_sound_though_blank(answers, it));
         if !own.trusted || !self.may_be_of_another_start() {
             return self.config.doubts_bootstrap && suspect.is_some_and(|it| !it.overrides);
         }
@@ -50,6 +52,15 @@ impl Replica {
             self.begin_incarnation();
         }
         self.state.is_forked || suspect.is_some_and(|it| !it.overrides)
+    }
+
+    /// A peer that has joined has passed these rules, and won't judge again. So the commands that it lacks
+    /// were never saved, unless this replica has applied them.
+    fn is_sound_though_blank(&self, answers: &Answers, blank: ReplicaStatus) -> bool {
+        let is_sound = |peer| {
+            answers.of_joined(peer) == Some(blank) && !self.runs_old_program(self.server(peer))
+        };
+        self.peers().into_iter().any(is_sound) && self.table_is_empty()
     }
 
     /// Whether it must drop its entries for the source's table. None of them has a command.

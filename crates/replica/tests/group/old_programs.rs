@@ -287,9 +287,31 @@ fn the_other_two_exclude_such_a_server_once() {
     assert_eq!(group.replica(0).readmissions(), readmissions, "it is readmitted over and over");
 }
 
+#[test]
+fn such_a_server_repeats_its_consent_to_a_readmission() {
+    let (mut group, _) = with_thirds_seat_given_to_an_old_program();
+    group.crash(0);
+    group.run(20_000);
+    seat_server_2_again(&mut group);
+    group.run(20_000);
+    assert_eq!(group.replica(2).wait(), Some(Wait::KeptDisk), "set-up");
+    let excluded = |group: &Group, server: usize| group.replica(server).exclusions().count();
+    assert_eq!((excluded(&group, 1), excluded(&group, 2)), (1, 1), "set-up");
+    group.start(0);
+    group.cuts.insert((2, 1));
+    group.wait_until("it has consented", |group| excluded(group, 2) == 0);
+    group.run(1000);
+    group.heal();
+    group.wait_until("its partner has heard so", |group| excluded(group, 1) == 0);
+}
+
 /// Server 3 dies, and server 2 succeeds it.
 fn give_seat_back(group: &mut Group) {
     group.crash(3);
+    seat_server_2_again(group);
+}
+
+fn seat_server_2_again(group: &mut Group) {
     let (former, successor) = (ServerId(3), ServerId(2));
     group.seats.change = Some(SeatChange { former, successor, entry: Position::default() });
     group.seats.generation += 1;

@@ -243,3 +243,77 @@ fn it_is_replaced_though_its_peers_run_old_programs_too() {
     restore(&mut group, backup);
     group.settle();
 }
+
+/// The cell's first command is on server 0 alone, which is cut off. Another has then won an election
+/// and written its empty entry, and the third has died without it. Returns those two.
+fn with_unsaved_first_command() -> (Group, usize, usize) {
+    let mut group = unstarted_cell(WIRE_VERSION);
+    group.servers.iter_mut().for_each(|it| it.skips_empty_entries = true);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("all three serve", |group| (0..3).all(|it| group.may_read(it)));
+    group.servers.iter_mut().for_each(|it| it.config.may_bootstrap = false);
+    group.isolate(0);
+    group.propose(0).unwrap();
+    let has_won = |group: &Group, it: usize| group.replica(it).last().term == 2;
+    group.wait_until("another wins", |group| has_won(group, 1) || has_won(group, 2));
+    let (winner, third) = if has_won(&group, 1) { (1, 2) } else { (2, 1) };
+    group.crash(third);
+    group.run(1000);
+    group.crash(0);
+    group.heal();
+    (group, winner, third)
+}
+
+fn assert_serves_with(mut group: Group, started: &[usize]) {
+    started.iter().for_each(|&server| group.start(server));
+    group.wait_until("the cell serves", |group| (0..3).all(|it| group.may_read(it)));
+    group.write(1);
+    group.run(1000);
+    let digests = [0, 1, 2].map(|it| group.replica(it).table().get(b"digest"));
+    assert!(digests.iter().all(|it| it.is_some() && *it == digests[0]), "the tables differ");
+}
+
+#[test]
+fn a_sound_blank_disk_that_has_joined_keeps_nobody_waiting() {
+    let (group, _, third) = with_unsaved_first_command();
+    assert_serves_with(group, &[0, third]);
+}
+
+#[test]
+fn nor_does_it_beside_an_empty_disk() {
+    let (mut group, _, third) = with_unsaved_first_command();
+    group.wipe(third);
+    assert_serves_with(group, &[0, third]);
+}
+
+// Expected to fail: bug 163.
+#[test]
+#[should_panic(expected = "waited a minute until the cell serves")]
+fn nor_does_it_beside_an_empty_disk_if_it_has_restarted() {
+    let (mut group, winner, third) = with_unsaved_first_command();
+    group.wipe(third);
+    assert_serves_with(group, &[0, winner, third]);
+}
+
+#[test]
+fn the_override_ends_that_wait() {
+    let (mut group, winner, third) = with_unsaved_first_command();
+    group.wipe(third);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("the blank disk stops", |group| group.replica(winner).is_blank_fork());
+    group.wipe(winner);
+    group.servers[0].config.trust_own_disk = true;
+    assert_serves_with(group, &[0, winner]);
+}
+
+#[test]
+fn a_backup_that_has_joined_under_an_old_program_is_not_copied_to_an_empty_disk() {
+    let mut group = with_data(OLD_FORMAT);
+    run_old_program(&mut group);
+    group.wipe(2);
+    [0, 2].into_iter().for_each(|server| group.start(server));
+    restore(&mut group, blank_backup(OLD_FORMAT, 8).0);
+    group.servers[1].is_unchecked = true;
+    group.run(20_000);
+    assert_eq!([0, 1, 2].map(|it| group.joined(it)), [false, true, false]);
+}

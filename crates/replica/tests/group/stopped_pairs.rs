@@ -95,6 +95,24 @@ fn two_old_disks_do_not_serve_if_only_the_old_program_hears_the_third() {
     assert_eq!(group.replica(2).wait(), Some(Wait::OldDisk(ServerId(0))));
 }
 
+// Expected to fail: bug 165.
+#[test]
+#[should_panic(expected = "two old disks serve")]
+fn nor_do_two_that_join_at_once() {
+    let mut group = with_two_old_disks(FORMAT);
+    start_third(&mut group);
+    for server in 0..2 {
+        // As 0.3, which doesn't wait for an excluded third.
+        group.servers[server].config.timing.exclude_after = group.timing.renew;
+        group.servers[server].is_unchecked = true;
+        group.start(server);
+    }
+    for _ in 0..300 {
+        run_with_old_program_between(&mut group, 10);
+        assert_eq!(group.leader(), None, "two old disks serve");
+    }
+}
+
 #[test]
 fn two_that_had_gone_on_stop_if_only_the_old_program_hears_the_third() {
     let mut group = with_two_old_disks(FORMAT);
