@@ -16,10 +16,6 @@ And a disk that has applied a command gives it no vote, which holds under an old
 The wait first held for a peer that had joined too, which never judges its disk again. A tester of the fix showed on real processes that a cell then stayed down with three sound disks, or beside one empty one:
 its first command had reached only its leader, and another server had then won an election. Such a peer has passed these rules, so now nobody waits for it, unless it runs an old program, or the one that asks has applied a command.
 
-An old program neither empties such a disk nor copies a table for it. So an upgraded peer looks whether that server's blank log seems to be part of its own, though its own has a command by then, or is trimmed.
-It then doesn't count that server, and refuses it entries, so that it copies a table if it lacks any. A pull that could be from such a log waits for its sender's welcome.
-That is only one whose index is no higher than its term, so a cell in use holds none back.
-
 The judge was wrong too: it compared the *empty* entries of both starts. It now leaves out those that were applied under seats which moved twice more while the cell was new (`checks/fault-sim/src/checks/starts.rs`).
 
 **Test.** `second_starts::` in `crates/node/tests/cluster` and in `crates/replica/tests/group`, and the seed. Before the last three rules, such a disk lacked a command for good,
@@ -29,11 +25,11 @@ or replaced the table of a peer with data: beside a successor, an empty disk or 
 **Cost.** A sound disk without a command is emptied if it misses two changes of seats. Until it has caught up it is its cell's one bad disk. No new message or field.
 A new cell may wait if its first command reached only one disk, and another then led and alone has the later log. If that one runs an old program, the wait lasts until it is upgraded. If it was replaced, its successor may wait until it is emptied. These two follow from the code.
 A successor may wait for the override too, if the backup told it of a later life in its seat.
-A server of 0.4 or 0.3 with such a log may not count until it is upgraded or emptied, and its peers say so. That can also be a sound one which missed its cell's first command, beside a trimmed log.
 
-**Still open.** The restored server runs 0.4 or 0.3, its last entry has the term and index of one of the second start's, and a peer runs such a program too. It takes the later entries or a lease from that one, and lacks a command.
-No code of ours takes part. `second_starts::it_is_replaced_though_its_peers_run_old_programs_too` is expected to fail.
-The rule for two upgraded peers was tested in virtual time only, with this program in the place of the old one.
+**Still open.** The restored server runs 0.4 or 0.3, and its last entry has the term and index of one of the second start's. It then takes the later entries, and lacks a command.
+`second_starts::so_it_is_under_an_old_program` is expected to fail. If a peer runs such a program too, it can take them from that one, and no code of ours takes part.
+Beside two upgraded peers we tried not to count such a server, and to give it a table in place of entries. We undid that, because a tester of the fix showed that it stopped sound ones:
+blank logs are trimmed too, so a peer can't tell which had a command. During an ordinary upgrade, a cell that stayed `new` for some seconds beside a restart then lacked a follower, or had no leader.
 
 And the fix left one outage. A cell's first command reached only one disk, and another server then led. Before any command is saved, the third is emptied, and both others restart.
 The one that led empties its sound disk, and the cell waits until the first gets the override. Nothing is lost. `second_starts::nor_does_it_beside_an_empty_disk_if_it_has_restarted` is expected to fail.

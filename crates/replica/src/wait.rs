@@ -17,8 +17,6 @@ pub enum Wait {
     OldDisk(ServerId),
     /// This peer runs an old program, and doesn't know that a stand-in has had its seat.
     Superseded(ServerId),
-    /// This peer runs an old program, and its log, which has no command, may be of an abandoned start.
-    BlankDisk(ServerId),
     /// It has a seat again, and lost its last during an upgrade, perhaps to two old disks.
     KeptDisk,
     /// This excluded peer takes the other two disks for old ones.
@@ -57,11 +55,6 @@ impl fmt::Display for Wait {
                 formatter,
                 "server {server} runs an earlier release, and another machine has had its id since \
                  it started: it doesn't count until it is restarted"
-            ),
-            Self::BlankDisk(server) => write!(
-                formatter,
-                "server {server} runs an earlier release, and its disk may be from before the cell \
-                 started again: it doesn't count until it is upgraded, or emptied"
             ),
             Self::KeptDisk => formatter.write_str(
                 "it keeps its disk from an earlier seat, since no servers have shown that they have \

@@ -149,13 +149,6 @@ impl Replica {
             probe::hit("replica: a pull of an earlier transfer fences its sender");
             return self.fence(peer);
         }
-        if self.holds_pull(peer, pull) {
-            return probe::hit("replica: an old program's pull waits for its welcome");
-        }
-        if self.refuses_pull(peer, pull) {
-            probe::hit("replica: an old program's blank log gets no entries");
-            return self.send(peer, Body::Pulled(Pulled::Refused(pull)));
-        }
         let (sender, source) = self.sender_and_source();
         if let Some(pulled) = sender.handle_pull(peer, pull, source) {
             self.send(peer, Body::Pulled(pulled));

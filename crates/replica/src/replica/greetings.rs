@@ -90,7 +90,6 @@ impl Replica {
             || self.has_contested_seat()
             || self.awaits_first_life()
             || self.guards.wants_welcome(peer)
-            || self.is_false_match(peer)
             || self.hides_return_from(peer);
         self.fencing.hello_due(peer, wants_answer)
     }

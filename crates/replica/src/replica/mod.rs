@@ -283,7 +283,6 @@ impl Replica {
             _ if !self.joined() || !self.exclusions.counts(peer) => {}
             // The peer may take this replica for a process that has superseded it.
             _ if !self.fencing.is_answered(peer) => {}
-            _ if self.is_false_match(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),

@@ -120,7 +120,7 @@ impl Replica {
                 | Body::Exclusions(_)
                 | Body::ExclusionsWithLineage { .. }
         );
-        (may_precede_welcome || (self.fencing.is_answered(peer) && !self.is_false_match(peer)))
+        (may_precede_welcome || self.fencing.is_answered(peer))
             .then(|| Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
     }
 

@@ -124,16 +124,12 @@ impl Replica {
     pub fn wait(&self) -> Option<Wait> {
         let suspect = self.peers().into_iter().find(|&it| self.is_suspect(it));
         let suspect = suspect.map(|it| Wait::OldDisk(self.server(it)));
-        let blank = self.peers().into_iter().find(|&it| self.is_false_match(it));
         let answers = match &self.phase {
             Phase::Forked => return Some(Wait::Forked),
             Phase::Asking(_) if self.farewells.keeps_disk => return Some(Wait::KeptDisk),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
             Phase::Joined if self.superseded_peer().is_some() => {
                 return self.superseded_peer().map(Wait::Superseded);
-            }
-            Phase::Joined if blank.is_some() => {
-                return blank.map(|it| Wait::BlankDisk(self.server(it)));
             }
             Phase::Joined if self.leader().is_none() => {
                 let former = self.state.contested_by.into_iter().flatten().next();

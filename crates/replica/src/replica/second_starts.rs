@@ -11,18 +11,15 @@
 //! One whose log is behind the data's copies the table, since an entry that both logs seem to have proves
 //! nothing. And a disk that has applied a command votes for no blank one.
 //!
-//! An old program does none of that. So its blank log, if it seems to be part of one with a command by then,
-//! doesn't count, and gets a table and no entries.
-//!
-//! It leaves out such a disk beside a peer that runs an old program too.
+//! It leaves out a blank disk under an old program, whose last entry has a term and index of the other start.
 //! And a sound one that restarts beside an unsaved command and an empty disk leaves the cell to the operator.
 
-use huddle_wire::replica::{Position, Pull, ReplicaStatus};
+use huddle_wire::replica::{Position, ReplicaStatus};
 use huddle_wire::{Seats, probe};
 
 use super::Replica;
 use crate::Seat;
-use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Plan};
+use crate::catch_up::rejoin::{Answers, Plan};
 
 impl Replica {
     /// Call it when the seats have changed from `former`, before it rejoins.
@@ -78,43 +75,6 @@ impl Replica {
     /// Whether a candidate whose log ends at `last` lacks a command that this replica has applied.
     pub(super) fn is_blank_candidate(&self, peer: Seat, last: Position) -> bool {
         self.blank_logs[peer] == Some(last) && !self.table_is_empty()
-    }
-
-    /// Whether the peer runs an old program, and may lack a command that its log seems to have.
-    pub(super) fn is_false_match(&self, peer: Seat) -> bool {
-        self.blank_logs[peer].is_some_and(|last| self.may_match_falsely(peer, last))
-    }
-
-    /// Whether the peer's pull must wait for its welcome, which shows whether it is blank.
-    pub(super) fn holds_pull(&self, peer: Seat, pull: Pull) -> bool {
-        matches!(pull, Pull::Entries(after) if self.may_match_falsely(peer, after))
-            && !self.fencing.is_answered(peer)
-    }
-
-    /// Whether the peer must copy the table instead.
-    pub(super) fn refuses_pull(&self, peer: Seat, pull: Pull) -> bool {
-        let Pull::Entries(after) = pull else { return false };
-        self.blank_logs[peer].is_some_and(|last| after <= last)
-            && self.may_match_falsely(peer, after)
-    }
-
-    /// Whether a blank log of an old program could end at `last`, and pass for part of this one.
-    fn may_match_falsely(&self, peer: Seat, last: Position) -> bool {
-        let log = self.log();
-        // A start without commands has one entry in each term at most, and no override.
-        let could_be_blank = (1..=last.term).contains(&last.index) && last.term < OVERRIDE_TERM_GAP;
-        let may_have_command = || {
-            let mut entries =
-                log.after(log.trimmed().index).take_while(|it| it.index <= last.index);
-            log.trimmed().index > 0 || entries.any(|it| !it.command.is_empty())
-        };
-        could_be_blank
-            && self.config.doubts_bootstrap
-            && peer != self.seat
-            && self.runs_old_program(self.server(peer))
-            && log.contains(last)
-            && may_have_command()
-            && !self.status().is_blank
     }
 
     /// A fork answers as an empty disk, which a seat's new holder may do only with a floor.

@@ -3,7 +3,6 @@
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
 use huddle_wire::ServerId;
-use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
@@ -182,64 +181,12 @@ fn a_blank_log_that_seems_to_be_part_of_the_cells_is_replaced() {
     }
 }
 
-#[test]
-fn under_an_old_program_it_copies_a_later_table() {
-    for is_welcome_late in [false, true] {
-        let (mut group, backup) = with_matching_backup(OLD_FORMAT, 5);
-        run_old_program(&mut group);
-        restore(&mut group, backup);
-        if is_welcome_late {
-            group.run_losing(2000, (1, 0), |it| matches!(it, ReplicaMessage::Welcome { .. }));
-            group.heal();
-        }
-        group.write(1);
-        group.settle();
-        assert_eq!(group.replica(0).wait(), None);
-    }
-}
-
-#[test]
-fn with_nothing_to_fetch_it_does_not_count_until_it_is_upgraded() {
-    let (mut group, backup) = with_matching_backup(OLD_FORMAT, 0);
-    run_old_program(&mut group);
-    restore(&mut group, backup);
-    for _ in 0..10_000 {
-        group.run(1);
-        assert!(!group.may_read(1), "a disk that lacks a command serves");
-    }
-    assert_eq!(group.replica(0).wait(), Some(Wait::BlankDisk(ServerId(1))));
-    group.write(1);
-
-    group.servers[1].config.doubts_bootstrap = true;
-    group.servers.iter_mut().for_each(|it| it.old_peers.clear());
-    group.start(1);
-    group.settle();
-    assert_eq!(group.replica(0).wait(), None);
-}
-
-#[test]
-fn a_sound_old_program_that_missed_the_first_command_catches_up() {
-    for restarts in [false, true] {
-        let mut group = started_cell(OLD_FORMAT);
-        run_old_program(&mut group);
-        group.isolate(1);
-        group.write(5);
-        group.run(1000);
-        group.heal();
-        if restarts {
-            (0..3).for_each(|server| group.start(server));
-        }
-        group.write(1);
-        group.settle();
-    }
-}
-
-// Expected to fail: bug 163. No code of ours takes part.
+// Expected to fail: bug 163.
 #[test]
 #[should_panic(expected = "a table doesn't match the history")]
-fn it_is_replaced_though_its_peers_run_old_programs_too() {
+fn so_it_is_under_an_old_program() {
     let (mut group, backup) = with_matching_backup(OLD_FORMAT, 0);
-    group.servers.iter_mut().for_each(|it| it.config.doubts_bootstrap = false);
+    run_old_program(&mut group);
     restore(&mut group, backup);
     group.settle();
 }
