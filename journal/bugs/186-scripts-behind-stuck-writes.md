@@ -13,6 +13,8 @@ a fence ([bug 16](16-pipeline-overtakes-unknown-write.md)), which the cell could
 
 **A first try** took the cause to be reads that wait for a pending write, and changed nothing on real processes: a leader answers those.
 
-**Test.** `a_cell_that_answers_only_reads_costs_one_deadline_for_all_its_keys_in_doubt`, in `crates/router/tests/scenarios/outages.rs`.
+**Review.** A tester of the fix found that a key in doubt had its home blamed, if the router had no hint for it, so that a healthy cell's writes were refused. Now the cell that owes the fence is.
+
+**Test.** `the_home_of_a_key_in_doubt_is_not_blamed_for_its_fence` and `a_cell_that_answers_only_reads_costs_one_deadline_for_all_its_keys_in_doubt`, in `crates/router/tests/scenarios/outages.rs`.
 
 **Cost.** If the cell recovers, a late pipeline's commands on it may fail until the router's next fence or write is answered, where they used to wait.

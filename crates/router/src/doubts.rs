@@ -60,8 +60,13 @@ impl Doubts {
 
     /// Whether a write that had ended by `ended_by` may yet change `key`, or any key if none is given.
     pub fn concern(&self, ended_by: Time, key: Option<KeyHash>) -> bool {
+        self.unfenced_cell(ended_by, key).is_some()
+    }
+
+    /// The cell of such a write.
+    pub fn unfenced_cell(&self, ended_by: Time, key: Option<KeyHash>) -> Option<CellId> {
         let has_key =
             |it: &Doubt| it.keys.as_ref().zip(key).is_none_or(|(all, it)| all.contains(&it));
-        self.all.iter().any(|it| it.since <= ended_by && has_key(it))
+        self.all.iter().find(|it| it.since <= ended_by && has_key(it)).map(|it| it.cell)
     }
 }

@@ -194,7 +194,8 @@ impl Search {
                 Stage::Sent(_) => service == Service::Reads,
                 _ => false,
             };
-            let (outages, cell) = (&mut shared.outages, key_search.cell);
+            let Some(cell) = awaited_cell(key_search, self.follows, shared) else { continue };
+            let outages = &mut shared.outages;
             if may_end
                 && (outages.gives_up(now, self.began_at, cell, service)
                     || key_search.stage == Stage::InDoubt && outages.gives_up_fence(now, cell))
@@ -212,10 +213,11 @@ impl Search {
             let waiting =
                 self.per_key.iter().filter(|it| it.is_under_way() || it.stage == Stage::InDoubt);
             for key_search in waiting {
-                shared.outages.note_miss(now, key_search.cell, service);
+                let Some(cell) = awaited_cell(key_search, self.follows, shared) else { continue };
+                shared.outages.note_miss(now, cell, service);
                 // A fence is a write. The cell may go on answering for its other keys.
                 if key_search.stage == Stage::InDoubt {
-                    shared.outages.note_miss(now, key_search.cell, Service::Writes);
+                    shared.outages.note_miss(now, cell, Service::Writes);
                 }
             }
         }
@@ -320,6 +322,16 @@ fn earlier_positions<Key: Hash + Eq>(
 ) -> impl Iterator<Item = Option<u32>> {
     let mut latest = SeededMap::with_capacity_and_hasher(count, Seeded::default());
     (0..count).map(move |position| latest.insert(key(position), position as u32))
+}
+
+/// A key in doubt waits for the cell that owes the fence, which its hint or home needn't be.
+fn awaited_cell(key_search: &KeySearch, follows: Option<Time>, shared: &Shared) -> Option<CellId> {
+    match key_search.stage {
+        Stage::InDoubt => {
+            shared.common.doubts.read().unfenced_cell(follows?, Some(key_search.hash))
+        }
+        _ => Some(key_search.cell),
+    }
 }
 
 #[cfg(test)]

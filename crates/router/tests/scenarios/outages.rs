@@ -85,6 +85,24 @@ fn a_cell_that_answers_only_reads_costs_one_deadline_for_all_its_keys_in_doubt()
 }
 
 #[test]
+fn the_home_of_a_key_in_doubt_is_not_blamed_for_its_fence() {
+    let mut cluster = FakeCluster::warm(3, Options { hint_bytes_max: 0, ..plain() });
+    let at_home: Vec<_> =
+        keys("key", 60).into_iter().filter(|it| cluster.home(it) == CellId(2)).collect();
+    let (moved, well) = (&at_home[..1], &at_home[1]);
+    cluster.put(moved, Some(DOWN));
+    cluster.read(moved);
+    cluster.paused.extend(seats(DOWN));
+    assert_eq!(cluster.write(vec![Change::set(moved[0].clone(), "1")]), [Written::Unknown]);
+    cluster.router.follow_writes(Some(cluster.now));
+    assert_eq!(cluster.read(moved).found, [Found::Unreachable]);
+
+    let ticket = cluster.router.write(cluster.now, vec![Change::set(well.clone(), "1")]).unwrap();
+    cluster.router.hasten(ticket);
+    assert_eq!(cluster.end_write(ticket), [Written::Applied { existed: false }]);
+}
+
+#[test]
 fn queries_that_wait_for_it_give_up_their_memory_before_others_are_refused() {
     let (mut cluster, well, lost) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
     let stranded = cluster.begin_read(&[&well[..], &[lost]].concat(), Want::Values);
