@@ -195,3 +195,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | **open** |
 | [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
+| [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | **fixed in part** |

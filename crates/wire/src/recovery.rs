@@ -361,6 +361,22 @@ impl Map {
         self.live_cells().filter(is_twin).map(|(cell, _)| cell)
     }
 
+    /// The started cells that `earlier` has no place for: it has none of that number, or another, even
+    /// a removed one. A fork may also have added a cell on the very servers of a drained one.
+    pub fn cells_unknown_to<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = CellId> {
+        let is_unknown = move |&(cell, entry): &(CellId, &CellEntry)| {
+            let is_other = |known: &CellEntry| {
+                let is_drained =
+                    known.stage == CellStage::Removed && !earlier.losses.cells.contains(&cell);
+                are_twins(entry, known) || (is_drained && self.lacks_a_cell(earlier))
+            };
+            earlier.format_version.is_at_least_0_5()
+                && !entry.is_being_added()
+                && earlier.cell(cell).is_none_or(is_other)
+        };
+        self.live_cells().filter(is_unknown).map(|(cell, _)| cell)
+    }
+
     fn lacks_a_loss(&self, earlier: &Self) -> bool {
         let (own, known) = (&self.losses, &earlier.losses);
         // At the first step, the lost cell may have come back and served ever since.

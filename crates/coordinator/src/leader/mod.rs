@@ -7,7 +7,7 @@
 mod drafting;
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,8 +83,8 @@ pub(crate) struct Leader {
     has_forked: bool,
     /// That cell and its servers, if this map has given its number to another.
     twin: Option<(CellId, [ServerId; 3])>,
-    /// The servers for which it has made a map, to see whether they refuse it.
-    probed: BTreeSet<ServerId>,
+    /// A running cell of this map, for which the forgotten one has no place.
+    unknown_cell: Option<CellId>,
     /// A map from before a rebuild, for the next cycle to learn from.
     earlier_map: Option<Arc<Map>>,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
@@ -128,7 +128,7 @@ impl Leader {
             revival: Revival::default(),
             has_forked: false,
             twin: None,
-            probed: BTreeSet::new(),
+            unknown_cell: None,
             earlier_map: None,
             drain_wait: None,
             in_flight: None,
@@ -167,6 +167,14 @@ impl Leader {
                  to be given up, move their folders aside, and run rebuild-coordinator"
             ));
         }
+        if let Some(cell) = self.unknown_cell {
+            return Some(format!(
+                "servers hold a map that an override forgot, which has no place for this map's cell \
+                 {cell}: stop the servers of that cell to give its items up, or else those that \
+                 this map lacks or shows as spares, move their folders aside, and run \
+                 rebuild-coordinator"
+            ));
+        }
         if self.has_forked {
             return Some(
                 "the coordinator was overridden on a disk that lacks a cell: run \
@@ -177,17 +185,14 @@ impl Leader {
         self.revival.wait()
     }
 
-    /// Whether a server of 0.5 may have another map of the same version, with a cell that `map` lacks.
-    /// Its disk may only be left over, so unless it is ready in that cell it counts once.
-    fn has_namesake(&mut self, now: Time, map: &Map) -> bool {
+    /// Whether a server of 0.5 has another map of the same version, with a cell that `map` lacks.
+    fn has_namesake(&self, now: Time, map: &Map) -> bool {
         let is_unknown = |group| matches!(group, Group::Cell(cell) if map.cell(cell).is_none());
         self.liveness.heartbeats().any(|it| {
             it.map_version == map.version
                 && it.newest_version.is_at_least_0_5()
-                && it.disks.iter().any(|&group| is_unknown(group))
+                && it.ready.iter().any(|&(group, _)| is_unknown(group))
                 && self.liveness.alive(now, it.server.id).is_some()
-                && (it.ready.iter().any(|&(group, _)| is_unknown(group))
-                    || self.probed.insert(it.server.id))
         })
     }
 
@@ -325,6 +330,19 @@ impl Leader {
             }
             let silent = self.liveness.silent(context.now, map, SILENCE_MIN);
             if !own.servers.iter().all(|it| silent.contains(it)) {
+                return;
+            }
+        }
+        for cell in map.cells_unknown_to(&earlier).filter(|_| may_have_forked) {
+            let group = Group::Cell(cell);
+            let silent = self.liveness.silent(context.now, map, SILENCE_MIN);
+            let has_disk =
+                |id| self.liveness.alive(context.now, id).map(|it| it.disks.contains(&group));
+            let Some(servers) = map.seats(group).map(|it| it.servers) else { continue };
+            if servers.iter().any(|&it| has_disk(it) == Some(true)) {
+                (self.has_forked, self.unknown_cell) = (true, Some(cell));
+            }
+            if !servers.iter().all(|&it| silent.contains(&it) || has_disk(it) == Some(false)) {
                 return;
             }
         }

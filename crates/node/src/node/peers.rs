@@ -257,11 +257,7 @@ impl Node {
         self.note_stray_offer(now, sender, &map);
         // The rebuild may begin again from this server's map, so its peers must have updated that.
         let is_current = self.cell().is_some_and(|it| it.replica().joined());
-        // But they may never come, and meanwhile other cells answer for a forgotten one's keys.
-        let has_waited = now >= self.duplicates.heard_by();
-        let may_tell = |held: &Map| {
-            is_current || !map.has_strayed_from(held) || (has_waited && map.lacks_a_cell_of(held))
-        };
+        let may_tell = |held: &Map| is_current || !map.has_strayed_from(held);
         match self.membership.map_that_knows_better(&map).cloned() {
             Some(held) if map.coordinator.servers.contains(&from) && may_tell(&held) => {
                 self.send(from, PeerMessage::Map(held));

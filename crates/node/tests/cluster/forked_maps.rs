@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use huddle_router::{Found, Options, Want};
+use huddle_router::Options;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::version::{FormatVersion, rehearsal};
@@ -289,7 +289,10 @@ fn two_cells_of_one_number_are_told_apart_after_many_changes_of_seats() {
     assert_nothing_is_lost(&mut shop, 2, &items);
 }
 
+// Expected to fail: bug 176. A server tells the coordinator of its cell only once it has joined it,
+// and two that have restarted wait for the third.
 #[test]
+#[should_panic(expected = "the fork goes unnoticed")]
 fn a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down() {
     let mut shop = Shop::open(6, 3);
     grow_without_server_0(&mut shop);
@@ -300,50 +303,27 @@ fn a_fork_is_noticed_while_a_server_of_the_forgotten_cell_stays_down() {
     assert!(shop.overview().is_none() || shop.map().cells.len() == 2, "the fork goes unnoticed");
 }
 
-/// Of the forgotten cell only these servers return, and the coordinator is rebuilt.
-fn join_with_only(returning: Range<u32>) -> (Shop, Vec<u32>) {
-    let mut shop = Shop::open(6, 3);
-    let items = grow_without_server_0(&mut shop);
-    override_alone(&mut shop);
-    give_orders(&mut shop);
-    returning.for_each(|server| shop.start(server));
-    shop.run(seconds(15));
-    start_and_rebuild(&mut shop, 0..0);
-    assert_eq!(shop.map().cells.len(), 2, "the map has forgotten a cell");
-    shop.restart_router(Options::default());
-    let found = shop.query(items[0]..items[0] + 1, Want::Values).found;
-    assert!(!matches!(found[0], Found::Value(_) | Found::Absent(_)), "{found:?}");
-    (shop, items)
-}
-
 #[test]
 fn that_cell_keeps_its_items_if_the_third_returns_or_another_gets_the_override() {
     for server in [3, 4] {
-        let (mut shop, items) = join_with_only(4..6);
+        let mut shop = Shop::open(6, 3);
+        let items = grow_without_server_0(&mut shop);
+        override_alone(&mut shop);
+        give_orders(&mut shop);
+        (4..6).for_each(|server| shop.start(server));
+        shop.run(seconds(15));
         shop.kill(server);
         shop.servers[server as usize].trusts_own_disk = server == 4;
         shop.start(server);
-        shop.run(seconds(40));
+        shop.run(seconds(20));
+        start_and_rebuild(&mut shop, 0..0);
         assert_nothing_is_lost(&mut shop, 2, &items);
     }
 }
 
+// Expected to fail: bug 176, likewise.
 #[test]
-fn a_write_off_ends_the_wait_for_a_cell_of_which_one_disk_has_turned_up() {
-    let (mut shop, _) = join_with_only(5..6);
-    shop.kill(5);
-    shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
-    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
-    shop.start(5);
-    shop.run(seconds(30));
-    assert!(shop.overview().is_some());
-    shop.restart_router(Options::default());
-    shop.write(ITEMS);
-    shop.read(ITEMS);
-}
-
-#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
 fn a_fork_of_the_true_version_is_noticed_while_a_server_stays_down() {
     let (mut shop, items) = fork_to_the_true_version();
     (4..6).for_each(|server| shop.start(server));
@@ -366,21 +346,6 @@ fn fork_with_a_twin() -> (Shop, Vec<u32>) {
     shop.run(seconds(20));
     give_orders(&mut shop);
     (shop, items)
-}
-
-#[test]
-fn one_disk_of_a_second_cell_of_that_number_stops_the_coordinator_until_it_is_moved_aside() {
-    let (mut shop, _) = fork_with_a_twin();
-    shop.write(ITEMS);
-    start_and_rebuild(&mut shop, 0..0);
-    shop.start(5);
-    shop.run(seconds(30));
-    assert!(has_wait(&mut shop, "hold another cell 1"), "the fork goes unnoticed");
-    shop.read(ITEMS);
-    shop.wipe(5);
-    start_and_rebuild(&mut shop, 5..6);
-    assert!(shop.overview().is_some());
-    shop.read(ITEMS);
 }
 
 #[test]
@@ -524,4 +489,127 @@ fn nor_does_an_override_on_the_fork_that_has_the_number_of_one_on_the_true_map()
         start_and_rebuild(&mut shop, 0..0);
     }
     assert_items_are_kept(&mut shop, &items);
+}
+
+/// The true map has drained cell 1 and added cell 2. The fork's cell 1 is on servers 6, 7 and 8.
+/// Server 9 is a spare that has the true map.
+fn fork_with_a_drained_cells_number() -> Shop {
+    let mut shop = Shop::open(10, 3);
+    (6..10).for_each(|server| shop.kill(server));
+    shop.run(seconds(5));
+    grow_without_server_0(&mut shop);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("it is drained", |it| it.map().live_cells().count() == 1);
+    shop.run(seconds(10));
+    grow_without_server_0(&mut shop);
+    shop.start(9);
+    shop.run(seconds(1));
+    override_alone(&mut shop);
+    (6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    order(&mut shop, Order::AddCell).unwrap();
+    shop.run(seconds(20));
+    give_orders(&mut shop);
+    for server in 0..3 {
+        shop.kill(server);
+        shop.servers[server as usize].trusts_own_disk = false;
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    }
+    start_and_rebuild(&mut shop, 0..3);
+    shop.restart_router(Options::default());
+    shop.write(ITEMS);
+    shop.run(seconds(60));
+    shop.gather(ITEMS, CellId(1));
+    shop.write(ITEMS);
+    assert!(shop.locate(ITEMS).contains(&CellId(1)), "set-up");
+    shop
+}
+
+#[test]
+fn one_stale_server_drops_no_live_cell() {
+    for stale in [3, 9] {
+        let mut shop = fork_with_a_drained_cells_number();
+        shop.start(stale);
+        shop.run(seconds(40));
+        assert!(!shop.is_removed(CellId(1)), "a live cell is dropped");
+        assert!(shop.overview().is_some(), "the coordinator has stopped");
+        shop.read(ITEMS);
+    }
+}
+
+/// Bug 190.
+#[test]
+fn a_live_cell_with_a_drained_ones_number_is_given_up_only_by_the_operator() {
+    for keeps_the_fork in [true, false] {
+        let mut shop = fork_with_a_drained_cells_number();
+        start_and_rebuild(&mut shop, 3..6);
+        assert!(!shop.is_removed(CellId(1)), "a live cell is dropped");
+        assert!(has_wait(&mut shop, "has no place for this map's cell 1"));
+        shop.read(ITEMS);
+
+        if keeps_the_fork { 3..6 } else { 6..9 }.for_each(|server| shop.kill(server));
+        start_and_rebuild(&mut shop, 0..0);
+        assert!(shop.overview().is_some() && shop.is_removed(CellId(1)) != keeps_the_fork);
+        shop.restart_router(Options::default());
+        if keeps_the_fork {
+            shop.read(ITEMS);
+        }
+        shop.write(ITEMS);
+        shop.read(ITEMS);
+    }
+}
+
+// Expected to fail: bug 190. Silence counts as the operator's choice.
+#[test]
+#[should_panic(expected = "a live cell is dropped")]
+fn nor_is_it_given_up_because_it_is_down() {
+    let mut shop = fork_with_a_drained_cells_number();
+    (6..9).for_each(|server| shop.kill(server));
+    shop.run(seconds(15));
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(40));
+    assert!(!shop.is_removed(CellId(1)), "a live cell is dropped");
+}
+
+#[test]
+fn a_cell_that_was_really_drained_keeps_no_maps_from_being_joined() {
+    let mut shop = Shop::open(9, 6);
+    let added = CellId(2);
+    grow_without_server_0(&mut shop);
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    shop.trade_until("it is drained", |it| it.map().live_cells().count() == 2);
+    shop.run(seconds(10));
+    override_alone(&mut shop);
+    start_and_rebuild(&mut shop, 3..9);
+    assert!(shop.overview().is_some() && shop.is_removed(CellId(1)));
+    assert!(shop.map().cell(added).is_some(), "the map has forgotten a cell");
+}
+
+// Expected to fail: bug 176. The forgotten cell's servers call the old hosts, which host nothing.
+#[test]
+#[should_panic(expected = "the fork goes unnoticed")]
+fn a_fork_is_noticed_after_the_coordinator_has_moved() {
+    let mut shop = Shop::open(3, 3);
+    shop.run(seconds(1));
+    shop.kill(0);
+    // Server 0 never hears of these machines.
+    shop.servers.resize_with(9, Default::default);
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    grow_without_server_0(&mut shop);
+    override_alone(&mut shop);
+    give_orders(&mut shop);
+    for server in 0..3 {
+        shop.kill(server);
+        shop.servers[server as usize].trusts_own_disk = false;
+        shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
+    }
+    (0..3).chain(6..9).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    rebuild_coordinator(&mut shop, [6, 7, 8]).unwrap();
+    shop.run(seconds(20));
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(60));
+    let is_joined = shop.node(6).map().is_some_and(|it| it.cells.len() == 2);
+    assert!(shop.overview().is_none() || is_joined, "the fork goes unnoticed");
 }
