@@ -40,11 +40,6 @@ impl Context {
             || self.map.format_version.is_at_least_0_5() && (0..3).filter(has_room).count() >= 2
     }
 
-    /// Whether the cell may grow, and this disk is far from ending that.
-    pub fn has_space_to_spare(&self, now: Time) -> bool {
-        self.replica.table().has_space_to_spare() && self.may_grow(now)
-    }
-
     /// A follower that doesn't serve says nothing: a copy may be using the room that was kept for it.
     pub fn warn_leader_of_space(&mut self, now: Time) {
         let may_warn = self.map.format_version.is_at_least_0_5() && self.replica.may_read(now);

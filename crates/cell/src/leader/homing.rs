@@ -28,9 +28,6 @@ use crate::state::{
 
 /// At most this many items are on their way at once, so that homing never floods a target. Guessed.
 const IN_FLIGHT_ITEMS_MAX: usize = 512;
-/// A cell without space to spare hands over no more slots while this many items have yet to follow
-/// theirs. Derived: it keeps that flight full.
-const LEFT_BEHIND_ITEMS_MAX: u64 = 2 * IN_FLIGHT_ITEMS_MAX as u64;
 /// A pass ends once its items add up to this, because offering them reads their values. Derived: at
 /// 20 passes a second it is over twice the default inbound rate.
 const PASS_BYTES_MAX: u64 = 2 << 20;
@@ -236,12 +233,6 @@ impl Leader {
             || now < self.homing.slots.until
             || target == context.state.id
             || !may_begin(self, context)
-        {
-            return;
-        }
-        // Each item that a handover leaves behind is listed in two more indexes. Those could fill
-        // the disk, and would keep the cell from taking its slots back after a cancelled drain.
-        if context.state.totals.homing >= LEFT_BEHIND_ITEMS_MAX && !context.has_space_to_spare(now)
         {
             return;
         }

@@ -115,7 +115,7 @@ impl Node {
         let is_short = self.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());
         let short = is_short.then_some(
             "its disk is short of space, so its cell may refuse new keys, and a drain may wait: \
-             enlarge the disk, delete keys, add a cell, or cancel the drain",
+             enlarge the disk, delete keys, or add a cell",
         );
         waits
             .chain(short.map(str::to_owned))
