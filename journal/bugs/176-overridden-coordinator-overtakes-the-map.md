@@ -32,7 +32,7 @@ Three more gaps were closed later:
 - A rebuilt coordinator that begins again takes the forgotten map's seats, even those of dead machines. And it gives up its own cell of a number that is taken, if all three of its servers are merely down just then ([bug 190](190-joining-maps-drops-a-live-cell.md)).
 
 **Test.** `crates/node/tests/cluster/forked_maps.rs`. `nor_is_a_setting_forgotten_during_an_upgrade`, `a_forgotten_cell_is_noticed_after_the_drain_of_another_of_its_number`, `a_fork_is_noticed_after_the_coordinator_has_moved` and the two that end in `stays_down` are expected to fail.
-`one_stale_server_drops_no_live_cell` fails with the rule that was undone.
+`one_stale_server_drops_no_live_cell` fails with the rule that was undone. Without it, the tester's five cases lost no write that the fork had confirmed, on real processes.
 
 **Cost.** A new wait: no orders, moves or new addresses until every cell answers. If several cells are lost, all write-offs but the last are refused once, and must be repeated.
 During an upgrade, a coordinator that was ever overridden waits so after each election.

@@ -14,5 +14,6 @@ It then counts as down, and names the cell in its waits. The operator stops one 
 So it is below format 7, or if the other map has written off a cell of the same number on the same servers.
 
 **Test.** `a_live_cell_with_a_drained_ones_number_is_given_up_only_by_the_operator` in `crates/node/tests/cluster/forked_maps.rs`, with both ways out. `nor_is_it_given_up_because_it_is_down` is expected to fail.
+Rerun on real processes, the case kept all keys that were written to the new cell, and the status named the wait.
 
 **Cost.** A new wait, in which the cells serve but the coordinator decides nothing. The two histories can't be joined, so one's items are given up.
