@@ -31,7 +31,11 @@ A successor may wait for the override too, if the backup told it of a later life
 Beside two upgraded peers we tried not to count such a server, and to give it a table in place of entries. We undid that, because a tester of the fix showed that it stopped sound ones:
 blank logs are trimmed too, so a peer can't tell which had a command. During an ordinary upgrade, a cell that stayed `new` for some seconds beside a restart then lacked a follower, or had no leader.
 
-And the fix left one outage. A cell's first command reached only one disk, and another server then led. Before any command is saved, the third is emptied, and both others restart.
+A tester of the fixes also lost every key of a cell on real processes, with all servers on 0.5, in five runs of five. A was excluded in the first start, and B was backed up.
+In the second, C missed every command. B was then restored while A was down. The old exclusion let B and C go on without A, which gave up its data when it returned.
+`a_backup_and_a_blank_disk_wait_for_the_one_that_the_first_start_excluded` is expected to fail. It was found too late to change a rule, so **this is left to try:** two blank disks of an active cell don't do without an excluded third.
+
+And the fix left one outage. A cell's first command reached only one disk, and another server then led. Before any command is saved, the third is emptied, and the one that led restarts.
 The one that led empties its sound disk, and the cell waits until the first gets the override. Nothing is lost. `second_starts::nor_does_it_beside_an_empty_disk_if_it_has_restarted` is expected to fail.
 The three answer just as they do if the commands were confirmed, and the later log is a backup of an abandoned start. To go on would lose every key then, so we kept the wait. Not tried: telling the two apart by the era in which each disk last wrote.
 

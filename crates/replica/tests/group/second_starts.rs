@@ -264,3 +264,30 @@ fn a_backup_that_has_joined_under_an_old_program_is_not_copied_to_an_empty_disk(
     group.run(20_000);
     assert_eq!([0, 1, 2].map(|it| group.joined(it)), [false, true, false]);
 }
+
+// Expected to fail: bug 163. The abandoned start's exclusion still counts.
+#[test]
+#[should_panic(expected = "two blank disks serve")]
+fn a_backup_and_a_blank_disk_wait_for_the_one_that_the_first_start_excluded() {
+    let mut first = unstarted_cell(WIRE_VERSION);
+    first.servers.iter_mut().for_each(|it| it.skips_empty_entries = true);
+    (0..3).for_each(|server| first.start(server));
+    first.wait_until("all three serve", |group| (0..3).all(|it| group.may_read(it)));
+    first.crash(0);
+    first.run(30_000);
+
+    let mut group = unstarted_cell(WIRE_VERSION);
+    group.servers.iter_mut().for_each(|it| it.skips_empty_entries = true);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("all three serve", |group| (0..3).all(|it| group.may_read(it)));
+    group.servers.iter_mut().for_each(|it| it.config.may_bootstrap = false);
+    group.crash(2);
+    group.write(5);
+    group.crash(0);
+    restore(&mut group, first.servers[1].disk.image());
+    group.start(2);
+    for _ in 0..30_000 {
+        group.run(1);
+        assert!(!(group.joined(1) && group.joined(2)), "two blank disks serve");
+    }
+}
