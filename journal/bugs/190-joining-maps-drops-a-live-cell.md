@@ -17,3 +17,4 @@ So it is below format 7, or if the other map has written off a cell of the same 
 Rerun on real processes, the case kept all keys that were written to the new cell, and the status named the wait.
 
 **Cost.** A new wait, in which the cells serve but the coordinator decides nothing. The two histories can't be joined, so one's items are given up.
+A tester of the fix found that a drained cell's leftover disk brings that wait too, with no override, if the coordinator is rebuilt on a written-off cell's servers before the others start. Stopping the named cell's servers and rebuilding ended it, with every key.
