@@ -4,9 +4,10 @@
 //! unnoticed. This one stays dead until `checks::survival` has judged the groups. Only then does it
 //! return, so that the usual checks of the recovery phase can follow.
 
+use huddle_base::probe;
+use huddle_wire::Group;
 use huddle_wire::coordination::Order;
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{Group, probe};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;

@@ -1,7 +1,8 @@
 //! What goes wrong. Any number of faults may overlap, except that a Raft group never has two bad
 //! disks at once: that is the limit of the promises.
 
-use huddle_wire::{Group, ServerId, probe};
+use huddle_base::probe;
+use huddle_wire::{Group, ServerId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use huddle_wire::{Map, planted, probe};
+use huddle_base::{planted, probe};
+use huddle_wire::Map;
 use rand::Rng;
 
 use crate::Options;

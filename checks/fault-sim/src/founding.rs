@@ -7,10 +7,11 @@
 
 use std::time::Duration;
 
+use huddle_base::probe;
 use huddle_node::init::{LISTEN_TIME, Obstacle, Step, next_step};
+use huddle_wire::Group;
 use huddle_wire::control::Control;
 use huddle_wire::founding::{Affiliation, ClusterId};
-use huddle_wire::{Group, probe};
 use rand::Rng;
 
 use crate::checks::Checked;

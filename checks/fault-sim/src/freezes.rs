@@ -1,8 +1,8 @@
 //! Machines that are paused with their clocks, as a virtual machine may be: one alone, or several
 //! servers, mirrors and routers together. They wake with leases and copies that seem to hold.
 
+use huddle_base::probe;
 use huddle_router::Reads;
-use huddle_wire::probe;
 use huddle_wire::version::FormatVersion;
 use rand::Rng;
 use rand::rngs::SmallRng;

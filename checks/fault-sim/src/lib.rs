@@ -47,8 +47,8 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::probe;
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
 
 pub use checks::{Promise, Violation};
 

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use huddle_base::planted::Bug;
 use huddle_fault_sim::{Options, Workload, run_all};
-use huddle_wire::planted::Bug;
 
 /// Runs whole clusters under seeded faults, and checks every promise.
 ///

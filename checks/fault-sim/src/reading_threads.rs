@@ -3,10 +3,10 @@
 //! Reads are answered from the state that the node published last. The node may have taken further
 //! inputs since, and in half of all pauses only its own thread stands still, while reads go on.
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_node::{Node, Reader, Served};
 use huddle_wire::data::RequestBody;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{Time, probe};
 
 use crate::network::{Process, ToRouter, ToServer};
 use crate::world::World;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::Time;
 use huddle_router::{Output, Port, Router};
 use huddle_wire::control::Notice;
-use huddle_wire::{RouterId, ServerId, Time};
+use huddle_wire::{RouterId, ServerId};
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, Violation, ensure};

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use huddle_wire::{Group, SeatChange, Seats, ServerId, probe};
+use huddle_base::probe;
+use huddle_wire::{Group, SeatChange, Seats, ServerId};
 use rand::seq::IteratorRandom;
 
 use crate::faults::Fault;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_node::memory_folder::SharedFolder;
 use huddle_node::{Config, Host, Node};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
@@ -13,7 +14,7 @@ use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId, Time};
+use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId};
 use rand::Rng;
 
 use crate::checks::{Checked, MoveEvent};

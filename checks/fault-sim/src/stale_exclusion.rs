@@ -1,7 +1,7 @@
 //! A fault in four steps, which random faults seldom line up: a server is restored from a backup
 //! that says that a peer is excluded, although that peer has since come back and helped to commit.
 
-use huddle_wire::probe;
+use huddle_base::probe;
 use rand::seq::SliceRandom;
 
 use crate::folder::Backup;

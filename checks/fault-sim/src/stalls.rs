@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_base::probe;
 use huddle_history::{Action, Call, Condition};
 use huddle_router::{Port, Written};
+use huddle_wire::ServerId;
 use huddle_wire::data::{Edit, Request, RequestBody};
-use huddle_wire::{ServerId, probe};
 use rand::Rng;
 
 use crate::world::{MILLISECOND, Micros, SECOND, World};

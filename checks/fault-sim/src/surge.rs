@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_router::{Answered, Found, Ticket, Want};
 use huddle_wire::coordination::Order;
-use huddle_wire::probe;
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, ensure};

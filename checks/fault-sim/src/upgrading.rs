@@ -7,7 +7,7 @@
 //! A wide run may begin on an earlier release instead. That is the present code, saying that it
 //! supports no later version: it shows what waits for the upgrade, but not what old programs do.
 
-use huddle_wire::probe;
+use huddle_base::probe;
 use huddle_wire::version::{WIRE_VERSION, rehearsal};
 use rand::Rng;
 

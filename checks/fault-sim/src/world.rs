@@ -5,11 +5,12 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
+use huddle_base::{CLOCK_DRIFT_PERCENT_MAX, Time};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CLOCK_DRIFT_PERCENT_MAX, CellId, Group, Time};
+use huddle_wire::{CellId, Group};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;

@@ -1,8 +1,8 @@
 //! The fault simulation as a test: it finds nothing wrong, it reaches the rare paths, it replays,
 //! and it does find each planted bug.
 
+use huddle_base::planted::Bug;
 use huddle_fault_sim::{Options, Promise, Tally, Workload, run_all};
-use huddle_wire::planted::Bug;
 
 const SEEDS: u64 = 2000;
 const DEATH_SEEDS: u64 = 500;

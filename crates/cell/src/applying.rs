@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_replica::Event;
+use huddle_wire::KeyHash;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::{KeyHash, Time};
 
 use crate::Cell;
 use crate::context::Context;

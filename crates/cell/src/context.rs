@@ -7,12 +7,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use huddle_base::Time;
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId, Time};
+use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId};
 
 use crate::CellConfig;
 use crate::countersigns::Countersigns;

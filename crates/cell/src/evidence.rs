@@ -7,9 +7,10 @@
 //! Delivery is best effort: what doesn't fit or arrive is dropped, which only delays a move.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::policy::Summary;
-use huddle_wire::{KeyHash, Placement, Time};
+use huddle_wire::{KeyHash, Placement};
 
 use crate::context::Context;
 use crate::leader::Leader;

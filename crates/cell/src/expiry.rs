@@ -24,10 +24,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis, WallClock, probe};
 use huddle_replica::Position;
 use huddle_wire::data::{Edit, Read, Write};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{Time, UnixMillis, WallClock, probe};
 
 use crate::context::Context;
 use crate::proposal::Requester;

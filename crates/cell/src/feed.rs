@@ -13,9 +13,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_base::{SeededMap, Time};
 use huddle_wire::control::Notice;
 use huddle_wire::feed::News;
-use huddle_wire::{ConnectionId, KeyHash, SeededMap, Time};
+use huddle_wire::{ConnectionId, KeyHash};
 
 use crate::Cell;
 use crate::context::Context;

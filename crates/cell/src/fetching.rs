@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_store::{Fetch, Table};
-use huddle_wire::Time;
 
 use crate::state::{Command, missing_records};
 

@@ -12,8 +12,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_wire::KeyHash;
 use huddle_wire::control::{HintList, Notice};
-use huddle_wire::{KeyHash, Time};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;

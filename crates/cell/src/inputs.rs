@@ -3,11 +3,12 @@
 //! Of what only a leader can act on, a follower passes on the messages of moves, tells routers and
 //! operators who leads, and drops the rest.
 
+use huddle_base::{Time, probe};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::peer::CellMessage;
 use huddle_wire::usage::ThreadTime;
-use huddle_wire::{ConnectionId, RequestId, ServerId, Time, probe};
+use huddle_wire::{ConnectionId, RequestId, ServerId};
 
 use crate::copies::Change;
 use crate::proposal::Requester;

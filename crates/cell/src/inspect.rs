@@ -2,12 +2,13 @@
 //!
 //! Nothing here changes any state or checks a lease, so a view may be stale.
 
+use huddle_base::{Time, UnixMillis};
 use huddle_item::Stored;
 use huddle_wire::control::CellStatus;
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::recovery::Override;
-use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis};
+use huddle_wire::{CellId, KeyHash, MoveId};
 
 use crate::proposal::Purpose;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};

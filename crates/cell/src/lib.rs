@@ -120,11 +120,12 @@ mod writing;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::{Time, WallClock};
 use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
-use huddle_wire::{CellId, Map, ServerId, Time, WallClock};
+use huddle_wire::{CellId, Map, ServerId};
 
 use backlog::Backlog;
 use context::Context;

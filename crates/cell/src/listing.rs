@@ -9,11 +9,11 @@
 //! cursor only if it began there; its work is bounded; and the ledger doesn't see it.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::data::{Redirect, Refusal, ReplyBody};
 use huddle_wire::keyspace::{
     Cursor, Database, List, Page, WHOLE_PAGE_BYTES_MAX, WholeList, WholePage, is_within_limit,
 };
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::{KeyHash, SlotRange};
 
 use crate::context::Context;

@@ -3,9 +3,9 @@
 //! Replies tell routers how busy the server is, and they prefer the least busy replica. So a leader
 //! serves fewer reads than its followers, to make up for its ledger, its writes and its moves.
 
+use huddle_base::{DecayingAverage, Time};
 use huddle_wire::data::Answer;
 use huddle_wire::usage::{CpuTime, Usage, Work};
-use huddle_wire::{DecayingAverage, Time};
 
 use crate::Cell;
 use crate::state::Command;

@@ -1,9 +1,10 @@
 //! What a cell does for mirrors, its own server's and others'. They hold copies as routers do, so
 //! `copies` needs to know nothing of them.
 
+use huddle_base::Time;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::{ConnectionId, KeyHash, RequestId, Time};
+use huddle_wire::{ConnectionId, KeyHash, RequestId};
 
 use crate::Cell;
 use crate::proposal::Requester;

@@ -10,8 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::{CellId, Map, ServerId, Time};
+use huddle_wire::{CellId, Map, ServerId};
 
 use crate::round::Pace;
 

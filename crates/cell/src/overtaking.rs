@@ -11,11 +11,12 @@
 
 use std::collections::VecDeque;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, probe};
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::guard::{Basis, Place};
 use huddle_wire::item::{Operation, Projection};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, KeyHash, SeededMap, probe};
+use huddle_wire::{CellId, KeyHash};
 
 use crate::context::Context;
 use crate::given_snapshots::GivenSnapshots;

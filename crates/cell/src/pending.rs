@@ -9,9 +9,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use huddle_base::{SeededMap, SeededSet};
 use huddle_replica::{Position, Replica};
 use huddle_store::LogEntry;
-use huddle_wire::{KeyHash, SeededMap, SeededSet};
+use huddle_wire::KeyHash;
 
 use crate::state::{Command, Touched};
 

@@ -11,8 +11,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
+use huddle_wire::ServerId;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::{ServerId, Time, probe};
 
 use crate::context::Context;
 

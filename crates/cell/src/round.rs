@@ -16,8 +16,8 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, TokenBucket};
 use huddle_wire::policy::Reason;
-use huddle_wire::{Time, TokenBucket};
 
 use crate::state::{Command, Step};
 

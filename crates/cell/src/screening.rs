@@ -8,11 +8,12 @@
 
 use std::collections::VecDeque;
 
+use huddle_base::{SeededMap, UnixMillis, probe};
 use huddle_item::{Draft, Stored, always_fit, growth_bytes_max};
+use huddle_wire::KeyHash;
 use huddle_wire::data::{Edit, Outcome, Write};
 use huddle_wire::item::{Operation, Value};
 use huddle_wire::limits::REPLY_BYTES_MAX;
-use huddle_wire::{KeyHash, SeededMap, UnixMillis, probe};
 
 use crate::context::Context;
 use crate::pending::Pending;

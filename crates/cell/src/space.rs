@@ -9,8 +9,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_wire::ServerId;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::{ServerId, Time};
 
 use crate::context::Context;
 

@@ -11,9 +11,10 @@
 
 use std::time::Duration;
 
+use huddle_base::{DecayingAverage, Time, backoff, probe};
+use huddle_wire::ServerId;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::usage::ThreadTime;
-use huddle_wire::{DecayingAverage, ServerId, Time, backoff, probe};
 
 use crate::context::Context;
 

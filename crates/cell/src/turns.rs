@@ -16,9 +16,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Edit, Outcome, Refusal, Write};
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
-use huddle_wire::{ConnectionId, KeyHash, RequestId, Time, probe};
+use huddle_wire::{ConnectionId, KeyHash, RequestId};
 
 use crate::context::Context;
 use crate::copies::Change;

@@ -7,13 +7,14 @@
 
 use std::collections::VecDeque;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, WallClock, probe};
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::data::{Edit, Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{KeyHash, RequestId, Time, WallClock, probe};
+use huddle_wire::{KeyHash, RequestId};
 
 use crate::backlog::{Backlog, Weighed};
 use crate::context::Context;

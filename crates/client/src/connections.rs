@@ -10,11 +10,12 @@ use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_net::Connection;
 use huddle_router::{Port, Router};
 use huddle_wire::control::Control;
 use huddle_wire::data::Request;
-use huddle_wire::{RequestId, ServerId, Time};
+use huddle_wire::{RequestId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::dialer::Dialer;

@@ -11,11 +11,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
     Answered, Change, Common, Counters, Output, Rejected, Router, Ticket, Want, Written,
 };
-use huddle_wire::Time;
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{List, Page};
 use rustc_hash::FxHashMap;

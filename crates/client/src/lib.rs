@@ -33,12 +33,13 @@ pub use admin::Admin;
 pub use bytes::Bytes;
 pub use dump::DumpPage;
 pub use glob::{Glob, glob_matches};
+pub use huddle_base::Time;
+pub use huddle_base::UnixMillis;
 pub use huddle_net::Security;
 pub use huddle_router::{
     Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Shedding,
     Waits, Written,
 };
-pub use huddle_wire::Time;
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
 pub use huddle_wire::founding::ClusterId;
@@ -46,7 +47,7 @@ pub use huddle_wire::item::{
     Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
 };
 pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
-pub use huddle_wire::{CellId, Map, ServerId, UnixMillis};
+pub use huddle_wire::{CellId, Map, ServerId};
 pub use keyspace::{Flush, ScanOptions, ScanPage, WholeScan};
 pub use per_key::{Asked, Each};
 pub use types::*;

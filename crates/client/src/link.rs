@@ -10,10 +10,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_net::{Connection, FrameWriter};
 use huddle_router::{Port, Router};
 use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::{RequestId, ServerId, Time};
+use huddle_wire::{RequestId, ServerId};
 
 /// The most messages taken from one connection before the others have a turn. Guessed.
 const MESSAGES_PER_TURN_MAX: usize = 64;

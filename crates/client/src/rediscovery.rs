@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_router::Router;
-use huddle_wire::{Map, Time};
+use huddle_wire::Map;
 
 use crate::dialer::Dialer;
 

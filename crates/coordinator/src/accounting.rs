@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::{DecayingAverage, Time};
 use huddle_placement::{Costs, Sample};
 use huddle_wire::policy::{ClusterPrices, Traffic};
 use huddle_wire::usage::{Accounts, Usage, Visits};
-use huddle_wire::{DecayingAverage, Seats, ServerId, Settings, Time};
+use huddle_wire::{Seats, ServerId, Settings};
 
 use crate::SILENCE;
 

@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use huddle_base::Time;
 use huddle_placement::{Bid, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::usage::Accounts;
-use huddle_wire::{CellId, CellStage, Map, ServerId, Time};
+use huddle_wire::{CellId, CellStage, Map, ServerId};
 
 use crate::SILENCE;
 use crate::accounting::Accounting;

@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::coordination::Heartbeat;
-use huddle_wire::{ServerEntry, ServerId, Time};
+use huddle_wire::{ServerEntry, ServerId};
 
 /// The pause after a failed call. Derived: the next heartbeat then brings another.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);

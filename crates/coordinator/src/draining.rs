@@ -9,8 +9,9 @@
 //! 4. The cell is removed once it is sealed, the map knows its slots' new homes, and none of its
 //!    servers hosts the coordinator. So the servers may be switched off as soon as they are spares.
 
+use huddle_base::probe;
 use huddle_wire::coordination::Report;
-use huddle_wire::{CellId, CellStage, Group, Map, ServerId, probe};
+use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 
 use crate::layout::Draft;
 use crate::orders::Observations;

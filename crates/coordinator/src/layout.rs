@@ -10,13 +10,14 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use huddle_base::Time;
 use huddle_replica::Position;
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::Supported;
 use huddle_wire::{
     CellEntry, CellId, CellStage, Group, Homes, Map, Promised, SeatChange, Seats, ServerEntry,
-    ServerId, Settings, SlotRange, Time,
+    ServerId, Settings, SlotRange,
 };
 use serde::{Deserialize, Serialize};
 

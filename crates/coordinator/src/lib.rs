@@ -69,6 +69,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_replica::{Event, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
@@ -76,7 +77,7 @@ use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::Supported;
-use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings, Time};
+use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings};
 
 use crate::leader::{Context, Leader};
 use crate::memory::Memory;

@@ -14,8 +14,9 @@
 //! A lower figure is promised only once the setting is spread, and no order is confirmed until the
 //! promise is too. So a rebuilt coordinator forgets neither.
 
+use huddle_base::probe;
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::{CellId, Group, Map, MoveBudget, ServerId, probe};
+use huddle_wire::{CellId, Group, Map, MoveBudget, ServerId};
 
 use crate::layout::{Draft, Layout};
 use crate::orders::Observations;

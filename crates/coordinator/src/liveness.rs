@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::coordination::Heartbeat;
-use huddle_wire::{CellId, Group, Map, Seats, ServerEntry, ServerId, Time};
+use huddle_wire::{CellId, Group, Map, Seats, ServerEntry, ServerId};
 
 use crate::SILENCE;
 use crate::data_ports::DataPorts;

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::coordination::{Order, Report};
 use huddle_wire::recovery::Losses;
-use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId, Time, probe};
+use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId};
 
 use crate::bids::Bids;
 use crate::draining;

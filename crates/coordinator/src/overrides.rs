@@ -11,9 +11,10 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::{Time, stretched};
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{Losses, Override, PASS_WAIT, Reconciliation, RecoveryStep};
-use huddle_wire::{CellId, Map, Time, stretched};
+use huddle_wire::{CellId, Map};
 
 use crate::bids::Bids;
 use crate::homes;

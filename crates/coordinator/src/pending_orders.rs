@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Map, RequestId, ServerId, Time};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerId};
 
 use crate::layout::Draft;
 use crate::limits;

@@ -16,8 +16,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, Map, Time, stretched};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, stretched};
+use huddle_wire::{CellId, Map};
 use serde::{Deserialize, Serialize};
 
 const MINUTE: Duration = Duration::from_secs(60);

@@ -12,9 +12,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use huddle_base::{Time, probe, stretched};
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{PASS_WAIT, Progress, RecoveryStep};
-use huddle_wire::{CellEntry, CellId, CellStage, Group, Map, Time, probe, stretched};
+use huddle_wire::{CellEntry, CellId, CellStage, Group, Map};
 
 use crate::draining;
 use crate::layout::{self, Draft};

@@ -7,7 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use huddle_wire::{CellEntry, CellId, CellStage, Map, Time};
+use huddle_base::Time;
+use huddle_wire::{CellEntry, CellId, CellStage, Map};
 
 use crate::layout;
 use crate::liveness::Liveness;

@@ -10,7 +10,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId, Time};
+use huddle_base::Time;
+use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId};
 
 use crate::draining;
 use crate::liveness::Liveness;

@@ -7,7 +7,8 @@
 
 use std::sync::Arc;
 
-use huddle_wire::{Map, Time};
+use huddle_base::Time;
+use huddle_wire::Map;
 
 use crate::liveness::Liveness;
 

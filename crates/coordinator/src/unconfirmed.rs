@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
+use huddle_base::Time;
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck, Replica};
-use huddle_wire::Time;
 use huddle_wire::control::Notice;
 use huddle_wire::peer::{Output, PeerMessage};
 

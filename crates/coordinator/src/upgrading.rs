@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Map, ServerId, Time, probe};
+use huddle_wire::{Map, ServerId};
 
 use crate::layout::Draft;
 use crate::liveness::Liveness;

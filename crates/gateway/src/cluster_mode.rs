@@ -10,7 +10,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use huddle_wire::SeededMap;
+use huddle_base::SeededMap;
 use huddle_wire::redis_cluster::{REDIS_SLOTS as SLOTS, redis_slot, tag};
 
 use crate::Args;

@@ -5,7 +5,7 @@
 //! is named once under a word, and is quoted if it could be mistaken for anything else.
 
 use bytes::Bytes;
-use huddle_wire::SeededSet;
+use huddle_base::SeededSet;
 
 use crate::resp::push_word;
 

@@ -3,8 +3,8 @@
 //! Invariant: as in a chunk, only a write that can never be applied is called unavailable.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
-use huddle_wire::Time;
 use huddle_wire::guard::{Place, Snapshot};
 use tokio::time::Instant;
 

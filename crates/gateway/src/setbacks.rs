@@ -16,9 +16,9 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_client::{Client, Database};
 use huddle_net::clock;
-use huddle_wire::Time;
 
 /// The reason in the error of a command that is refused for a doubt.
 pub const IN_DOUBT: &str = "an earlier write of this pipeline may yet be applied";

@@ -7,10 +7,10 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use huddle_base::SeededMap;
 use huddle_client::{
     CellId, Database, ItemError, Operation, Order, Projection, ScanOptions, Value,
 };
-use huddle_wire::SeededMap;
 use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
 

@@ -5,8 +5,8 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_item::{Draft, Stored};
-use huddle_wire::UnixMillis;
 use huddle_wire::item::{Expiry, Operation, Projection};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 use num_bigint::BigUint;

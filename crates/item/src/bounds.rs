@@ -62,7 +62,7 @@ fn yielded_bytes(operation: &Operation, item_bytes: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use huddle_wire::UnixMillis;
+    use huddle_base::UnixMillis;
     use huddle_wire::item::{Expiry, Value};
 
     use super::*;

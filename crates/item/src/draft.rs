@@ -8,7 +8,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
 use huddle_wire::guard::Snapshot;
 use huddle_wire::item::{
     Contents, ELEMENT_OVERHEAD_BYTES, Item, ItemError, Kind, Projection, Value,

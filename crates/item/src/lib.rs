@@ -28,10 +28,10 @@ mod stored;
 mod tests;
 
 use bytes::{Buf, Bytes};
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::data::{Answer, CopyOffer, Read};
 use huddle_wire::item::{Kind, Projection, Value};
-use huddle_wire::planted::{self, Bug};
 
 pub use bounds::{always_fit, growth_bytes_max};
 pub use draft::Draft;

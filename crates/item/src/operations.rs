@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
 use huddle_wire::data::Condition;
 use huddle_wire::item::{
     Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,

@@ -11,7 +11,7 @@
 //! Operations that have used the time are saved only if nothing has happened to the key since the snapshot.
 
 use bytes::Bytes;
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
 use huddle_wire::data::Edit;
 use huddle_wire::guard::{Basis, Place, PlacedSwap, Snapshot, Swap};
 use serde::{Deserialize, Serialize};

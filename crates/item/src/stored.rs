@@ -11,7 +11,7 @@
 //! The bytes may have come from another cell, so parsing gives some meaning to any bytes, and never
 //! panics.
 
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
 use huddle_wire::item::Kind;
 
 const IS_HASH: u8 = 1;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, WallClock};
+use huddle_base::{Time, WallClock};
 use rustix::time::{ClockId, clock_gettime};
 
 #[cfg(target_os = "linux")]

@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::peer::{Caller, PeerMessage, Voucher};
 use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
-use huddle_wire::{Map, ServerId, Time};
+use huddle_wire::{Map, ServerId};
 
 /// The least time between rounds. Guessed: a quarter of the time between a pass's renewals.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);

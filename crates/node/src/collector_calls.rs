@@ -8,7 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{Map, ServerId, Time};
+use huddle_base::Time;
+use huddle_wire::{Map, ServerId};
 
 use crate::wide_calls::Reach;
 

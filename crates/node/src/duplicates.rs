@@ -11,9 +11,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_coordinator::{HEARTBEAT_INTERVAL, SILENCE};
 use huddle_wire::founding::Sender;
-use huddle_wire::{KeyHash, ServerEntry, ServerId, Time, probe};
+use huddle_wire::{KeyHash, ServerEntry, ServerId};
 
 /// Derived: the most servers that a map lists.
 const SERVERS_MAX: usize = 16_384;

@@ -9,9 +9,10 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::{Time, stretched};
+use huddle_wire::CellId;
 use huddle_wire::coordination::Report;
 use huddle_wire::recovery::{Losses, PASS_WAIT, RecoveryStep};
-use huddle_wire::{CellId, Time, stretched};
 
 #[derive(Default)]
 pub(crate) struct Fence {

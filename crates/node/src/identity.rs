@@ -19,10 +19,11 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::version::{FormatVersion, Supported, Versions};
-use huddle_wire::{Group, ServerEntry, ServerId, Time, probe};
+use huddle_wire::{Group, ServerEntry, ServerId};
 
 use crate::{Config, Storage};
 

@@ -15,10 +15,11 @@
 use std::fmt;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
+use huddle_wire::ServerId;
 use huddle_wire::control::Control;
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ServerId, probe};
 
 /// How long an empty host must have run before it is founded. Derived: a coordinator finds a server
 /// silent after three seconds, and greets it within two more. The last second is slack.

@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellEntry, CellId, Map, Seats, ServerEntry, ServerId, Time};
+use huddle_wire::{CellEntry, CellId, Map, Seats, ServerEntry, ServerId};
 
 use crate::Config;
 use crate::identity::Identity;

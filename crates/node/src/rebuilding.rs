@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_coordinator::Coordinator;
-use huddle_wire::{Map, Time};
+use huddle_wire::Map;
 
 use crate::membership::Membership;
 

@@ -21,9 +21,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::{Time, probe, shrunk};
 use huddle_wire::peer::Voucher;
 use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
-use huddle_wire::{CellEntry, CellId, Map, ServerId, Time, probe, shrunk};
+use huddle_wire::{CellEntry, CellId, Map, ServerId};
 
 use crate::collector_calls::{self, CollectorCalls};
 use crate::stand_in::StandIn;

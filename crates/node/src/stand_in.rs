@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_wire::recovery::Losses;
 
 /// How long a server that has rejoined first asks for a true pass. Guessed: longer than an election.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 /// How long no write must have come. Guessed.
 const QUIET_PERIOD: Duration = Duration::from_millis(400);

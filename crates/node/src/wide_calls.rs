@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, backoff};
+use huddle_base::{Time, backoff};
 
 /// The time between rounds, in a small cluster. Guessed: shorter than an election.
 pub(crate) const INTERVAL_MIN: Duration = Duration::from_millis(100);

@@ -11,7 +11,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_wire::{Map, Seats, ServerId, Time, probe};
+use huddle_base::{Time, probe};
+use huddle_wire::{Map, Seats, ServerId};
 
 /// A greeting with this version is answered with the receiver's, by every release.
 pub(crate) const VERSION_THAT_ASKS: u64 = u64::MAX;

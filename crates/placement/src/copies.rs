@@ -7,7 +7,8 @@
 //! asks for the next. When there are too many, those that save least are dropped. Advice
 //! may be wrong, so an item that seems to belong to one set is given up for `review`.
 
-use huddle_wire::{CellId, KeyHash, SeededMap};
+use huddle_base::SeededMap;
+use huddle_wire::{CellId, KeyHash};
 
 use crate::planner::rank_of;
 use crate::review::Review;

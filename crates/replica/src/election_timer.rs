@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, stretched};
+use huddle_base::{Time, stretched};
 use rand::Rng;
 use rand::rngs::SmallRng;
 

@@ -22,9 +22,9 @@
 //! It leaves out readmission by one partner alone, which can't be made safe: see
 //! `journal/exclusion.md`.
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Era, Exclusion, ExclusionStage as Stage};
-use huddle_wire::{Time, probe};
 
 use crate::{Seat, Timing, third_seat};
 

@@ -15,7 +15,7 @@
 //! another has is then given a *marked* token, which tells it to rejoin. Earlier releases see no mark.
 //! Two other marks say that the token's replica has joined, for which a welcome has no field then.
 
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_wire::replica::{Incarnation, Token};
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -44,8 +44,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::Time;
-use huddle_wire::planted::{self, Bug};
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::replica::{Incarnation, Position};
 
 /// How long a check may take. After that, a replica without a lease refuses reads at once until one

@@ -1,6 +1,6 @@
 //! The steps of a graceful stop, after which no other replica waits for this one.
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 use crate::Timing;
 

@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::{RunningMedian, Time};
+use huddle_base::{RunningMedian, Time};
 
 /// A follower is late after this many times the median wait for the quicker follower, and the
 /// allowance more. Guessed, as for a router's slow servers.

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::Workload;
-use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerId, Slot, Time};
+use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerId, Slot};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;

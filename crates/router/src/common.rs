@@ -21,10 +21,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::task::Waker;
 
+use huddle_base::Time;
 use huddle_wire::control::Control;
 use huddle_wire::data::Writer;
 use huddle_wire::policy::ClusterPrices;
-use huddle_wire::{CellId, Map, RouterId, ServerId, Time};
+use huddle_wire::{CellId, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;

@@ -6,8 +6,9 @@
 //!
 //! Invariant: a writer has at most two doubts in a cell: one that is being fenced, and the next.
 
+use huddle_base::{SeededSet, Time};
 use huddle_wire::data::Writer;
-use huddle_wire::{CellId, KeyHash, RequestId, SeededSet, Time};
+use huddle_wire::{CellId, KeyHash, RequestId};
 
 /// A doubt about more keys is about all, also those of healthy cells. Guessed: four times what a
 /// router usually lets be in flight.

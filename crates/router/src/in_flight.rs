@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::data::Answer;
-use huddle_wire::{CellId, RequestId, ServerId, Time};
+use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
 use crate::outages::Service;

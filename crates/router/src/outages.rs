@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 
 use crate::router::sweep::FORMER_LEADER_TIMEOUT;
 

@@ -10,7 +10,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::{CellId, KeyHash, MoveId, SeededMap, Time};
+use huddle_base::{SeededMap, Time};
+use huddle_wire::{CellId, KeyHash, MoveId};
 
 /// How long a proof is kept. Guessed: several times as long as a busy target takes to settle a
 /// move.

@@ -10,7 +10,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{CellId, RouterId, ServerId, Time, probe};
+use huddle_base::{Time, probe};
+use huddle_wire::{CellId, RouterId, ServerId};
 
 use crate::cluster::Cluster;
 use crate::subscriptions::Subscriptions;

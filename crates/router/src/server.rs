@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use huddle_wire::{Time, backoff};
+use huddle_base::{Time, backoff};
 
 use crate::slowness::Slowness;
 

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use huddle_base::Time;
 use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::data::Writer;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
-use huddle_wire::{CellId, KeyHash, RequestId, RouterId, Time};
+use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
 
 use crate::cluster::Cluster;
 use crate::common::{Common, Signal};

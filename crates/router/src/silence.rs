@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::Control;
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_wire::{CellId, ServerId};
 use rustc_hash::FxHashMap;
 
 /// A silence this long is reported. Derived: with the 0.6 s that a leader needs to hand over, and

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{RunningMedian, Time, backoff};
+use huddle_base::{RunningMedian, Time, backoff};
 
 /// A reply is slow if it takes this many times the median, and the two allowances more. Guessed.
 const SLOW_MULTIPLE: u32 = 3;

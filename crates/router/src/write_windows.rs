@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::{CellId, RequestId, Time};
+use huddle_base::Time;
+use huddle_wire::{CellId, RequestId};
 
 use crate::Ticket;
 use crate::common::{Common, Signal};

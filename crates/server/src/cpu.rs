@@ -10,8 +10,8 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_net::clock;
-use huddle_wire::Time;
 use huddle_wire::usage::CpuTime;
 
 /// The least time between readings. Guessed: routers choose among a cell's replicas by them.

@@ -15,11 +15,12 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_net::{Connection, Error, FrameReader, Hello, clock};
 use huddle_store::Fetch;
+use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::Request;
-use huddle_wire::{ConnectionId, Time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
 

@@ -18,6 +18,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_net::{Caller, Connection, Error, FrameReader, FrameWriter, Hello, clock};
 use huddle_node::Node;
 use huddle_store::Fetch;
@@ -26,7 +27,7 @@ use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::version::rehearsal::{NextPeerMessage, uses_next_format};
-use huddle_wire::{ConnectionId, ServerId, Time};
+use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::sync::mpsc::UnboundedReceiver;

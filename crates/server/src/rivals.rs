@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_net::{Caller, Hello, Welcome, contested_in};
 use huddle_wire::founding::ClusterId;
-use huddle_wire::{Map, ServerId, Time};
+use huddle_wire::{Map, ServerId};
 use tokio::sync::Notify;
 
 /// How long a call counts. Guessed: a server that is refused calls again within a second.

@@ -3,8 +3,8 @@
 //!
 //! The status is sampled at intervals, so a change that is undone at once may not be logged.
 
+use huddle_base::Time;
 use huddle_node::Node;
-use huddle_wire::Time;
 use huddle_wire::founding::Affiliation;
 
 /// What was last logged.

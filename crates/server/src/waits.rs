@@ -7,7 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_wire::usage::ThreadTime;
 
 /// A turn that is less late is on time. Guessed: well above what timers are rounded to.

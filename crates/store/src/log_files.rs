@@ -13,7 +13,7 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
 
 use crate::DiskError;
 use crate::context::sync_folder;

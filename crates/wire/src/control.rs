@@ -15,7 +15,8 @@ use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
-use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerEntry, ServerId, Time};
+use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerEntry, ServerId};
+use huddle_base::Time;
 
 /// From a router or an operator to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,11 +6,12 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::CellId;
 use crate::guard::Version;
 use crate::item::{Contents, Item};
 use crate::keyspace::Database;
 use crate::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use crate::{CellId, UnixMillis};
+use huddle_base::UnixMillis;
 
 /// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
 pub const LOAD_ENTRIES_MAX: usize = 2048;

@@ -8,8 +8,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::CellId;
 use crate::limits::VALUE_BYTES_MAX;
-use crate::{CellId, UnixMillis};
+use huddle_base::UnixMillis;
 
 /// Derived: an item's type and expiry are stored before its contents.
 const STORED_BYTES_MAX: usize = VALUE_BYTES_MAX + 9;

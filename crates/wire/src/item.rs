@@ -6,9 +6,9 @@
 //! evaluates them: this module has only the types, and their sizes.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::UnixMillis;
 use crate::data::Condition;
 use crate::guard::{Place, Snapshot, Version};
 use crate::version::FormatVersion;

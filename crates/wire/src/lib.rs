@@ -1,16 +1,14 @@
-//! The vocabulary of Huddle: ids, time, the cluster map, and every message.
+//! The vocabulary of Huddle: ids, the cluster map, and every message.
 //!
 //! A server has two ports. Its *data* port carries only routers' reads and writes ([`data`]), so
 //! that a packet capture can count fan-out. Its *peer* port carries everything else: what servers
 //! say to each other ([`peer`]), and what routers and operators say to servers ([`control`]).
 //!
-//! It also has the few small tools that several crates share: [`backoff`], [`TokenBucket`] and
-//! [`DecayingAverage`]. It holds no protocol logic and does no I/O.
+//! It holds no protocol logic and does no I/O.
 //!
 //! Two terms recur. A *shell* is the code that does I/O for a state machine that does none. A
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
-mod averages;
 pub mod codec;
 pub mod control;
 pub mod coordination;
@@ -29,26 +27,17 @@ mod move_budget;
 mod move_price;
 pub mod moves;
 pub mod peer;
-pub mod planted;
 pub mod policy;
-pub mod probe;
 mod read_limit;
 pub mod recovery;
 pub mod redis_cluster;
 pub mod replica;
-mod seeded;
 mod settings_serial;
-mod time;
-mod token_bucket;
 pub mod usage;
 pub mod version;
 
-pub use averages::{DecayingAverage, RunningMedian, decay};
 pub use ids::*;
 pub use map::*;
 pub use move_budget::MoveBudget;
 pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
-pub use seeded::{Seeded, SeededMap, SeededSet};
-pub use time::*;
-pub use token_bucket::TokenBucket;

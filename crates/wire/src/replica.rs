@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::{Seats, ServerId, Time};
+use crate::{Seats, ServerId};
 
 /// The place of one entry in a log. Of two logs, the one that ends higher is more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

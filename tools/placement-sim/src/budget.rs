@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_wire::{Time, stretched};
+use huddle_base::{Time, stretched};
 
 const MINUTE: Duration = Duration::from_secs(60);
 /// How long the coordinator may take to hear that a permit was spent.

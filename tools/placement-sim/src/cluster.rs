@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{Held, Holdings, Kind, room_bytes};
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
 use huddle_wire::policy::{PlacementTag, Reason};
-use huddle_wire::{CellId, Homes, KeyHash, ReadLimit, Settings, Time};
+use huddle_wire::{CellId, Homes, KeyHash, ReadLimit, Settings};
 use huddle_workload::{Item, Trace};
 use rustc_hash::FxHashMap;
 

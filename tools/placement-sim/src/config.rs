@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::Parser;
+use huddle_base::Time;
 use huddle_placement::{MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
-use huddle_wire::{MoveBudget, ReadLimit, Settings, Time};
+use huddle_wire::{MoveBudget, ReadLimit, Settings};
 
 use crate::PolicyName;
 

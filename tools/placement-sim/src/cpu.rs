@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 
 use crate::Config;
 use crate::mirrors::MirrorVisit;

@@ -1,7 +1,7 @@
 //! The figures of one replay, and how they are counted.
 
 use hdrhistogram::Histogram;
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_workload::Item;
 use serde::Serialize;
 

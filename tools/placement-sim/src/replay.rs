@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_workload::{Item, Operation, Trace};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};

@@ -6,9 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{CopyChooser, Unread};
 use huddle_router::{Hints, Options};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 use rustc_hash::{FxHashMap, FxHashSet};
 

@@ -7,16 +7,19 @@ use serde::Deserialize;
 use crate::shell;
 
 /// The folders in each layer, from the lowest. A name that ends in `/` is every crate in it.
-const LAYERS: [&[&str]; 14] = [
+const LAYERS: &[&[&str]] = &[
+    &["crates/base"],
     &["crates/wire"],
     &["crates/item", "crates/store"],
-    &["crates/placement"],
+    &["crates/commands", "crates/copies", "crates/placement"],
     &["crates/replica"],
     &["crates/cell", "crates/coordinator"],
     &["crates/router"],
     &["crates/node"],
     &["crates/net"],
     &["crates/client", "crates/server"],
+    &["crates/admin", "crates/script"],
+    &["crates/redis"],
     &["crates/gateway"],
     &["tools/"],
     &["checks/"],

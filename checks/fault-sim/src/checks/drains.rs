@@ -4,9 +4,10 @@
 //! The operator helps only where the guide says that one must. It resumes moves that it paused, and
 //! raises the capacity if the other cells have no room: in all, or for some one item.
 
+use huddle_base::{Time, probe};
 use huddle_wire::coordination::Order;
 use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
-use huddle_wire::{CellId, CellStage, Map, Time, probe};
+use huddle_wire::{CellId, CellStage, Map};
 
 use super::{Checked, Promise, Violation};
 use crate::world::{Micros, SECOND, World};

@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_base::Time;
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
-use huddle_wire::{CellId, Group, Time};
+use huddle_wire::{CellId, Group};
 
 use super::{Checked, Promise, ensure};
 

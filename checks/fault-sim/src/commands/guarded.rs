@@ -7,13 +7,13 @@
 //! Half of the scripts read the time. One of those must fail if another was sent and saved between its
 //! snapshot and its swap, unless neither changes anything.
 
+use huddle_base::probe;
 use huddle_history::commands::{Command, Lifetime, Reply, draw_writes};
 use huddle_item::Scratch;
 use huddle_router::{Change, Found, Want, Written};
 use huddle_wire::data::Edit;
 use huddle_wire::guard::{Place, Snapshot, Version};
 use huddle_wire::item::{Operation, Projection, Value};
-use huddle_wire::probe;
 use rand::Rng;
 
 use super::wall_clocks::WallClocks;

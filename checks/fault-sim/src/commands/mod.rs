@@ -11,13 +11,14 @@ mod wall_clocks;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_history::commands::{
     Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
 };
 use huddle_router::{Answered, Change, Found, Ticket, Want, Written};
+use huddle_wire::KeyHash;
 use huddle_wire::item::{ItemError, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
-use huddle_wire::{KeyHash, probe};
 use rand::Rng;
 use rand::rngs::SmallRng;
 

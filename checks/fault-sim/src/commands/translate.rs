@@ -1,8 +1,8 @@
 //! The checker's commands and replies, in the router's terms. A gateway does the same for real clients.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_history::commands::{Command, ExpireOption, Lifetime, Reply};
-use huddle_wire::UnixMillis;
 use huddle_wire::data::Condition;
 use huddle_wire::item::{
     Deadline, ExpireIf, Expiry, ItemError, Kind, Operation, Projection, Value,

@@ -1,7 +1,7 @@
 //! The servers' times of day. They differ, and are set forward and back at any moment.
 
+use huddle_base::{Time, WallClock, probe};
 use huddle_history::commands::Span;
-use huddle_wire::{Time, WallClock, probe};
 use rand::Rng;
 use rand::rngs::SmallRng;
 

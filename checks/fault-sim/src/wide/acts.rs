@@ -1,8 +1,9 @@
 //! Plays a plot's acts.
 
+use huddle_base::probe;
 use huddle_wire::coordination::Order;
 use huddle_wire::replica::ExclusionStage;
-use huddle_wire::{Group, ReadLimit, ServerId, probe};
+use huddle_wire::{Group, ReadLimit, ServerId};
 use rand::Rng;
 
 use super::filters::{Effect, Kind};

@@ -8,8 +8,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_base::probe;
 use huddle_wire::replica::ReplicaStatus;
-use huddle_wire::{CellStage, Group, Map, Seats, ServerId, probe};
+use huddle_wire::{CellStage, Group, Map, Seats, ServerId};
 
 use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};

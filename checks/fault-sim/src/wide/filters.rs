@@ -1,8 +1,8 @@
 //! What a plot does to the messages between servers: it loses, holds or records some kinds of them.
 
+use huddle_base::probe;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::probe;
 use huddle_wire::replica::{Body, ReplicaMessage};
 
 use super::plots::Roles;

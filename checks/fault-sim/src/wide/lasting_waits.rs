@@ -3,9 +3,10 @@
 //!
 //! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
 
+use huddle_base::probe;
 use huddle_node::Node;
 use huddle_replica::Wait;
-use huddle_wire::{Group, probe};
+use huddle_wire::Group;
 
 use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};

@@ -20,8 +20,9 @@ mod write_offs;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::probe;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, ServerId, probe};
+use huddle_wire::{Group, ServerId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use huddle_base::probe;
 use huddle_wire::control::Control;
-use huddle_wire::{Group, Map, RequestId, ServerId, probe};
+use huddle_wire::{Group, Map, RequestId, ServerId};
 use rand::Rng;
 use rand::seq::SliceRandom;
 

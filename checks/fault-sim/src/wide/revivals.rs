@@ -12,11 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use huddle_base::probe;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::ExclusionStage;
-use huddle_wire::{Group, Map, Seats, probe};
+use huddle_wire::{Group, Map, Seats};
 
 use super::witnesses::Witnesses;
 use crate::checks::entries::replicas;

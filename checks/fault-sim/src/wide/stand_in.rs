@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use huddle_wire::{ServerEntry, probe};
+use huddle_base::probe;
+use huddle_wire::ServerEntry;
 use rand::Rng;
 
 use crate::folder::Backup;

@@ -1,6 +1,7 @@
 //! Two disks of one group go bad at once, in the ways that can be noticed.
 
-use huddle_wire::{Group, ServerId, probe};
+use huddle_base::probe;
+use huddle_wire::{Group, ServerId};
 
 use crate::checks::survival::groups;
 use crate::folder::{Backup, Folder};

@@ -3,10 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_base::probe;
 use huddle_replica::Replica;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Milestone;
-use huddle_wire::{Group, ServerId, probe};
+use huddle_wire::{Group, ServerId};
 
 use crate::world::World;
 

@@ -3,8 +3,9 @@
 //! Each key that the cell may have owned can become absent at the instant when the order is accepted.
 //! What is written or read after that must last. All other keys keep every promise.
 
+use huddle_base::probe;
 use huddle_wire::coordination::Order;
-use huddle_wire::{CellStage, Group, probe};
+use huddle_wire::{CellStage, Group};
 
 use super::plots::{A, B, C, REST};
 use crate::checks::Checked;

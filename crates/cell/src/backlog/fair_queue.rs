@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_wire::{KeyHash, Time};
+use huddle_base::Time;
+use huddle_wire::KeyHash;
 
 struct Queued<T> {
     since: Time,

@@ -14,8 +14,9 @@ mod work;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
+use huddle_wire::KeyHash;
 use huddle_wire::data::{Refusal, Write};
-use huddle_wire::{KeyHash, Time, probe};
 
 use self::fair_queue::FairQueue;
 use self::work::{Growth, Work};

@@ -3,13 +3,14 @@
 //! An edit that depends on its item's value costs what that item takes: what is stored, and all that
 //! unapplied entries may add to it. A wrong guess costs time, and never an answer.
 
+use huddle_base::SeededMap;
 use huddle_store::{HEADS_ONLY, Table};
+use huddle_wire::KeyHash;
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::item::{Operation, Projection};
 use huddle_wire::limits::{
     REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
 };
-use huddle_wire::{KeyHash, SeededMap};
 
 use crate::state::{Header, ItemKey, State, missing_records, reads_value};
 

@@ -9,7 +9,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{KeyHash, Time, TokenBucket, probe};
+use huddle_base::{Time, TokenBucket, probe};
+use huddle_wire::KeyHash;
 
 use super::Copies;
 use super::waiting_changes::Waiting;

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{RouterId, Time};
+use huddle_base::Time;
+use huddle_wire::RouterId;
 
 /// A confirmation is late after this long. Guessed: far more than a busy gateway needs.
 const LATE_AFTER: Duration = Duration::from_millis(150);

@@ -23,10 +23,11 @@ mod waiting_changes;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, Time, UnixMillis, probe, stretched};
 use huddle_wire::control::Notice;
 use huddle_wire::data::CopyStamp;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ConnectionId, KeyHash, RouterId, SeededMap, Time, UnixMillis, probe, stretched};
+use huddle_wire::{ConnectionId, KeyHash, RouterId};
 
 use self::batch::Batch;
 pub use self::batch::REVOCATION_INTERVAL_DEFAULT;

@@ -2,8 +2,9 @@
 //! in bounded number, until `reading::refilling` answers them.
 
 use bytes::Bytes;
+use huddle_base::SeededMap;
 use huddle_wire::limits::REFILL_KEYS_MAX;
-use huddle_wire::{KeyHash, RouterId, SeededMap, keyspace};
+use huddle_wire::{KeyHash, RouterId, keyspace};
 
 use super::Copies;
 

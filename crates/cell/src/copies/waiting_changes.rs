@@ -6,8 +6,9 @@
 //!
 //! Nothing here has been proposed, so a write that waits can still be refused with certainty.
 
+use huddle_base::{Time, probe};
+use huddle_wire::KeyHash;
 use huddle_wire::data::{Refusal, Write};
-use huddle_wire::{KeyHash, Time, probe};
 
 use super::{Copies, Counts};
 use crate::context::Context;

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, probe};
+use huddle_base::{Time, probe};
 
 /// So many reads in one batch of inputs mean that they had been waiting. Guessed.
 const CONGESTION_READS: u32 = 64;

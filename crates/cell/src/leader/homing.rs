@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, backoff};
 use huddle_wire::coordination::Drain;
 use huddle_wire::moves::Handover;
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, CellStage, KeyHash, Slot, SlotRange, Time, backoff};
+use huddle_wire::{CellId, CellStage, KeyHash, Slot, SlotRange};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
+use huddle_wire::CellStage;
 use huddle_wire::coordination::Report;
 use huddle_wire::moves::Decision;
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellStage, Time};
 
 use super::Leader;
 use crate::context::Context;

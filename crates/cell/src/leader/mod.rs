@@ -18,13 +18,14 @@ mod retry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{Explanation, Ledger};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::recovery::Reconciliation;
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange, Time};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
 
 use crate::context::Context;
 use crate::fences::Fences;

@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_wire::control::Notice;
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, CellStage, Time};
+use huddle_wire::{CellId, CellStage};
 
 use super::Leader;
 use super::incoming::share_bytes;

@@ -4,10 +4,11 @@
 //! hidden from the ledger, so that it never plans a second move for one.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_placement::{Held, Holdings, Kind};
+use huddle_wire::KeyHash;
 use huddle_wire::moves::OfferedItem;
 use huddle_wire::policy::{Demand, Reason};
-use huddle_wire::{KeyHash, Time};
 
 use super::Leader;
 use super::outgoing::{InFlight, Route};

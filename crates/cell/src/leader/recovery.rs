@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_wire::keyspace::is_within_limit;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::{Progress, Reconciliation, RecoveryMessage, RecoveryStep};
-use huddle_wire::{CellId, KeyHash, Slot, SlotRange, Time};
+use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
 
 use super::reconciling;
 use crate::context::Context;

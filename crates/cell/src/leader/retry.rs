@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, backoff};
+use huddle_base::{Time, backoff};
 
 /// The first and the longest wait for an answer that comes with the other cell's next round.
 /// Derived: twice the longest that such a round waits.

@@ -1,6 +1,7 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
 use bytes::Bytes;
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_item::{self as item, Question, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
@@ -8,7 +9,7 @@ use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
 use huddle_wire::guard::Place;
 use huddle_wire::item::{Projection, Value};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::{CellId, KeyHash, MoveId, Time, UnixMillis, keyspace, probe};
+use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
 

@@ -10,14 +10,15 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal, ReplyBody};
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{List, WholeList};
 use huddle_wire::limits::REPLY_BYTES_MAX;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{ConnectionId, RouterId, Time, probe};
+use huddle_wire::{ConnectionId, RouterId};
 
 use super::{PendingKeys, Reading, answers};
 use crate::listing;

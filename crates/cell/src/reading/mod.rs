@@ -15,9 +15,10 @@ mod reader;
 mod refilling;
 mod waiting_reads;
 
+use huddle_base::{Time, UnixMillis, WallClock};
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
-use huddle_wire::{KeyHash, RouterId, Time, UnixMillis, WallClock};
+use huddle_wire::{KeyHash, RouterId};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub(crate) use self::checks::{Question, Unchecked};

@@ -17,13 +17,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
 use huddle_wire::item::Projection;
 use huddle_wire::policy::Summary;
-use huddle_wire::{
-    CellId, KeyHash, MoveId, RequestId, SeededSet, ServerId, Time, WallClock, probe,
-};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
 use crate::Cell;

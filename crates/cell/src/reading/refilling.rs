@@ -4,11 +4,12 @@
 //! grant like any other, under the same conditions, so a lost or late one costs only time.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode};
 use huddle_wire::limits::COPY_BYTES_MAX;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{KeyHash, RouterId, Time, probe};
+use huddle_wire::{KeyHash, RouterId};
 
 use super::{Reading, answers};
 

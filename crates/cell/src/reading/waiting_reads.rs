@@ -14,9 +14,10 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, TokenBucket, probe};
+use huddle_wire::KeyHash;
 use huddle_wire::data::Read;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{KeyHash, Time, TokenBucket, probe};
 
 use super::checks::{WAITING_BYTES_MAX, read_bytes};
 use super::{PendingKeys, Reading};

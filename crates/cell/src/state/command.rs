@@ -1,9 +1,10 @@
 //! The entries of a cell's log, and what applying one tells the leader that proposed it.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_wire::data::{Outcome, Write};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
-use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::parts::PART_KEYS_MAX;

@@ -7,11 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_item::Stored;
 use huddle_store::{Disk, FrozenTable, Head, Lookup, Options, Snapshot, Table, Ticket, Visitor};
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::item::Operation;
-use huddle_wire::{CellId, Slot, SlotRange, UnixMillis};
+use huddle_wire::{CellId, Slot, SlotRange};
 
 use super::{Capacity, Command, ItemKey, Record, State};
 

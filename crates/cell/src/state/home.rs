@@ -10,10 +10,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_store::Table;
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::{Decision, Directory, Handover, Pointer, Request};
-use huddle_wire::{CellId, KeyHash, Slot, SlotRange, probe};
+use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
 
 use super::layout::{
     self, Header, ItemKey, Record, Section, charge_bytes, scan_keys, scan_keys_after,

@@ -4,9 +4,10 @@
 //! tombstones and pointers are in neither. A placeholder isn't counted, but its expiry is indexed.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_store::Table;
+use huddle_wire::KeyHash;
 use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
-use huddle_wire::{KeyHash, UnixMillis};
 
 use super::layout::{Header, ItemKey, Section, scan_keys};
 use super::{Applier, State};

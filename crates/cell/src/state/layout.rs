@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
+use huddle_base::UnixMillis;
 use huddle_item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
+use huddle_wire::KeyHash;
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};
 use huddle_wire::moves::Pointer;
 use huddle_wire::policy::PlacementTag;
-use huddle_wire::{KeyHash, UnixMillis};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

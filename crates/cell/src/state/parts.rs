@@ -9,9 +9,10 @@
 //! target's border never passes the source's; a cell that announces its items has no border.
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_store::Table;
 use huddle_wire::moves::{Decision, Handover, Pointer};
-use huddle_wire::{MoveId, SlotRange, probe};
+use huddle_wire::{MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, ItemKey, Section, charge_bytes};

@@ -9,9 +9,10 @@
 //! nothing knows whether the key exists at all.
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_wire::moves::Decision;
 use huddle_wire::recovery::{Losses, Reconciliation};
-use huddle_wire::{CellId, SlotRange, probe};
+use huddle_wire::{CellId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemKey, Record, Section};

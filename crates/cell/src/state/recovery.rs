@@ -12,10 +12,11 @@
 //! - Epochs that begin after a recovery are above all that began before it.
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_store::Table;
 use huddle_wire::moves::{Directory, Pointer};
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellId, Slot, SlotRange, probe};
+use huddle_wire::{CellId, Slot, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::home::first_hash;

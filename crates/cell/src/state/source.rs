@@ -10,9 +10,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
 use huddle_wire::moves::{Decision, Pointer, Request};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, MoveId, probe};
+use huddle_wire::{CellId, MoveId};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Header, ItemKey, Record, Section};

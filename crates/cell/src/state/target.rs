@@ -8,11 +8,12 @@
 //! An offer that arrives twice may be staged twice, as two moves. At most one of them is released,
 //! because the Release changes what the other is conditional on.
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
 use huddle_wire::moves::{
     Decision, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
 };
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, MoveId, probe};
+use huddle_wire::{CellId, MoveId};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Item, ItemKey, Record, Section, charge_bytes};

@@ -7,14 +7,14 @@
 //! handled [`ENTRY_WORK_BYTES_MAX`] do nothing, and their router sends them again.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{UnixMillis, probe};
 use huddle_item::{Draft, Stored, is_watched_placeholder, placeholder, watched_placeholder};
 use huddle_wire::data::{Condition, Edit, Outcome, Write};
 use huddle_wire::guard::{Basis, Place, PlacedSwap, Snapshot, Swap, Version};
 use huddle_wire::item::{Expiry, ItemError, Operation, Value};
 use huddle_wire::limits::{REPLY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::PlacementTag;
-use huddle_wire::{UnixMillis, probe};
 
 use super::items::Location;
 use super::layout::{Header, Item, ItemKey, Record, charge_bytes};

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use huddle_wire::{MoveBudget, ServerEntry, ServerId, probe};
+use huddle_base::probe;
+use huddle_wire::{MoveBudget, ServerEntry, ServerId};
 
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};

@@ -11,14 +11,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::{
-    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Time,
-    probe,
+    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId,
 };
 
 use crate::bids::{self, Bids};

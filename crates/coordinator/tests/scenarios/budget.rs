@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_wire::CellId;
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::planted::{self, Bug};
 
 use crate::world::{World, seconds};
 

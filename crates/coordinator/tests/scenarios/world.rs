@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_coordinator::{Config, Coordinator};
 use huddle_replica::Replica;
 use huddle_store::memory_disk::MemoryDisk;
@@ -13,7 +14,7 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
 use huddle_wire::{
     CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Settings,
-    SlotRange, Time,
+    SlotRange,
 };
 
 const STEP: Duration = Duration::from_millis(10);

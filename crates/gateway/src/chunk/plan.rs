@@ -6,9 +6,9 @@
 //! writes to one key is a *run*, which fits in one entry of one log. This module does no I/O.
 
 use bytes::Bytes;
+use huddle_base::SeededMap;
 use huddle_client::{Asked, Database, Operation, Projection};
 use huddle_item::work_bytes_max;
-use huddle_wire::SeededMap;
 use huddle_wire::limits::{
     ARGUMENTS_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_BYTES_MAX,
 };

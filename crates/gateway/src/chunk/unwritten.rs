@@ -6,8 +6,8 @@
 //! neither written nor unchanged, and is called unknown. This module does no I/O.
 
 use bytes::Bytes;
+use huddle_base::SeededMap;
 use huddle_client::{Condition, ItemError, Operation, Value};
-use huddle_wire::SeededMap;
 
 use super::replies::Taken;
 use crate::failure::{Failure, name_key};

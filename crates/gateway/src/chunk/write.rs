@@ -14,11 +14,11 @@
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
+use huddle_base::{SeededMap, SeededSet};
 use huddle_client::{
     Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Rejected,
     Value, Written,
 };
-use huddle_wire::{SeededMap, SeededSet};
 
 use super::Chunk;
 use super::plan::Run;

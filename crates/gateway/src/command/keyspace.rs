@@ -1,8 +1,8 @@
 //! The commands that take keys of any type, or a whole database.
 
 use bytes::Bytes;
+use huddle_base::SeededSet;
 use huddle_client::{Kind, Operation, Projection, ScanOptions};
-use huddle_wire::SeededSet;
 
 use super::Refusal;
 use super::words::{check_pattern, integer, is, number, syntax_error, unknown_subcommand};

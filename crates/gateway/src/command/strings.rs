@@ -1,8 +1,8 @@
 //! The commands on strings, counters included.
 
 use bytes::Bytes;
+use huddle_base::SeededSet;
 use huddle_client::{Condition, Expiry, Operation, Projection};
-use huddle_wire::SeededSet;
 
 use super::Refusal;
 use super::expiry::Unit;

@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_client::Shedding;
-use huddle_wire::Time;
 
 /// This many lagging connections are more than one client's bulk job. Guessed.
 const LAGGING_CONNECTIONS_MIN: usize = 4;

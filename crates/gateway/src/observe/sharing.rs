@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
-use huddle_wire::{KeyHash, SeededMap, Time};
+use huddle_base::{SeededMap, Time};
+use huddle_wire::KeyHash;
 use serde::Serialize;
 
 /// How many queries it aims to sample in a second. Guessed.

@@ -7,9 +7,9 @@
 use std::cell::{Cell, RefCell};
 
 use bytes::{Buf, Bytes};
+use huddle_base::UnixMillis;
 use huddle_client::Operation;
 use huddle_item::Draft;
-use huddle_wire::UnixMillis;
 use mlua::{Error, Function, Lua, MultiValue, Table, Value};
 use typed_arena::Arena;
 

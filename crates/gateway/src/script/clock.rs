@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use huddle_wire::stretched;
+use huddle_base::stretched;
 use tokio::time::{Instant, sleep_until};
 
 use super::turns::BATCH_SCRIPTS_MAX;

@@ -1,8 +1,8 @@
 //! Scripts in the sandbox, without a cluster. `.ci/stock/differential.py` compares them with Redis's.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_item::{Scratch, Stored};
-use huddle_wire::UnixMillis;
 use huddle_wire::guard::Snapshot;
 
 use super::lua;

@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use huddle_base::SeededMap;
 use huddle_client::{DATABASES, Database, Operation, Rejected};
-use huddle_wire::SeededMap;
 
 use super::watching::{Watching, guard};
 use super::{Refused, Session};

@@ -1,7 +1,8 @@
 //! The messages of roll calls that go through a collector: the caller's, and the collector's own.
 
+use huddle_base::Time;
 use huddle_wire::peer::{Caller, PeerMessage, Voucher};
-use huddle_wire::{CellId, Group, ServerId, Time};
+use huddle_wire::{CellId, Group, ServerId};
 
 use super::Node;
 use crate::collector::Word;

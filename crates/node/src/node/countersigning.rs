@@ -15,12 +15,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::data::{Outcome, Reply, ReplyBody};
 use huddle_wire::item::Value;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::PASS_SPAN;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, ConnectionId, Group, ServerId, Time};
+use huddle_wire::{CellId, ConnectionId, Group, ServerId};
 
 use super::Node;
 use crate::signers::Signers;

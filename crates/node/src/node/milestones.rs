@@ -13,10 +13,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Milestone;
-use huddle_wire::{Group, Map, Seats, ServerId, Time, probe};
+use huddle_wire::{Group, Map, Seats, ServerId};
 
 use super::Node;
 use crate::witnesses::VERSION_THAT_ASKS;

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::Time;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::ReplyBody;
 use huddle_wire::mirror::{CopyHolders, MirrorBody, MirrorMessage, MirrorRead};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, RouterId, ServerId, Time};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, RouterId, ServerId};
 
 use super::Node;
 

@@ -22,6 +22,7 @@ mod waiting;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use huddle_base::{Time, WallClock};
 use huddle_cell::Cell;
 use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_replica::Replica;
@@ -30,7 +31,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{ConnectionId, Map, RouterId, ServerId, Time, WallClock};
+use huddle_wire::{ConnectionId, Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

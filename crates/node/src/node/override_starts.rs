@@ -9,10 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
+use huddle_wire::ServerId;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::OverrideStart;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{ServerId, Time, probe};
 
 use super::Node;
 use crate::Storage;

@@ -9,13 +9,14 @@ use super::waiting::waits_for_format;
 use crate::collector::Word;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage, Voucher};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId, Time};
+use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId};
 
 impl Node {
     /// Takes a message from another server.

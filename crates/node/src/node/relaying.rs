@@ -1,8 +1,9 @@
 //! Connects this server's relay to other cells, and its own cell to other servers' relays.
 
+use huddle_base::Time;
+use huddle_wire::ServerId;
 use huddle_wire::feed::FeedMessage;
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::{ServerId, Time};
 
 use super::Node;
 

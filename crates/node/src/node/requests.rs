@@ -4,13 +4,14 @@
 use super::Node;
 use crate::rebuilding;
 use crate::replicas::Seat;
+use huddle_base::{Time, probe};
 use huddle_cell::{Cell, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Effect;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry, Time, probe};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry};
 use std::sync::Arc;
 
 impl Node {

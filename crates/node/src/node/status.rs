@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use huddle_base::Time;
 use huddle_wire::control::ServerStatus;
 use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Map, ServerId, Time};
+use huddle_wire::{Map, ServerId};
 
 use super::Node;
 use crate::duplicates;

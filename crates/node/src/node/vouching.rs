@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_replica::ReadCheck;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Caller, PeerMessage};
 use huddle_wire::recovery::{Losses, PASS_SPAN};
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, Group, ServerId, Time};
+use huddle_wire::{CellId, Group, ServerId};
 
 use super::{Node, countersigning};
 use crate::roll_call::Answer;

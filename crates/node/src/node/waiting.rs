@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_cell::Cell;
 use huddle_replica::Wait;
 use huddle_wire::founding::{Affiliation, Sender};
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellStage, Group, Map, ServerId, Time};
+use huddle_wire::{CellStage, Group, Map, ServerId};
 
 use super::Node;
 use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};

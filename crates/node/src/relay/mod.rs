@@ -17,9 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
 use huddle_wire::feed::{FeedMessage, News};
-use huddle_wire::{CellId, ConnectionId, Map, ServerId, Time, probe};
+use huddle_wire::{CellId, ConnectionId, Map, ServerId};
 
 pub(crate) use supplier::Supplier;
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_cell::Cell;
 use huddle_wire::feed::FeedMessage;
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_wire::{CellId, ServerId};
 
 use super::{ASKING_INTERVAL, BATCH_INTERVAL};
 

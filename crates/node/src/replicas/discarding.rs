@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Group, Map, Time, probe};
+use huddle_base::{Time, probe};
+use huddle_wire::{Group, Map};
 
 use super::Replicas;
 use crate::membership::Membership;

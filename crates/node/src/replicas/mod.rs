@@ -12,15 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
 use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::{FormatVersion, Supported};
-use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId, Time, probe};
+use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -3,9 +3,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_router::{Change, Output, Want, Written};
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_wire::{CellId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::WallClock;
 use huddle_node::Group;
 use huddle_router::{Answered, Change, Found, Output, Want, Written};
 use huddle_wire::codec::Message;
@@ -15,7 +16,7 @@ use huddle_wire::guard::Swap;
 use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings, WallClock};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 
 use crate::harness::Packet;
 use crate::shop::{ITEMS, Shop, key};

@@ -11,7 +11,7 @@
 
 mod regression;
 
-use huddle_wire::decay;
+use huddle_base::decay;
 use huddle_wire::usage::{MeasuredCosts, Work};
 
 use self::regression::Regression;

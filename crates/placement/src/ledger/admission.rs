@@ -1,7 +1,8 @@
 //! The load limit in force at this cell, and whether an incoming move fits under it.
 
+use huddle_base::Time;
+use huddle_wire::ReadLimit;
 use huddle_wire::policy::{PlacementTag, Reason};
-use huddle_wire::{ReadLimit, Time};
 
 use super::Ledger;
 use super::load::{self, Weights};

@@ -10,7 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{KeyHash, Time, backoff};
+use huddle_base::{Time, backoff};
+use huddle_wire::KeyHash;
 
 /// The wait after a second conflict in a row. Derived: about as long as one attempt.
 const WAIT_MIN: Duration = Duration::from_millis(100);

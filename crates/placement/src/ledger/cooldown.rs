@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{KeyHash, Time};
+use huddle_base::Time;
+use huddle_wire::KeyHash;
 
 /// The wait after a second move in a row, and after any later one. Guessed.
 const SECOND_MOVE_WAIT: Duration = Duration::from_secs(1);

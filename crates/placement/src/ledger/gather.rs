@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use huddle_base::Time;
 use huddle_wire::policy::{Demand, Gain, Queue, Reason};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 use super::entry::{Entry, Past, Stage};
 use super::rent_counter::RentCounter;

@@ -7,7 +7,8 @@
 //! Invariants: it never splits a set, so it costs moves but no fan-out. The set's new cell ends less
 //! busy than its old one was, so sets don't go back and forth. It takes no permits that are short.
 
-use huddle_wire::{CellId, ReadLimit, Time};
+use huddle_base::Time;
+use huddle_wire::{CellId, ReadLimit};
 
 use super::Ledger;
 use super::group::Group;

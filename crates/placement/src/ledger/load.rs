@@ -5,8 +5,8 @@
 //! reads that cost as much CPU. The weights need only be rough: the market scales them by the CPU
 //! that the cell's servers really use.
 
+use huddle_base::{DecayingAverage, Time, decay};
 use huddle_wire::policy::LoadReport;
-use huddle_wire::{DecayingAverage, Time, decay};
 
 use crate::load_levels::LoadLevels;
 use crate::move_history::MoveHistory;

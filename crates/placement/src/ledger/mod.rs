@@ -36,8 +36,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::policy::{CellPrices, ClusterPrices, Demand, Gain, PlacementTag, Reason, Traffic};
-use huddle_wire::{CellId, KeyHash, MoveBudget, Placement, ReadLimit, Settings, Time};
+use huddle_wire::{CellId, KeyHash, MoveBudget, Placement, ReadLimit, Settings};
 
 use self::conflicts::Conflicts;
 use self::cooldown::Cooldowns;

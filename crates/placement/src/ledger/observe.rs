@@ -3,8 +3,9 @@
 
 use std::hint::black_box;
 
+use huddle_base::Time;
 use huddle_wire::policy::Summary;
-use huddle_wire::{KeyHash, ReadLimit, Time};
+use huddle_wire::{KeyHash, ReadLimit};
 
 use super::entry::Stage;
 use super::visit::{self, Visit};

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{KeyHash, Time};
+use huddle_base::Time;
+use huddle_wire::KeyHash;
 
 /// A generation ends between these ages, as soon as a quarter of its bits are set. If it could end
 /// sooner, a busy cell would take items that are read every few seconds for cold.

@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::policy::{CellPrices, Reason};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 use super::Ledger;
 use super::share::Share;

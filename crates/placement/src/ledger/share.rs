@@ -8,7 +8,7 @@
 //! Invariant: the bound always leaves room for one ordinary set, and for what one query reads, however
 //! few items the cluster holds. Writes, orders and relief from load are not bounded.
 
-use huddle_wire::{DecayingAverage, Time, decay};
+use huddle_base::{DecayingAverage, Time, decay};
 
 /// Some admitted items never arrive, so their count fades over this long. Guessed: longer than a move.
 const ARRIVAL_SECONDS: f32 = 2.0;

@@ -2,7 +2,8 @@
 
 use std::hint::black_box;
 
-use huddle_wire::{DecayingAverage, KeyHash};
+use huddle_base::DecayingAverage;
+use huddle_wire::KeyHash;
 
 use super::entry::Entry;
 

@@ -9,8 +9,9 @@ mod savings;
 mod space;
 mod survival;
 
+use huddle_base::Time;
 use huddle_wire::policy::{CellPrices, ClusterPrices, Demand};
-use huddle_wire::{CellId, Settings, Time};
+use huddle_wire::{CellId, Settings};
 
 use self::auction::Auction;
 use self::balance::Balance;

@@ -12,7 +12,7 @@
 //!
 //! Invariant: the share is never below [`SHARE_MIN`], and is one while traffic is light.
 
-use huddle_wire::decay;
+use huddle_base::decay;
 use huddle_wire::policy::{QuerySample, Traffic};
 
 /// What each cell may observe whatever is saved. Derived: about 1% of one core of its leader.

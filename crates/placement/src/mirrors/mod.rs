@@ -14,7 +14,8 @@
 mod steadiness;
 mod width;
 
-use huddle_wire::{CellId, KeyHash, SeededMap};
+use huddle_base::SeededMap;
+use huddle_wire::{CellId, KeyHash};
 
 use self::steadiness::{Run, Steadiness};
 pub use self::width::{MirrorUpkeep, MirrorWidth, ReadWork};

@@ -5,7 +5,8 @@
 //! of the read work, as long as their upkeep stays small beside that work. Routers see the same mix
 //! of queries, so they come to about the same width without a word to each other.
 
-use huddle_wire::{CellId, DecayingAverage, Time};
+use huddle_base::{DecayingAverage, Time};
+use huddle_wire::CellId;
 use rustc_hash::FxHashMap;
 
 use crate::Workload;

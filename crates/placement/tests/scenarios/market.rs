@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{Bid, MOVE_PRICE_DEFAULT_VISITS, Market, Supply};
 use huddle_wire::policy::{Demand, Gain, HoldoutCount, LoadReport, Queue, SurvivalCount, Traffic};
-use huddle_wire::{CellId, Settings, Time};
+use huddle_wire::{CellId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

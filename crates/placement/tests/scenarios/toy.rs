@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{
     Bid, FORECAST_BINS, Held, Holdings, Kind, Ledger, MOVE_PRICE_DEFAULT_VISITS, Market, Plan,
     Planner, Supply, room_bytes,
 };
 use huddle_wire::policy::{ClusterPrices, Gain, PlacementTag, QuerySample};
-use huddle_wire::{CellId, KeyHash, Settings, Time};
+use huddle_wire::{CellId, KeyHash, Settings};
 
 const ITEM_BYTES: u64 = 100;
 const QUERY_GAP: Duration = Duration::from_millis(100);

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_store::{KEY_BYTES_MAX, Table, Ticket};
 use huddle_wire::replica::{Incarnation, Page, Position, Pull, Pulled, Token};
-use huddle_wire::{Time, probe};
 
 use crate::Seat;
 use crate::log::memory_log::is_possible;

@@ -17,10 +17,10 @@
 
 use std::time::Duration;
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 pub(crate) use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
-use huddle_wire::{Time, probe};
 
 use crate::exclusion::Records;
 use crate::{Seat, Timing, peers_of};

@@ -10,9 +10,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_store::Table;
 use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled};
-use huddle_wire::{Time, probe};
 
 use super::transfer::{Transfer, VIEW_AGE_MAX};
 use crate::log::memory_log::MemoryLog;

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 use crate::{Seat, Timing};
 

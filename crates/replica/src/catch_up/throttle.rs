@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::{Time, TokenBucket};
+use huddle_base::{Time, TokenBucket};
 
 /// The rate is `log_bytes_max` in this long: 1 MiB a second on a server. Guessed: far below any disk.
 const LOG_SPAN: Duration = Duration::from_secs(16);

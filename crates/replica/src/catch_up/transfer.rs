@@ -16,9 +16,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_store::{Snapshot, Table};
 use huddle_wire::replica::{Page, Position};
-use huddle_wire::{Time, probe};
 
 use crate::Config;
 use crate::log::recovery::FIRST_CALLER_KEY;

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_wire::replica::{Grant, Incarnation};
 
 pub(crate) struct FollowerLeases {

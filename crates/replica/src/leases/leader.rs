@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe, shrunk};
 use huddle_wire::replica::Grant;
-use huddle_wire::{Time, probe, shrunk};
 
 use crate::{Seat, Timing};
 

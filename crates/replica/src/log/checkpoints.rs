@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_store::{Table, Ticket};
-use huddle_wire::Time;
 use huddle_wire::replica::Position;
 use rand::Rng;
 use rand::rngs::SmallRng;

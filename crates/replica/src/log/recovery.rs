@@ -5,9 +5,10 @@
 //! to be recent: see `catch_up::rejoin`.
 
 use bytes::Bytes;
+use huddle_base::probe;
 use huddle_store::{Applied, Disk, LogEntry, Table};
 use huddle_wire::replica::{Era, Lineage, Position, Standing};
-use huddle_wire::{Seats, ServerId, probe};
+use huddle_wire::{Seats, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};

@@ -7,10 +7,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_store::{Log, Ticket};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::Position;
-use huddle_wire::{Time, probe};
 
 use super::memory_log::MemoryLog;
 use super::recovery::SavedState;

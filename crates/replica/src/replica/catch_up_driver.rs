@@ -3,8 +3,8 @@
 //! Entries are dropped only where they conflict with a log that reaches the target, or with a
 //! peer's table. Such entries were never committed, or have no command: see `second_starts`.
 
+use huddle_base::probe;
 use huddle_store::LogEntry;
-use huddle_wire::probe;
 use huddle_wire::replica::{Body, EntryRange, Page, Position, Pull, Pulled};
 
 use super::Replica;

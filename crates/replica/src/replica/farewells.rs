@@ -7,10 +7,11 @@
 //! the group, its disk is kept. So it is if it was ever readmitted, and left before the upgrade had ended:
 //! its successor may have run a program that records none.
 
+use huddle_base::{Time, probe};
+use huddle_wire::ServerId;
 use huddle_wire::replica::{
     Departure, ExclusionStage as Stage, Lineage, PairStart, ReplicaMessage, Standing,
 };
-use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::Answers;

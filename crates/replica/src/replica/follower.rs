@@ -1,8 +1,8 @@
 //! What a follower does: answers pings, votes and campaigns. Raft's own messages also enter here.
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe, stretched};
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
-use huddle_wire::{Time, probe, stretched};
 
 use super::Replica;
 use crate::Seat;

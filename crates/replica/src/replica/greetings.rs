@@ -4,9 +4,10 @@
 //! An empty disk's answer says that its seat has saved nothing. It gives none while that may mislead:
 //! see [`Replica::reason_to_keep_quiet`].
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Incarnation, Lineage, ReplicaMessage, ReplicaStatus, Token};
-use huddle_wire::{Seats, ServerId, Time, probe};
+use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answer, Phase};

@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Ping, Position, RaftMessage};
-use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::leases::LeaderLeases;

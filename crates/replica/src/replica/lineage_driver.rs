@@ -4,8 +4,8 @@
 //! Invariant: a replica votes, acknowledges and leads only over a token that came in a welcome. So
 //! it has compared pasts with a peer since that peer last greeted another process in its seat.
 
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::probe;
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage, Pulled};
 use rand::Rng;
 

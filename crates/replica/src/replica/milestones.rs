@@ -1,7 +1,7 @@
 //! Two old disks that say that the third is excluded can't tell that they are old. A server outside
 //! the group can, if the group has told it of a later [`Milestone`]. The caller carries those.
 
-use huddle_wire::probe;
+use huddle_base::probe;
 use huddle_wire::replica::{ExclusionStage as Stage, Milestone, Position};
 
 use super::Replica;

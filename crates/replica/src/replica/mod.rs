@@ -32,10 +32,11 @@ mod witness_checks;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_store::{Disk, LogEntry, Table};
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Exclusion, Milestone, Position, RaftMessage, ReplicaMessage};
 use huddle_wire::version::{FormatVersion, Supported};
-use huddle_wire::{ServerId, Time, probe};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 

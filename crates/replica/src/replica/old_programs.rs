@@ -16,8 +16,9 @@
 //! Nor does such a program rejoin when a stand-in has superseded it. Its welcome then has a token from
 //! before the stand-in's, and isn't taken. That leaves out one whose token has changed meanwhile.
 
+use huddle_base::{Time, probe};
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Exclusion, ExclusionStage as Stage, Position, ReplicaStatus, Token};
-use huddle_wire::{ServerId, Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;

@@ -8,7 +8,7 @@
 //!
 //! It leaves out peers that served before either had shown it a disk with data.
 
-use huddle_wire::probe;
+use huddle_base::probe;
 use huddle_wire::replica::Incarnation;
 
 use super::Replica;

@@ -4,8 +4,9 @@
 //! A seat's former holder and its successor address each other by that seat's own index. The
 //! successor greets and pulls, and the former holder only answers.
 
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, ReplicaMessage, Token};
-use huddle_wire::{Seats, ServerId, Time, probe};
+use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use super::greetings::Welcome;

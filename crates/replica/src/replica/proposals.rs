@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
-use huddle_wire::{Time, probe};
 
 use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::lag::{Laggard, patience};

@@ -1,9 +1,10 @@
 //! What a caller may ask a replica. Nothing here changes it.
 
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_store::{LogEntry, Table};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::replica::{ExclusionStage, Incarnation, Position};
-use huddle_wire::{Seats, ServerId, Time};
+use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use crate::catch_up::rejoin::Phase;

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
-use huddle_wire::{Time, probe};
 
 use super::Replica;
 use crate::{ReadCheck, Seat};

@@ -1,8 +1,8 @@
 //! Takes a replica from its start to joining. The rules are in [`crate::catch_up::rejoin`].
 
-use huddle_wire::planted::{self, Bug};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
-use huddle_wire::{Time, probe};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};

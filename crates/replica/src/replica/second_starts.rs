@@ -14,8 +14,9 @@
 //! It leaves out a blank disk under an old program, whose last entry has a term and index of the other start.
 //! And a sound one that restarts beside an unsaved command and an empty disk leaves the cell to the operator.
 
+use huddle_base::probe;
+use huddle_wire::Seats;
 use huddle_wire::replica::{Position, ReplicaStatus};
-use huddle_wire::{Seats, probe};
 
 use super::Replica;
 use crate::Seat;

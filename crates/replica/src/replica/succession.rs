@@ -17,8 +17,9 @@
 //! has *taken the seat up*, the former holder's disk may be out of date, and stands in for no later disk.
 //! Nor does the disk of a machine that another with its id had superseded.
 
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{ExclusionStage as Stage, Lineage, ReplicaMessage, ReplicaStatus};
-use huddle_wire::{Seats, ServerId, Time, probe};
+use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, Phase};

@@ -10,7 +10,7 @@
 //!
 //! It can't tell a backup of such a disk from a fork, until the upgrade has ended (bug 127).
 
-use huddle_wire::probe;
+use huddle_base::probe;
 use huddle_wire::replica::{Era, Lineage, Pull, ReplicaStatus};
 
 use super::Replica;

@@ -17,8 +17,8 @@
 //!
 //! It leaves out a superseded process that hears from neither peer, until it suspects a stand-in.
 
+use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Position, Pull, Pulled, Token};
-use huddle_wire::{Time, probe};
 use rand::Rng;
 
 use super::Replica;

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::Time;
 use huddle_replica::{Position, Replica};
 use huddle_store::{LogEntry, Table};
-use huddle_wire::{KeyHash, ServerId, Time};
+use huddle_wire::{KeyHash, ServerId};
 
 const DIGEST_KEY: &[u8] = b"digest";
 /// A short command that changes a large value.

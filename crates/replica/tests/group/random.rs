@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::probe;
 use huddle_replica::{Config, Position};
 use huddle_store::memory_disk::{Image, Writes};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::probe;
 use rand::Rng;
 
 use crate::group::Group;

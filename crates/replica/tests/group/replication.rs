@@ -1,8 +1,8 @@
 //! Writes, checkpoints, the log's bounds, and followers that fall behind it.
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_replica::ProposeError;
-use huddle_wire::Time;
 use huddle_wire::replica::{
     Body, EntryRange, Page, Ping, Position, Pull, Pulled, RaftMessage, ReplicaMessage,
 };
@@ -148,12 +148,12 @@ fn a_large_table_keeps_more_log_so_that_a_restart_needs_no_snapshot() {
     group.crash(2);
     group.write(500);
     assert!(group.replica(0).log_bytes() > LOG_BYTES_MAX);
-    huddle_wire::probe::take();
+    huddle_base::probe::take();
 
     group.start(2);
     group.wait_until("it may read", |group| group.may_read(2));
     group.checker.check_table(group.replica(2));
-    assert!(!huddle_wire::probe::take().contains_key("replica: it pulls a snapshot"));
+    assert!(!huddle_base::probe::take().contains_key("replica: it pulls a snapshot"));
     group.wait_until("the log is trimmed", |group| group.replica(0).log_bytes() <= LOG_BYTES_MAX);
 }
 
@@ -279,7 +279,7 @@ fn write_during_a_transfer(taker_stalls: bool) -> usize {
     group.heal();
     group.delay_millis = 20..=20;
     group.servers[2].table_stalled = taker_stalls;
-    huddle_wire::probe::take();
+    huddle_base::probe::take();
 
     let mut log_bytes_peak = 0;
     for _ in 0..800 {
@@ -290,7 +290,7 @@ fn write_during_a_transfer(taker_stalls: bool) -> usize {
     group.servers[2].table_stalled = false;
     group.settle();
     assert!(group.replica(0).log_bytes() <= LOG_BYTES_MAX);
-    let snapshots = huddle_wire::probe::take().remove("replica: it pulls a snapshot");
+    let snapshots = huddle_base::probe::take().remove("replica: it pulls a snapshot");
     assert!(snapshots.is_none_or(|count| count == 1));
     log_bytes_peak
 }

@@ -1,10 +1,11 @@
 //! One simulated server: a replica with its disk and its clock, driven as a shell would drive it.
 
+use huddle_base::Time;
 use huddle_replica::{Config, Event, ReadCheck, Replica};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
+use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{ServerId, Time};
 
 use crate::checker::{Checker, apply};
 

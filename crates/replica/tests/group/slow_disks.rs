@@ -1,6 +1,6 @@
 //! A slow disk must slow only what needs it. Times are simulated: 1 ms a message, and 2 ms a sync.
 
-use huddle_wire::probe;
+use huddle_base::probe;
 
 use crate::group::Group;
 

@@ -1,7 +1,7 @@
 //! A flood of large writes that outruns the disks elects nobody, and leaves no follower behind.
 
 use bytes::Bytes;
-use huddle_wire::probe;
+use huddle_base::probe;
 
 use crate::group::Group;
 

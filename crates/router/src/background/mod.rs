@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
 use huddle_wire::control::{Control, HintList};
-use huddle_wire::{CellId, Map, Placement, ServerId, Time, probe};
+use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
 use crate::cluster::Cluster;

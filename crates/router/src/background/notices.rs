@@ -4,9 +4,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use huddle_base::Time;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::data::CopyStamp;
-use huddle_wire::{CellId, KeyHash, ServerId, Time};
+use huddle_wire::{CellId, KeyHash, ServerId};
 
 use super::Background;
 use crate::Output;

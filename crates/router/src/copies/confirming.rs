@@ -13,7 +13,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_base::Time;
+use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
 

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::REFILL_KEYS_MAX;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
 use crate::common::Signal;

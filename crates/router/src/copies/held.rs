@@ -5,7 +5,8 @@
 //! after each such step.
 
 use bytes::Bytes;
-use huddle_wire::{CellId, KeyHash, SeededMap, Time};
+use huddle_base::{SeededMap, Time};
+use huddle_wire::{CellId, KeyHash};
 
 pub(crate) struct Copy {
     pub key: Bytes,

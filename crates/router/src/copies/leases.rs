@@ -7,8 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{SeededMap, Time, probe};
 use huddle_wire::data::CopyStamp;
-use huddle_wire::{CellId, KeyHash, SeededMap, Time, probe};
+use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
 use super::confirming::Confirmation;

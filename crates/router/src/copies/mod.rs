@@ -26,11 +26,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::recovery::Losses;
-use huddle_wire::{CellId, KeyHash, Time, probe};
+use huddle_wire::{CellId, KeyHash};
 
 use crate::common::{Lock, Signal};
 pub(crate) use confirming::Mark;

@@ -4,8 +4,9 @@
 //! another at it goes on, and counts with its next query. Caffeine's read buffers work this way. The
 //! counts only steer which copies are kept: no answer depends on them.
 
+use huddle_base::Time;
 use huddle_placement::Workload;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
 

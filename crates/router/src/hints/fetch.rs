@@ -11,8 +11,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::HintList;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 /// The shortest pause between pages. Guessed.
 const PAUSE_MIN: Duration = Duration::from_millis(2);

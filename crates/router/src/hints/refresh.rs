@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::HintList;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 /// Each cell is asked for one page in this time, however many cells there are. Guessed.
 const REFRESH_PERIOD: Duration = Duration::from_secs(10);

@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 
-use huddle_wire::{CellId, KeyHash, SeededMap};
+use huddle_base::SeededMap;
+use huddle_wire::{CellId, KeyHash};
 
 use super::page::{self, BUCKET_BITS, FINGERPRINT_BITS, Location, Page};
 

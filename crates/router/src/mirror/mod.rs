@@ -31,13 +31,14 @@ mod unconfirmed_reads;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_placement::{MIRROR_COPIES_MAX, MirrorUpkeep, ReadWork};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{CopyStamp, Refusal};
 use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::mirror::{MirrorAnswer, MirrorBody, MirrorMessage, MirrorRead, MirrorReply};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, Time, keyspace, probe};
+use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, keyspace};
 
 use self::leaders::Leaders;
 use self::open_reads::{Asker, OpenRead, Waiting};

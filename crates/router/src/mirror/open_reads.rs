@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::{ConnectionId, RequestId, Time, probe};
+use huddle_wire::{ConnectionId, RequestId};
 
 use crate::copies::Mark;
 

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use huddle_base::Time;
 use huddle_wire::mirror::MirrorRead;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 
 use super::open_reads::Asker;
 use crate::copies::{Copies, Mark};

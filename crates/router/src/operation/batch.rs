@@ -11,11 +11,12 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Outcome, Reply, ReplyBody, RequestBody, Write};
 use huddle_wire::item::Value;
 use huddle_wire::limits::{WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, RequestId, Time, probe};
+use huddle_wire::{CellId, RequestId};
 
 use super::Failure;
 use super::key_search::{KeySearch, Reason, Stage};

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, backoff, probe};
 use huddle_wire::data::Redirect;
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, Time, backoff, probe};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId};
 
 use crate::shared::{Shared, Sighting};
 

@@ -3,9 +3,10 @@
 //! Listing changes nothing, so it is asked again after any failure, until the deadline. A leader
 //! lists under its lease. So for quorum reads, which rely on no clock, a witness must vouch for it.
 
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Read, Reply, ReplyBody, RequestBody};
 use huddle_wire::keyspace::{Cursor, List, Page};
-use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Time, probe};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};

@@ -13,8 +13,9 @@ mod sampling;
 mod search;
 mod waits;
 
+use huddle_base::Time;
 use huddle_wire::data::Reply;
-use huddle_wire::{RequestId, ServerId, Time};
+use huddle_wire::{RequestId, ServerId};
 
 pub(crate) use batch::Batch;
 pub(crate) use listing::Listing;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 use super::key_search::{KeySearch, Stage};
 

@@ -12,7 +12,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::cluster::Cluster;

@@ -5,9 +5,10 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Seeded, SeededMap, Time, probe};
 use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, KeyHash, RequestId, Seeded, SeededMap, ServerId, Time, probe};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::in_flight::{Purpose, SentRequest};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_base::Time;
+use huddle_wire::{CellId, ServerId};
 
 use crate::cluster::Cluster;
 use crate::in_flight::SentRequest;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_wire::Time;
+use huddle_base::Time;
 use huddle_wire::item::Projection;
 
 use super::Shedding;

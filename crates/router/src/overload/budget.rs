@@ -3,11 +3,11 @@
 //! One dead or paused server needs a few extra requests at once, and the full bucket pays for them.
 //! When everything is late they would only add to the load, and the bucket runs dry.
 //!
-//! Replies refill it as well as time, so it isn't a `huddle_wire::TokenBucket`.
+//! Replies refill it as well as time, so it isn't a `huddle_base::TokenBucket`.
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 /// This many replies pay for one extra request. Guessed.
 const REPLIES_PER_REQUEST: i64 = 20;

@@ -14,8 +14,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
-use huddle_wire::planted::{self, Bug};
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 
 /// The queueing that is allowed. Measured (`journal/overload.md`).
 const QUEUE_DELAY: Duration = Duration::from_millis(20);

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 
 /// Derived: at 70% of capacity, a backlog of 0.6 s takes 2 s to work off.
 const LAG_MAX: Duration = Duration::from_millis(600);

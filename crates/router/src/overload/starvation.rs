@@ -11,7 +11,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 
 /// With no more routers than this, their limits are enough. Measured: 24 recovered, and 240 didn't.
 pub(crate) const MANY_ROUTERS: u32 = 32;

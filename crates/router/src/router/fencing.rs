@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellStage, RequestId, ServerId, Time, probe};
+use huddle_wire::{CellStage, RequestId, ServerId};
 
 use super::Router;
 use crate::in_flight::{Purpose, SentRequest};

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::Notice;
-use huddle_wire::{Map, RequestId, RouterId, ServerId, Time};
+use huddle_wire::{Map, RequestId, RouterId, ServerId};
 
 use crate::background::Background;
 use crate::common::Common;

@@ -3,8 +3,9 @@
 //! Each first corrects what the router believes of the server and of its cell's leader, and then
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
-use huddle_wire::{RequestId, ServerId, Time, probe};
+use huddle_wire::{RequestId, ServerId};
 
 use super::Router;
 use super::sweep::SIGN_OF_LIFE;

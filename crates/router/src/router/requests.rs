@@ -4,10 +4,10 @@
 //! given a ticket. A write or a scan begins at once. A query first waits for `overload` to admit it.
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
-use huddle_wire::{Time, probe};
 
 use super::{Router, SWEEP_INTERVAL};
 use crate::operation::{Batch, Listing, Operation, Query};

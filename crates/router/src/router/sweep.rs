@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, probe};
+use huddle_wire::RequestId;
 use huddle_wire::data::{Read, Request, RequestBody};
-use huddle_wire::{RequestId, Time, probe};
 
 use super::Router;
 use crate::in_flight::Purpose;

@@ -8,8 +8,9 @@ mod subscription;
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_wire::control::{CellStatus, Control};
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_wire::{CellId, ServerId};
 use rand::Rng;
 
 use crate::cluster::Cluster;

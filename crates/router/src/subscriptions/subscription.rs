@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use huddle_base::{Time, backoff};
 use huddle_wire::control::Control;
-use huddle_wire::{CellId, RequestId, ServerId, Time, backoff};
+use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::cluster::Cluster;
 use crate::server::OPENING_TIMEOUT_MAX;

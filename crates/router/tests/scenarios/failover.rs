@@ -1,9 +1,9 @@
 //! Choosing a replica, and getting round one that is dead or paused.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_router::{Change, Found, Options, Reads, Want};
 use huddle_wire::data::{ReadMode, RequestBody};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::{CellId, ServerId};
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
-use huddle_wire::SeededSet;
+use huddle_base::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{

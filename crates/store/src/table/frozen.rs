@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use huddle_wire::Seeded;
+use huddle_base::Seeded;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::layer::Layer;

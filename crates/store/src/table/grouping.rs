@@ -16,7 +16,7 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use huddle_wire::{SeededMap, SeededSet};
+use huddle_base::{SeededMap, SeededSet};
 use rustc_hash::FxHashMap;
 
 /// Fewer scattered values than this are ignored. Guessed.

@@ -6,7 +6,7 @@ use std::mem::take;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use huddle_wire::SeededMap;
+use huddle_base::SeededMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Entry;

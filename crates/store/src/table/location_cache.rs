@@ -11,7 +11,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
-use huddle_wire::SeededMap;
+use huddle_base::SeededMap;
 
 use super::pages::Span;
 use super::view::Place;

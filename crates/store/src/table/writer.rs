@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
-use huddle_wire::SeededSet;
+use huddle_base::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::TableFile;

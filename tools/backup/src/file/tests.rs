@@ -2,7 +2,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use huddle_wire::UnixMillis;
+use huddle_base::UnixMillis;
 use huddle_wire::dump::{Entry, entries};
 use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;

@@ -9,8 +9,8 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_net::clock;
-use huddle_wire::UnixMillis;
 use huddle_wire::dump::Entry;
 use huddle_wire::item::{Contents, Item, Kind};
 use huddle_wire::keyspace::{DATABASES, Database};

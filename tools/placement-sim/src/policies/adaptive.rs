@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::{Bid, Ledger, Market, Plan, Planner, Supply};
 use huddle_wire::policy::{ClusterPrices, Demand};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 
 use super::{Policy, Query};

@@ -6,7 +6,8 @@ mod rivals;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_base::Time;
+use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 use serde::Serialize;
 

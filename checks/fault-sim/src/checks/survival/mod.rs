@@ -9,6 +9,7 @@ mod waits;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use huddle_base::probe;
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -17,7 +18,7 @@ use huddle_wire::replica::{
     Body, Exclusion, ExclusionStage, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus,
     Token,
 };
-use huddle_wire::{Group, Map, Seats, ServerId, probe};
+use huddle_wire::{Group, Map, Seats, ServerId};
 
 use super::{Checked, Promise, Violation};
 use crate::world::{MILLISECOND, Micros, SECOND, World};

@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, TokenBucket, probe};
 use huddle_item::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
+use huddle_wire::CellId;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::moves::{MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, Time, TokenBucket, probe};
 
 use super::EPOCH_MAX;
 use super::invitations::Invitations;

@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_wire::CellId;
 use huddle_wire::moves::OfferId;
-use huddle_wire::{CellId, Time};
 
 /// A source, and the offer that it wants to send.
 type Ask = (CellId, OfferId);

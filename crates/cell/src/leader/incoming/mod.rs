@@ -13,9 +13,10 @@ mod invitations;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, Pointer};
-use huddle_wire::{CellId, CellStage, KeyHash, SlotRange, Time, probe};
+use huddle_wire::{CellId, CellStage, KeyHash, SlotRange};
 
 use super::retry::{Retry, RetryTimer};
 use crate::context::Context;

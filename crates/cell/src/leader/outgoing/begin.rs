@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::moves::{Handover, OfferId, Size};
 use huddle_wire::policy::{PlacementTag, Reason};
-use huddle_wire::{CellId, KeyHash, Time, probe};
+use huddle_wire::{CellId, KeyHash};
 
 use super::offers::{Contents, Offer};
 use crate::context::Context;

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_wire::{CellStage, MoveId, Time, probe};
+use huddle_base::{Time, probe};
+use huddle_wire::{CellStage, MoveId};
 
 use super::releases::send_decision;
 use super::repoint::Repointing;

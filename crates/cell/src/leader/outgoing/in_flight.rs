@@ -2,7 +2,8 @@
 //!
 //! Invariant: no item is in two offers at once, because callers skip those that are listed here.
 
-use huddle_wire::{KeyHash, SeededMap, Time};
+use huddle_base::{SeededMap, Time};
+use huddle_wire::KeyHash;
 
 /// No move begins while this much is on offer. Derived: every offer may be repeated in one turn,
 /// and a link must be able to queue them all.

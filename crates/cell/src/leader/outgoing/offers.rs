@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::{Time, probe};
 use huddle_wire::moves::{Handover, MoveMessage, OfferId, OfferedItem, Payload, Size};
 use huddle_wire::policy::PlacementTag;
-use huddle_wire::{CellId, CellStage, Time, probe};
+use huddle_wire::{CellId, CellStage};
 
 use super::Route;
 use super::begin::MOVE_BYTES;

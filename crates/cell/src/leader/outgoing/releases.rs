@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededSet, Time, probe};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, MoveMessage, Request, StagedContents};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::Reason;
-use huddle_wire::{KeyHash, MoveId, SeededSet, Time, probe};
+use huddle_wire::{KeyHash, MoveId};
 
 use super::begin::{Ending, Route};
 use super::offers::{Contents, Offer};

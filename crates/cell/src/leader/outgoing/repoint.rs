@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use huddle_base::{SeededMap, Time};
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::{CellId, KeyHash, MoveId, SeededMap, Time};
+use huddle_wire::{CellId, KeyHash, MoveId};
 
 use crate::context::Context;
 use crate::leader::retry::Retry;

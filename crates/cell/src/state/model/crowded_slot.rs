@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_store::Table;
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::item::Operation;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload};
 use huddle_wire::recovery::{Progress, RecoveryStep};
-use huddle_wire::{CellId, KeyHash, MoveId, SlotRange, UnixMillis};
+use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 
 use super::pairs::Pairs;
 use crate::state::home::WHOLE_RESERVE_BYTES_MAX;

@@ -12,14 +12,15 @@ mod pairs;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_item::{Stored, is_placeholder};
 use huddle_store::Lookup;
 use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, StagedContents};
-use huddle_wire::planted::{self, Bug};
 use huddle_wire::policy::PlacementTag;
-use huddle_wire::{CellId, MoveId, Slot, SlotRange, UnixMillis};
+use huddle_wire::{CellId, MoveId, Slot, SlotRange};
 use stateright::{Checker, Model, Property};
 
 use self::pairs::Pairs;

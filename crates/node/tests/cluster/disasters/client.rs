@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_router::{Change, Found, Output, Ticket, Want, Written};
-use huddle_wire::{CellId, Time};
+use huddle_wire::CellId;
 
 use crate::harness::Cluster;
 use crate::shop::{ITEMS, key};

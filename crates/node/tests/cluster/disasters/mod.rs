@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId, Settings, Time};
+use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};

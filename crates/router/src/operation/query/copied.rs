@@ -12,9 +12,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
 use huddle_placement::CopyChooser;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{Time, probe};
 
 use super::{Query, projections_of};
 use crate::common::Signal;

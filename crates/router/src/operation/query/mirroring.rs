@@ -4,11 +4,12 @@
 //! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
 //! ones are, so they don't pull its other items toward their owners.
 
+use huddle_base::{Time, probe};
 use huddle_placement::{ReadWork, Unread};
+use huddle_wire::KeyHash;
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
-use huddle_wire::{KeyHash, Time, probe};
 
 use super::{Query, projections_of};
 use crate::in_flight::{Purpose, SentRequest};

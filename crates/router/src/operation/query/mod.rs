@@ -17,10 +17,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
+use huddle_base::planted::{self, Bug};
 use huddle_placement::ReadWork;
 use huddle_wire::item::Projection;
-use huddle_wire::planted::{self, Bug};
-use huddle_wire::{CellId, ServerId, Time};
+use huddle_wire::{CellId, ServerId};
 
 use self::mirroring::Mirroring;
 use crate::copies::Mark;

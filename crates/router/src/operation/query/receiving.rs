@@ -2,9 +2,10 @@
 //!
 //! Replies may come in any order, and a key may be in several. The first answer for it counts.
 
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
 use huddle_wire::item::{Value, unshare};
-use huddle_wire::{CellId, RequestId, Time, probe};
+use huddle_wire::{CellId, RequestId};
 
 use super::{Query, mirroring, projections_of};
 use crate::in_flight::{Purpose, SentRequest, UnconfirmedRead};

@@ -1,11 +1,12 @@
 //! The requests of a query: which replica each goes to, and whether it asks for copies and carries
 //! the query's summary. `receiving` takes the replies.
 
+use huddle_base::{Time, probe};
 use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
 use huddle_wire::item::Projection;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
-use huddle_wire::{CellId, Placement, Time, probe};
+use huddle_wire::{CellId, Placement};
 use rand::Rng;
 
 use crate::cluster::STRAY_KEYS_MAX;

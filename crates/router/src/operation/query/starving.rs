@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use huddle_wire::Time;
+use huddle_base::Time;
 use rand::Rng;
 
 use super::{Query, count_cells};

@@ -9,6 +9,7 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_router::{Answered, Change, Options, Output, Port, Router, Ticket, Want, Written};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::*;

@@ -11,7 +11,8 @@ mod periodic;
 mod shape;
 mod ski_rental;
 
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 use huddle_workload::Item;
 
 use self::mover::Mover;

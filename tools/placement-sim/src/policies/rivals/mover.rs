@@ -3,9 +3,10 @@
 //! A wish lasts one tick. If it can't be granted it is forgotten, and the next read makes it again,
 //! so a short budget goes to what is being read.
 
+use huddle_base::Time;
 use huddle_placement::{Holdings, Kind, room_bytes};
 use huddle_wire::policy::{PlacementTag, Reason};
-use huddle_wire::{CellId, KeyHash, Time};
+use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 
 use super::Shape;

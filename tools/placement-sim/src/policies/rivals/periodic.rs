@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_placement::room_bytes;
+use huddle_wire::CellId;
 use huddle_wire::policy::Reason;
-use huddle_wire::{CellId, Time};
 use huddle_workload::Item;
 
 use super::partition::{Bounds, partition};

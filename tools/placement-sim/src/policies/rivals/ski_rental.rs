@@ -2,7 +2,8 @@
 //!
 //! Every item has its own counters, so memory is no limit. It never learns whether its bets pay.
 
-use huddle_wire::{CellId, Time};
+use huddle_base::Time;
+use huddle_wire::CellId;
 use huddle_workload::Item;
 
 use super::{Mover, Rule, Shape};
