@@ -47,6 +47,7 @@ const SIDE_BY_SIDE: [&[Check]; 4] = [
         check("format", "cargo fmt --all --check", &[]),
         check("tidy", "xtask tidy", &["git"]),
         check("ruff", "ruff check --no-cache", &["ruff"]),
+        check("lint", "xtask lint", &["git", "mypy", "ruff", "shellcheck"]),
         check("audit-checks", "python3 checks/independent-audit/test_checks.py", &["python3"]),
     ],
     &[

@@ -6,6 +6,7 @@
 mod ci;
 mod dist;
 mod fuzz;
+mod lint;
 mod shell;
 mod sim;
 mod tidy;
@@ -24,6 +25,8 @@ enum Task {
     Ci(ci::Args),
     /// Check the layering of the crates, the documents' links and paths, and the indexes.
     Tidy,
+    /// Run the linters and type checkers of the languages other than Rust.
+    Lint,
     /// Run the fault simulation, with every workload in every mode.
     Sim(sim::Args),
     /// Fuzz RESP, frames and table files, guided by coverage. It needs cargo-fuzz.
@@ -39,6 +42,7 @@ fn run(task: Task) -> anyhow::Result<()> {
     match task {
         Task::Ci(args) => ci::run(&args),
         Task::Tidy => tidy::run(),
+        Task::Lint => lint::run(),
         Task::Sim(args) => sim::run(&args),
         Task::Fuzz(args) => fuzz::run(&args),
         Task::Dist => dist::run(),
