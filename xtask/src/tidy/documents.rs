@@ -14,7 +14,7 @@ const SOURCE_ENDINGS: [&str; 4] = [".rs", ".py", ".sh", ".md"];
 
 pub fn check(files: &Files, crates: &[Crate]) -> Vec<String> {
     let mut problems = Vec::new();
-    for (path, text) in files {
+    for (path, text) in files.iter().filter(|(path, _)| path.ends_with(".md")) {
         let is_history =
             path == "CHANGELOG.md" || path.starts_with("journal/") && path != "journal/README.md";
         let mut is_in_code = false;

@@ -1,5 +1,6 @@
 //! `cargo xtask tidy`: the repository's rules that no compiler or linter checks.
 
+mod circles;
 mod documents;
 mod layers;
 
@@ -13,12 +14,13 @@ use crate::shell;
 /// Folders whose README must name every file beside it.
 const INDEXED: [&str; 3] = ["journal", "journal/bugs", "scripts"];
 
-/// Every file that Git doesn't ignore, by its path, with the text of those in Markdown.
+/// Every file that Git doesn't ignore, by its path, with the text of those in Markdown or Rust.
 type Files = BTreeMap<String, String>;
 
 pub fn run() -> anyhow::Result<()> {
     let (files, crates) = (read_files()?, layers::read_crates()?);
     let mut problems = layers::check(&crates);
+    problems.extend(circles::check(&files)?);
     problems.extend(documents::check(&files, &crates));
     problems.extend(INDEXED.iter().flat_map(|folder| check_index(&files, folder)));
     problems.iter().for_each(|problem| println!("{problem}"));
@@ -30,7 +32,8 @@ fn read_files() -> anyhow::Result<Files> {
     let mut list = shell::command("git ls-files -z --cached --others --exclude-standard");
     let mut files = Files::new();
     for path in shell::read(&mut list)?.split('\0').filter(|path| Path::new(path).exists()) {
-        let text = if path.ends_with(".md") { std::fs::read_to_string(path)? } else { "".into() };
+        let is_read = path.ends_with(".md") || path.ends_with(".rs");
+        let text = if is_read { std::fs::read_to_string(path)? } else { "".into() };
         files.insert(path.into(), text);
     }
     Ok(files)
