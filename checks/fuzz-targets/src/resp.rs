@@ -2,7 +2,7 @@
 //!
 //! It must find the same commands however the stream is cut, and agree with `redis-protocol`.
 
-use huddle_gateway::resp::parse_in_pieces;
+use huddle_redis::resp::parse_in_pieces;
 use redis_protocol::resp2::decode::decode;
 use redis_protocol::resp2::types::OwnedFrame;
 

@@ -35,10 +35,8 @@ mod memory_budget;
 mod observe;
 mod one_key;
 mod outlet;
-mod pacing;
 mod queue;
 mod reply_format;
-pub mod resp;
 mod scan_cursor;
 mod script;
 mod serve;
@@ -53,6 +51,7 @@ mod watch;
 mod work;
 
 pub use args::Args;
+use huddle_redis::{pacing, resp};
 pub use observe::status;
 pub use script::serve_scripts;
 pub use serve::run;

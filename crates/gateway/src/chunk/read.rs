@@ -101,7 +101,10 @@ pub async fn send(
             Some(Overflow::Gateway { value_bytes }),
         );
     }
-    chunk.worker.counters().count_lookups(key_count as u64 - misses, misses);
+    chunk
+        .worker
+        .counters()
+        .count_lookups(each.values.iter().flatten().count() as u64 - misses, misses);
     if has_doubts {
         let mut values = each.values.into_iter();
         let value = |is_in_doubt: bool| if is_in_doubt { None } else { values.next().flatten() };

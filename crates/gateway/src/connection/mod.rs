@@ -347,6 +347,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             && !self.queue.is_full(self.queue_room())
             && self.input.bytes.len() < INPUT_BYTES_USUAL
             && let Some(until) = self.pacing.wait_until(!self.input.bytes.is_empty())
+            && let until = huddle_net::clock::instant(until)
             && let Ok(read) = timeout_at(until, poll_fn(|context| self.poll_read(context))).await
         {
             read?;

@@ -6,7 +6,6 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, Bytes};
-use tokio::time::Instant;
 
 use super::input::Parsed;
 use super::{Connection, Login, Sent, django_redis, join_budget};
@@ -120,7 +119,7 @@ impl<S> Connection<'_, S> {
         }
         self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {
-            self.pacing.note_reads(Instant::now(), reads);
+            self.pacing.note_reads(huddle_net::clock::now(), reads);
         }
     }
 

@@ -41,22 +41,29 @@ impl Passwords {
 }
 
 impl Session<'_> {
-    /// The password alone decides the right, so any user name will do.
+    /// There is one user, `default`, and the password decides its right.
     pub(super) fn authenticate(&mut self, arguments: &[Bytes]) -> Result<(), Refusal> {
-        let ([offered] | [_, offered]) = arguments else {
-            return Err(wrong_arity("auth"));
+        let (user, offered) = match arguments {
+            [offered] => (None, offered),
+            [user, offered] => (Some(user), offered),
+            _ => return Err(wrong_arity("auth")),
         };
-        let Passwords { client, operator } = &self.gateway.passwords;
-        if client.is_none() && operator.is_none() {
+        let passwords = &self.gateway.passwords;
+        if user.is_none() && passwords.client.is_none() && passwords.operator.is_none() {
             return Err("ERR Client sent AUTH, but no password is set".into());
         }
         // A transaction runs to its end, even after the session has ended.
         let may_try = self.wrong_passwords < WRONG_PASSWORDS_MAX;
-        if may_try && client.iter().chain(operator).any(|password| password.admits(offered)) {
-            self.right = self.gateway.passwords.right(|password| password.admits(offered));
+        let knows = |password: &Password| may_try && password.admits(offered);
+        let is_known = passwords.client.iter().chain(&passwords.operator).any(knows);
+        // As in Redis, a user who needs no password is let in with any.
+        let needs_none = user.is_some() && passwords.client.is_none();
+        let is_admitted = user.is_none_or(|user| user == "default") && (is_known || needs_none);
+        self.wrong_passwords += u32::from(!(is_admitted && is_known));
+        if is_admitted {
+            self.right = passwords.right(knows);
             return Ok(());
         }
-        self.wrong_passwords += 1;
         self.ended |= self.wrong_passwords >= WRONG_PASSWORDS_MAX;
         Err("WRONGPASS invalid username-password pair or user is disabled.".into())
     }

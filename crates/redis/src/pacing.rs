@@ -17,7 +17,7 @@
 
 use std::time::Duration;
 
-use tokio::time::Instant;
+use huddle_base::Time;
 
 /// A pipeline has ended once nothing has come for this long. Derived: the timer's resolution.
 const QUIET: Duration = Duration::from_millis(1);
@@ -61,8 +61,8 @@ struct WaitPolicy {
 
 #[derive(Debug)]
 struct Burst {
-    began_at: Instant,
-    last_read_at: Instant,
+    began_at: Time,
+    last_read_at: Time,
     first_reads: usize,
     reads: usize,
     has_waited: bool,
@@ -85,7 +85,7 @@ impl Default for Pacing {
 
 impl Pacing {
     /// One read from the socket has brought `count` read commands.
-    pub fn note_reads(&mut self, now: Instant, count: usize) {
+    pub fn note_reads(&mut self, now: Time, count: usize) {
         let burst = self.burst.get_or_insert(Burst {
             began_at: now,
             last_read_at: now,
@@ -97,7 +97,7 @@ impl Pacing {
     }
 
     /// Until when to wait for more input, if at all, when the last whole command is a read.
-    pub fn wait_until(&mut self, has_partial_command: bool) -> Option<Instant> {
+    pub fn wait_until(&mut self, has_partial_command: bool) -> Option<Time> {
         let burst = self.burst.as_mut()?;
         let latest = burst.began_at + WAIT_MAX;
         // The usual count may have been learned from only a part. It is checked ever more rarely.
@@ -178,7 +178,7 @@ mod tests {
 
     /// Serves reads that arrive at these microseconds. Gives each query's reads, and how long it waited.
     fn serve(arrivals: &[u64]) -> Vec<(usize, u64)> {
-        let (mut pacing, start, mut queries) = (Pacing::default(), Instant::now(), Vec::new());
+        let (mut pacing, start, mut queries) = (Pacing::default(), Time::ZERO, Vec::new());
         let (mut now, mut taken) = (0, 0);
         while let Some(&next) = arrivals.get(taken) {
             if next > now {
