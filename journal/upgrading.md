@@ -13,7 +13,7 @@ The options that lost did so by argument, and were not built.
 | **One active version in the map** (CockroachDB, Kafka's brokers) | One comparison gates any new format, whether it is sent or stored. |
 | The same, raised by an operator | Keeps the way back open, and is one more step to forget. Leaving one spare on the old release does the same. |
 
-The rules are at the top of [`wire/src/version`](../crates/wire/src/version/mod.rs), and the
+The rules are at the top of [`wire/src/version`](../crates/wire/src/version.rs), and the
 procedure is in [the guide](../docs/operating.md#restarting-and-upgrading).
 
 ## The race

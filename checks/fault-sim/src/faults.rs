@@ -72,9 +72,6 @@ impl World {
             self.freeze_some();
             return Ok(());
         }
-        if self.scenario.upgrades && self.random.random() {
-            self.upgrade_one();
-        }
         let Some(&fault) = self.scenario.faults.choose(&mut self.random) else { return Ok(()) };
         let (server, router) = (self.victim(), self.random.random_range(0..self.routers.len()));
         let span = self.fault_span();
@@ -122,7 +119,6 @@ impl World {
     pub fn end_fault_phase(&mut self) {
         self.note(format_args!("the storm ends"));
         self.is_fault_phase = false;
-        while self.upgrade_one() {}
         self.network.cuts.clear();
         self.servers.iter_mut().for_each(|server| server.disk_stalled_until = 0);
         for process in self.processes() {

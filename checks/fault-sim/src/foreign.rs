@@ -54,7 +54,6 @@ fn make(founders: usize) -> Rc<Folders> {
     (scenario.faults, scenario.fault_gap) = (vec![Fault::Restart], 300 * MILLISECOND);
     (scenario.operation_gap, scenario.write_odds) = (10 * MILLISECOND, 0.7);
     (scenario.fault_phase, scenario.has_founding_faults) = (15 * SECOND, false);
-    scenario.upgrades = false;
     if let Err(violation) = world.run_fault_phase() {
         panic!("the earlier cluster broke a promise: {violation}");
     }

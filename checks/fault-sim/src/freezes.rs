@@ -3,24 +3,14 @@
 
 use huddle_base::probe;
 use huddle_router::Reads;
-use huddle_wire::version::FormatVersion;
 use rand::Rng;
-use rand::rngs::SmallRng;
 
-use crate::faults::Fault;
 use crate::network::Process;
 use crate::scenario::{Scenario, pick};
 use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 
-/// Makes sure that a run has a router with copies, and one that relies on others'. Some runs
-/// stay at an earlier format version while the faults last.
-pub(crate) fn plan(scenario: &mut Scenario, random: &mut SmallRng) {
-    if random.random_bool(0.2) && cfg!(debug_assertions) {
-        scenario.older_build = Some(FormatVersion(pick(random, &[5, 6])));
-        (scenario.upgrades, scenario.replaces) = (false, false);
-        // Another cluster's folders have the present format, which these servers couldn't open.
-        scenario.faults.retain(|&fault| fault != Fault::ForeignDisk);
-    }
+/// Makes sure that a run has a router with copies, and one that relies on others'.
+pub(crate) fn plan(scenario: &mut Scenario) {
     for (router, copies) in scenario.routers.iter_mut().zip([100, 0]) {
         (router.reads, router.copies) = (Reads::AnyReplica, copies);
     }

@@ -38,7 +38,6 @@ mod stale_exclusion;
 mod stalls;
 mod surge;
 mod trace;
-mod upgrading;
 mod wide;
 mod world;
 

@@ -39,7 +39,7 @@ struct Args {
     /// Let one server die for good, and require that the others go on without it.
     #[arg(long)]
     death: bool,
-    /// Spoil disks beside replacements, drains and upgrades, and give ids to second machines.
+    /// Spoil disks beside replacements and drains, and give ids to second machines.
     #[arg(long, conflicts_with = "death")]
     wide: bool,
     /// Also lose two disks of a group or the whole coordinator, and repair that as an operator would.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use huddle_node::Timing;
 use huddle_router::Reads;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{Placement, Settings};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -51,10 +50,6 @@ pub(crate) struct Scenario {
     pub has_founding_faults: bool,
     /// Whether the run ends with the three first hosts emptied at once.
     pub empties_first_hosts: bool,
-    /// Whether servers change to the next build. Only a build with debug assertions has one.
-    pub upgrades: bool,
-    /// The newest version of the release that servers begin on, if that is an earlier one.
-    pub older_build: Option<FormatVersion>,
     /// Faults last 5 s at most, so some runs exclude a silent replica sooner than a server would.
     pub timing: Timing,
 }
@@ -94,8 +89,6 @@ impl Scenario {
             timing: timing(random),
             has_founding_faults: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
-            upgrades: random.random_bool(0.15) && cfg!(debug_assertions),
-            older_build: None,
         }
     }
 

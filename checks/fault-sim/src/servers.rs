@@ -13,7 +13,6 @@ use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{ConnectionId, Map, ServerEntry, ServerId};
 use rand::Rng;
 
@@ -41,9 +40,6 @@ pub(crate) struct Server {
     pub paused_until: Micros,
     pub disk_stalled_until: Micros,
     pub is_stopping: bool,
-    pub runs_next_build: bool,
-    /// The newest version that it supports, until it is upgraded to the present build.
-    pub older_build: Option<FormatVersion>,
     /// What the trace last said of its replicas.
     pub traced: String,
     wake_at: Option<Micros>,
@@ -65,8 +61,6 @@ impl Server {
             paused_until: 0,
             disk_stalled_until: 0,
             is_stopping: false,
-            runs_next_build: false,
-            older_build: scenario.older_build,
             traced: String::new(),
             wake_at: None,
             is_syncing: false,
@@ -91,7 +85,6 @@ impl World {
             return Ok(());
         }
         self.note(format_args!("server {server} starts"));
-        self.install_build(server);
         self.note_start_for_survival(server);
         self.note_start_for_revivals(server);
         let host = |at| Host { id: entry(at).id, peer_address: entry(at).peer_address };
@@ -169,7 +162,6 @@ impl World {
     /// Gives a running server an input, lets it work, and checks what it did.
     pub fn step_server(&mut self, server: usize, input: impl FnOnce(&mut Node, Time)) -> Checked {
         let host = &mut self.servers[server];
-        host.act_as_its_build();
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
@@ -188,7 +180,6 @@ impl World {
         let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
         let (sender, affiliation) = (node.as_sender(), node.affiliation());
         let timeout = node.poll_timeout();
-        self.check_versions(server)?;
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         self.follow_seat_moves(server);

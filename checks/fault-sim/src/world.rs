@@ -154,7 +154,7 @@ impl World {
             router.trusts_clocks = [true, false, at > 0][seed as usize % 3];
         }
         if options.freezes {
-            crate::freezes::plan(&mut scenario, &mut random);
+            crate::freezes::plan(&mut scenario);
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
@@ -242,11 +242,6 @@ impl World {
                 return self.check_answers_so_far();
             }
             _ => {}
-        }
-        while rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
-            && self.empty_backup_that_may_have_forked()
-        {
-            rest = self.await_quiescence();
         }
         rest?;
         self.await_drains()?;

@@ -166,7 +166,7 @@ fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is
 }
 
 #[test]
-fn no_write_is_lost_when_disks_go_bad_beside_replacements_stand_ins_and_upgrades() {
+fn no_write_is_lost_when_disks_go_bad_beside_replacements_and_stand_ins() {
     let tally = run(WIDE_SEEDS, Options { wide: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     for probe in [
@@ -312,7 +312,6 @@ fn every_planted_bug_is_caught() {
                 &[Promise::ComingBack, Promise::Durable, Promise::Latest]
             }
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
-            Bug::ForgetFormatVersion => &[Promise::Upgrade],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

@@ -41,8 +41,6 @@ pub enum Bug {
     IgnoreClusterId,
     /// `init` founds a cluster without listening for calls from an existing one.
     InitWithoutListening,
-    /// A server uses a higher format version without saving that in its folder.
-    ForgetFormatVersion,
     /// A router answers "absent" for a key that it couldn't reach.
     OmitKey,
     /// A router begins every query at once, however many are running.
@@ -99,7 +97,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 43] = [
+    pub const ALL: [Self; 42] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -116,7 +114,6 @@ impl Bug {
         Self::ReusePermitEarly,
         Self::IgnoreClusterId,
         Self::InitWithoutListening,
-        Self::ForgetFormatVersion,
         Self::OmitKey,
         Self::AdmitEverything,
         Self::UncountedRedirect,

@@ -213,7 +213,6 @@ impl Cell {
         if let Some(entry) = map.cell(self.context.state.id) {
             self.context.replica.set_seats(entry.seats);
         }
-        self.context.replica.set_format_version(map.format_version);
         let overrides = map.losses.override_count(self.id());
         // The option may be left over from that override, beside a backup from before it.
         if overrides > self.context.map.losses.override_count(self.id()) {

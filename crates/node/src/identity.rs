@@ -22,7 +22,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
-use huddle_wire::version::{FormatVersion, Supported, Versions};
+use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
 use huddle_wire::{Group, ServerEntry, ServerId};
 
 use crate::{Config, Storage};
@@ -74,7 +74,10 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn new(config: &Config, storage: &dyn Storage, now: Time) -> Self {
+    pub fn new(config: &Config, storage: &mut dyn Storage, now: Time) -> Self {
+        if storage.format_version().is_some_and(|stored| stored < WIRE_VERSION) {
+            storage.save_format_version(WIRE_VERSION);
+        }
         Self {
             me: config.server.id,
             hosts: config.coordinators.clone(),
@@ -110,9 +113,7 @@ impl Identity {
     /// Raises the folder's format version, unless it is as high already.
     pub fn raise_version(&mut self, version: FormatVersion, storage: &mut dyn Storage) {
         if Some(version) > self.versions.active && self.versions.supported.contains(version) {
-            if !planted::is_on(Bug::ForgetFormatVersion) || self.versions.active.is_none() {
-                storage.save_format_version(version);
-            }
+            storage.save_format_version(version);
             self.versions.active = Some(version);
         }
     }

@@ -28,7 +28,7 @@ pub(crate) fn is_needed(
     let (me, hosts) = (membership.me().id, map.coordinator.servers);
     let is_sound = map.is_rebuilt()
         && map.version < VERSION_MAX
-        && membership.identity.versions().supported.contains(map.format_version)
+        && map.format_version.is_readable()
         && map.coordinator.generation == map.version
         && hosts.iter().filter(|&&host| host == me).count() == 1;
     if !is_sound || membership.map().is_none() {

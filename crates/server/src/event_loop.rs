@@ -26,7 +26,6 @@ use huddle_wire::codec::{Encoded, Message};
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::version::rehearsal::{NextPeerMessage, uses_next_format};
 use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -236,9 +235,6 @@ impl Server {
         let me = self.node.as_sender();
         self.outbound.set_identity(me);
         let Some(address) = self.node.peer_address(to) else { return };
-        if me.versions.active.is_some_and(uses_next_format) {
-            return self.outbound.push(to, address, &NextPeerMessage(message.clone()));
-        }
         let PeerMessage::Map(map) = message else {
             return self.outbound.push(to, address, message);
         };

@@ -28,7 +28,9 @@ use huddle_node::Group;
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
-use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
+use huddle_wire::version::{
+    FormatVersion, OLDEST_STORED_VERSION, WIRE_VERSION, decode_stored, encode_stored,
+};
 use huddle_wire::{CellId, Map, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -315,7 +317,7 @@ impl Folder {
     }
 
     fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        let version = self.format_version().unwrap_or(Supported::by_this_build().oldest);
+        let version = self.format_version().unwrap_or(WIRE_VERSION);
         [&encode_stored(version, value)[..], &self.cluster_mark()].concat()
     }
 
@@ -368,11 +370,11 @@ fn check_identity(found: &[u8], me: &Identity) -> anyhow::Result<Identity> {
         "it is in format {format}, and this version reads only format {FORMAT}. The folder was left \
          as it is: run the version that wrote it, or give this server an empty folder"
     );
-    let supported = Supported::by_this_build();
-    if let Some(version) = Option::deserialize(&found["format_version"])? {
+    if let Some(version) = Option::<FormatVersion>::deserialize(&found["format_version"])? {
         ensure!(
-            supported.contains(version),
-            "it is in format version {version}, and this program supports {supported}"
+            version.is_readable(),
+            "it is in format version {version}, and this program reads format versions \
+             {OLDEST_STORED_VERSION} to {WIRE_VERSION}"
         );
     }
     let found: Identity = serde_json::from_value(found)?;
@@ -420,7 +422,6 @@ fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
-    use huddle_wire::version::WIRE_VERSION;
     use huddle_wire::{CellEntry, CellStage, Homes, Seats, ServerEntry, Settings};
 
     use super::*;

@@ -1,13 +1,12 @@
 //! A write that is held up between a gateway and its cell, and arrives after its connection's next.
 
-use std::io::{self, BufRead, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::{Sender, channel};
 use std::thread::spawn;
 
-use huddle_launch::{Process, Signal};
+use huddle_launch::Process;
 
-use crate::fixtures::in_an_upgrade;
 use crate::support::{PATIENCE, TestCluster, eventually, wait_until};
 use crate::talk::Talk;
 
@@ -76,30 +75,4 @@ fn a_write_of_unknown_outcome_does_not_land_after_a_later_command_whenever_that_
             assert_ne!(length, format!(":{}", HELD.len()), "it undid {later}");
         }
     }
-}
-
-#[test]
-fn during_an_upgrade_no_later_command_of_its_connection_is_run() {
-    let cluster = in_an_upgrade();
-    let signal_all = |signal| (0..5).for_each(|id| cluster.signal(Process::Server(id), signal));
-    wait_until("the gateway listens", || TcpStream::connect(cluster.address()).is_ok());
-    // Any ten keys have one in the cell that is whole.
-    let key = eventually("a cell takes writes", || {
-        let is_saved =
-            |key: &u32| Talk::open(cluster.address()).ask(&format!("SET {key} 0")) == "+OK";
-        (0..10).find(is_saved)
-    });
-    let mut talk = eventually("a write ends as unknown", || {
-        let mut talk = Talk::open(cluster.address());
-        (talk.ask(&format!("SET {key} 0")) == "+OK").then_some(())?;
-        signal_all(Signal::STOP);
-        let reply = talk.ask(&format!("SET {key} first"));
-        signal_all(Signal::CONT);
-        reply.starts_with("-UNKNOWN").then_some(talk)
-    });
-    // As if the network had held it back.
-    _ = talk.0.get_mut().write_all(format!("SET {key} second\r\n").as_bytes());
-    let mut reply = String::new();
-    _ = talk.0.read_line(&mut reply);
-    assert_eq!(reply, "", "a command was run that the unknown write could overtake");
 }

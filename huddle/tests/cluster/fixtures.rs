@@ -94,17 +94,6 @@ fn open(archive: &Path, adjust_command: impl Fn(&mut Vec<String>)) -> TestCluste
     cluster
 }
 
-/// A cluster on folders of 0.4 whose upgrade can't end, since its last server is down.
-pub fn in_an_upgrade() -> TestCluster {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folders-0.4.tar.gz");
-    let mut cluster = start_servers(&archive, SERVERS - 1, |_| {});
-    // Cell 1 waits for that server, and so can't vouch for cell 0.
-    cluster.manifest.servers[2].command.push("--trust-own-disk".into());
-    cluster.restart(Process::Server(2)).unwrap();
-    cluster.restart(Process::Gateway(0)).unwrap();
-    cluster
-}
-
 fn start_servers(
     archive: &Path,
     count: u32,
@@ -150,27 +139,4 @@ fn the_folders_of_every_earlier_release_are_opened() {
     for archive in fixtures.iter().filter(|path| path.extension().is_some_and(|it| it == "gz")) {
         check_sample(&open(archive, |_| {}));
     }
-}
-
-#[test]
-fn the_status_says_why_a_server_waits_during_an_upgrade() {
-    let cluster = in_an_upgrade();
-    wait_until("the status names the wait", || {
-        let shown = cluster.command("status").stdout;
-        String::from_utf8_lossy(&shown).contains("until server 5 answers")
-    });
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn the_next_release_opens_the_folders_of_this_build() {
-    use crate::upgrading::{Build, install};
-
-    let scratch = tempfile::tempdir().unwrap();
-    let archive = scratch.path().join("folders.tar.gz");
-    save(&archive);
-    let cluster = open(&archive, |command| install(command, Build::Next));
-    check_sample(&cluster);
-    let next = huddle_wire::version::rehearsal::NEXT_VERSION.0;
-    wait_until("it is upgraded", || cluster.status()["format_version"] == next);
 }

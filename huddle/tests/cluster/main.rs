@@ -39,7 +39,6 @@ mod strangers;
 mod support;
 mod talk;
 mod transactions;
-mod upgrading;
 mod watching;
 mod watching_clients;
 mod what_if;

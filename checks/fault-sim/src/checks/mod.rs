@@ -43,8 +43,6 @@ pub enum Promise {
     ComingBack,
     /// 6: a cluster is founded once, and shares nothing with another.
     OneCluster,
-    /// No server holds anything in a format that its build or its folder's version doesn't cover.
-    Upgrade,
     /// Liveness: once faults stop, every move ends, nothing has leaked, and every key can be read.
     Rest,
     /// Liveness: beside one server that is dead for good, every group serves or may wait.

@@ -42,8 +42,7 @@ impl World {
 
     /// Why the cluster isn't quiescent, if it isn't.
     pub fn why_not_quiescent(&self) -> Option<String> {
-        if let Some(why) = self.why_cells_are_not_quiescent().or_else(|| self.unfinished_upgrade())
-        {
+        if let Some(why) = self.why_cells_are_not_quiescent() {
             return Some(why);
         }
         let map = self.newest_map();

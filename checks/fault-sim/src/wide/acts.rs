@@ -65,11 +65,6 @@ impl World {
             Act::Release => self.release_messages(),
             Act::Replace(roles) => return self.replace(roles),
             Act::Drain => return self.drain(),
-            Act::Upgrade(roles) => self.players(roles).into_iter().for_each(|server| {
-                if self.servers[server].older_build.take().is_some() {
-                    self.crash_server(server, 100 * MILLISECOND);
-                }
-            }),
             Act::StartStandIn(roles) => self.inject_at(roles, Self::start_stand_in),
             Act::RestartRouters => (0..self.routers.len()).for_each(|it| self.crash_router(it)),
             Act::Write => return self.await_writes(),

@@ -34,8 +34,6 @@ pub(super) struct BadDisks {
     pub ran_old_program: BTreeSet<(usize, Group)>,
     /// Whether each server's last answer to a hello said that its disk had ever caught up.
     said_trusted: BTreeMap<(usize, Group), bool>,
-    /// Servers whose last bad folder was a backup from before the upgrade had ended.
-    pub restored_early: BTreeSet<usize>,
     /// The generation of seats in which each machine's present disk has claimed a life.
     claims: BTreeMap<(usize, Group), u64>,
     /// The same for each server's disks that have since been lost.
@@ -69,9 +67,6 @@ impl World {
             return;
         };
         let disks = &mut wide.bad_disks;
-        if self.servers[machine].older_build.is_some() {
-            disks.ran_old_program.extend(disks.thirds.keys().filter(|it| it.0 == server));
-        }
         let claims = replicas(node).filter(|it| it.1.life().is_some());
         disks.claims.extend(claims.map(|(group, it)| ((machine, group), it.seats().generation)));
         for (group, replica) in replicas(node).filter(|it| it.1.joined()) {
@@ -93,7 +88,6 @@ impl World {
 
     /// Replaces a server's folder, if no other disk of its groups is bad.
     pub fn spoil(&mut self, server: usize, backup: Backup, down_for: Micros) -> Option<Folder> {
-        let has_same_bad_disks = self.has_same_bad_disks(server, &backup);
         if server >= self.scenario.servers()
             || self.shares_id(server)
             || !self.claim_bad_disk(server, &backup)
@@ -121,25 +115,9 @@ impl World {
             "server {server} gets the folder of {:?}",
             backup.map.as_ref().map(|it| it.version)
         ));
-        let restored_early = &mut self.wide_mut().bad_disks.restored_early;
-        // A later backup of a folder that has never caught up has the same disks.
-        let is_copy = has_same_bad_disks && restored_early.contains(&server);
-        match is_copy || backup.format_version.is_some_and(|it| !it.is_at_least_0_5()) {
-            true => restored_early.insert(server),
-            false => restored_early.remove(&server),
-        };
         self.wide_mut().bad_disks.lose_claims(server, server);
         self.crash_server(server, down_for);
         Some(self.servers[server].folder.replace(backup.restore()))
-    }
-
-    /// Whether some of the server's disks are bad, and the backup has those very disks: their entries,
-    /// saved states and tables.
-    fn has_same_bad_disks(&self, server: usize, backup: &Backup) -> bool {
-        let folder = self.servers[server].folder.borrow();
-        let mut bad = folder.disks.iter().filter(|it| self.went_bad(server, *it.0)).peekable();
-        bad.peek().is_some()
-            && bad.all(|(group, disk)| backup.images.get(group) == Some(&disk.image()))
     }
 
     /// Counts a server's disks as bad from now on, unless one would be its group's second.

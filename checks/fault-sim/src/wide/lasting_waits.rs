@@ -4,11 +4,9 @@
 //! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
 
 use huddle_base::probe;
-use huddle_node::Node;
 use huddle_replica::Wait;
 use huddle_wire::Group;
 
-use crate::checks::entries::replicas;
 use crate::checks::survival::{groups, holders};
 use crate::folder::Backup;
 use crate::world::{MILLISECOND, World};
@@ -63,21 +61,6 @@ impl World {
         })
     }
 
-    /// A backup from the upgrade may say that its server went on beside an excluded third, and can't
-    /// prove that this was no fork. The operator does as it says, and empties the folder.
-    pub fn empty_backup_that_may_have_forked(&mut self) -> bool {
-        let is_due = |&(server, node): &(usize, &Node)| {
-            let mut forked = replicas(node).filter(|(_, it)| it.wait() == Some(Wait::Forked));
-            forked.any(|(group, _)| self.went_bad(server, group))
-                && self.wide().bad_disks.restored_early.contains(&server)
-        };
-        let due =
-            self.nodes().filter(|_| self.wide.is_some()).find(is_due).map(|(server, _)| server);
-        let Some(server) = due else { return false };
-        probe::hit("sim: a backup from the upgrade waits to be emptied");
-        self.spoil(server, Backup::default(), MILLISECOND).is_some()
-    }
-
     /// Two backups were restored beside an old program, so their third can't tell whether they went on,
     /// and has stopped them. The operator does as the guide says, and keeps the third's history.
     pub fn empty_pair_that_the_third_has_stopped(&mut self) -> bool {
@@ -118,11 +101,6 @@ impl World {
         }
         if empty == 1 && self.has_lost_claim(group) {
             return Some("sim: an empty disk and a successor's lost one wait for good");
-        }
-        // Before lives are claimed, nothing records whether an earlier disk took the seat up.
-        let has_lives = self.newest_map()?.format_version.is_at_least_0_5();
-        if empty == 1 && in_transit.is_some() && !has_lives {
-            return Some("sim: a successor and an empty disk wait during an upgrade");
         }
         let needs_confirmation = group != Group::Coordinator && (in_transit.is_some() || empty > 0);
         let waits_too = needs_confirmation && self.lasting_wait(Group::Coordinator).is_some();

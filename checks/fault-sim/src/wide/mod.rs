@@ -1,4 +1,4 @@
-//! The wide mode: disks go bad beside replacements, drains and upgrades, former members come back,
+//! The wide mode: disks go bad beside replacements and drains, former members come back,
 //! a second machine takes a server's id, and clocks restart.
 //!
 //! Each of those needs five or ten steps in the right order to do harm, which random faults never
@@ -21,7 +21,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::probe;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, ServerId};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -105,10 +104,6 @@ impl Wide {
         if random.random() {
             (scenario.faults, scenario.move_crash_odds) = (Vec::new(), 0.0);
             (scenario.replaces, scenario.reshapes) = (false, false);
-        }
-        if random.random_bool(0.25) && cfg!(debug_assertions) {
-            scenario.older_build = Some(FormatVersion(pick(random, &[5, 6])));
-            scenario.upgrades = false;
         }
         Self {
             has_repairs: options.repairs || options.write_offs,

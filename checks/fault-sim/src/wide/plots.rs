@@ -64,8 +64,6 @@ pub(super) enum Act {
     Replace(Roles),
     /// Drains the group, or the cell of the coordinator's `A`.
     Drain,
-    /// Restarts them on the present build.
-    Upgrade(Roles),
     /// Starts a second machine with this server's id, on an empty folder or on its backup.
     StartStandIn(Roles),
     RestartRouters,
@@ -272,8 +270,6 @@ fn retold(story: &[Act], random: &mut SmallRng) -> Vec<Act> {
         }
         acts.pop_if(|_| random.random_bool(odds / 2.0));
     }
-    // A backup may then be from before the upgrade, and the rest of the story after it.
-    acts.insert(random.random_range(0..=acts.len()), Upgrade(pick(random, &[0, ALL & !REST, ALL])));
     acts
 }
 

@@ -79,10 +79,10 @@ impl World {
             false => "sim: a stand-in at the same address",
         });
         let place = if has_own_address { second } else { first };
-        let (id, older_build) = (entry(first).id, self.servers[first].older_build);
+        let id = entry(first).id;
         let host = &mut self.servers[second];
         host.entry = ServerEntry { id, ..entry(place) };
-        (host.is_kept_down, host.older_build, host.backup) = (false, older_build, backup.clone());
+        (host.is_kept_down, host.backup) = (false, backup.clone());
         host.folder.replace(backup.restore());
         self.checks.durability.hand_over(first, second);
         self.wide_mut().stand_in =
@@ -116,9 +116,5 @@ impl World {
         self.wide_mut().bad_disks.lose_claims(second, first);
         self.wide_mut().stand_in = None;
         self.note_superseded(first);
-        // The disk that goes on is as good as a backup from when the other took over.
-        if self.scenario.older_build.is_some() {
-            self.wide_mut().bad_disks.restored_early.insert(first);
-        }
     }
 }

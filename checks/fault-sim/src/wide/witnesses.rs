@@ -28,7 +28,6 @@ pub(super) struct Witnesses {
 
 impl World {
     pub(super) fn note_start_for_witnesses(&mut self, machine: usize) {
-        let version = self.servers[machine].folder.borrow().format_version;
         let mut known = Vec::new();
         for (witness, _) in self.nodes().filter(|it| it.0 != machine && !self.is_foreign(it.0)) {
             let folder = self.servers[witness].folder.borrow();
@@ -42,10 +41,7 @@ impl World {
         all.questions_sent.retain(stays);
         all.unanswered.retain(stays);
         all.heard.retain(|&(asker, _), _| asker != machine);
-        // A folder of an earlier format doesn't ask.
-        if version.is_some_and(|it| it.is_at_least_0_5()) {
-            all.known.extend(known);
-        }
+        all.known.extend(known);
     }
 
     /// Notes a message before the network may lose it.

@@ -79,8 +79,7 @@ impl World {
         let is_harmless = |server: usize| {
             self.servers[server].is_kept_down || (started >= 3 && is_cut_off(server))
         };
-        map.format_version.is_at_least_0_5()
-            && !self.has_revival()
+        !self.has_revival()
             && self.stand_in().is_none()
             && self
                 .holders_of(group)

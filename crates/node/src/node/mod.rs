@@ -96,7 +96,7 @@ impl Node {
     /// Starts an incarnation of the server, from whatever `storage` holds.
     pub fn new(mut config: Config, mut storage: Box<dyn Storage>, now: Time) -> Self {
         let mut random = SmallRng::seed_from_u64(config.seed);
-        let (identity, map) = (Identity::new(&config, &*storage, now), storage.load_map());
+        let (identity, map) = (Identity::new(&config, &mut *storage, now), storage.load_map());
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let roll_call = RollCall::new(config.trust_own_disk);

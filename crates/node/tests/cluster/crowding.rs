@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Options, Output, Router, Want};
+use huddle_router::{Change, Found, Options, Output, Want};
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::RecoveryMessage;
-use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, KeyHash, Map, RequestId, RouterId, Settings};
+use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
 use crate::harness::Cluster;
@@ -248,23 +247,6 @@ fn a_crowded_directory_is_rebuilt_if_its_target_is_lost_between_two_parts() {
     };
     assert!(listed == (0..TWINS).map(twin).filter(is_owned).collect());
     assert!(listed.len() > TWINS as usize / 2);
-}
-
-// Expected to fail: bug 48. A router before 0.5 can't go on from among the keys of a cursor.
-#[test]
-#[should_panic(expected = "the crowd wasn't listed")]
-fn a_router_that_asks_as_before_0_5_lists_a_crowd_that_fits_in_no_frame() {
-    let (mut shop, ..) = open(6);
-    let (now, from) = (shop.now, Cursor::of(KeyHash::of(&twin(0))));
-    let map =
-        Map { version: u64::MAX, format_version: FormatVersion(6), ..Map::clone(&shop.map()) };
-    shop.restart_router(Options::default());
-    *shop.router() = Router::new(RouterId(u64::MAX), Options::default(), map.into(), now);
-    let ticket = shop.router().list(now, List { from, count: 1, ..List::default() }).unwrap();
-    let Output::Listed(_, Some(page)) = shop.finish(ticket) else {
-        panic!("the crowd wasn't listed");
-    };
-    assert!(page.keys.len() == TWINS as usize || page.after.is_some(), "keys were left out");
 }
 
 #[test]

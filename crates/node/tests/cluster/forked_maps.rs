@@ -5,7 +5,6 @@ use std::ops::Range;
 use huddle_router::Options;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::version::{FormatVersion, rehearsal};
 use huddle_wire::{CellId, Group, MovePrice, ServerId, Settings};
 
 use crate::recovery::{order, rebuild_coordinator};
@@ -187,23 +186,6 @@ fn an_overridden_coordinator_grants_no_budget_twice() {
     assert!(shop.gather(ITEMS, CellId(0)) > 0, "the budget never returns");
 }
 
-// Expected to fail: bug 176. A coordinator that runs an earlier release doesn't wait.
-#[test]
-#[should_panic(expected = "the capacity is forgotten")]
-fn nor_is_a_setting_forgotten_during_an_upgrade() {
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    let mut shop = Shop::open(9, 9);
-    shop.run(seconds(1));
-    shop.kill(0);
-    shop.order(Order::SetCapacity(1 << 40)).unwrap();
-    shop.run(seconds(5));
-    override_alone(&mut shop);
-    give_orders(&mut shop);
-    (3..9).for_each(|server| shop.start(server));
-    shop.run(seconds(20));
-    assert!(shop.map().settings.capacity_bytes == 1 << 40, "the capacity is forgotten");
-}
-
 fn has_wait(shop: &mut Shop, words: &str) -> bool {
     let (now, leader) = (shop.now, shop.coordinator_leader().unwrap());
     shop.node(leader).waits(now).iter().any(|it| it.contains(words))
@@ -372,42 +354,6 @@ fn drain_the_twin_and_start_the_forgotten_cell() -> Shop {
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(30));
     shop
-}
-
-#[test]
-fn an_upgraded_coordinator_forgets_no_setting_on_a_disk_from_before_the_upgrades_end() {
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    let mut shop = Shop::open(9, 9);
-    shop.run(seconds(1));
-    shop.kill(0);
-    shop.order(Order::SetCapacity(1 << 40)).unwrap();
-    shop.run(seconds(5));
-    rehearsal::support_at_most(None);
-    override_alone(&mut shop);
-    give_orders(&mut shop);
-    start_and_rebuild(&mut shop, 3..9);
-    assert!(shop.map().settings.capacity_bytes == 1 << 40, "the capacity is forgotten");
-}
-
-#[test]
-fn a_write_off_ends_that_wait_during_an_upgrade_too() {
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    let mut shop = Shop::open(9, 9);
-    shop.run(seconds(1));
-    rehearsal::support_at_most(None);
-    (0..9).for_each(|server| shop.kill(server));
-    (1..3)
-        .for_each(|it| _ = shop.servers[it].folder.borrow_mut().disks.remove(&Group::Coordinator));
-    shop.servers[0].trusts_own_disk = true;
-    (0..6).for_each(|server| shop.start(server));
-    shop.run(seconds(20));
-    assert!(has_wait(&mut shop, "until cell 2 has shown"));
-    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
-    shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
-    assert_eq!(shop.map().format_version, FormatVersion(6), "set-up");
-    shop.restart_router(Options::default());
-    shop.write(ITEMS);
-    shop.read(ITEMS);
 }
 
 #[test]

@@ -48,12 +48,3 @@ fn a_decision_leaves_by_way_of_the_followers() {
 fn and_it_arrives_by_way_of_the_targets() {
     assert_no_key_waits_long(Shop::open_with(6, 6, hashed()), CellId(0));
 }
-
-#[cfg(debug_assertions)]
-#[test]
-#[should_panic(expected = "slots have no home")]
-fn bug_170_it_does_so_during_an_upgrade_too() {
-    use huddle_wire::version::{FormatVersion, rehearsal};
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    assert_no_key_waits_long(Shop::open_with(6, 6, hashed()), CellId(1));
-}

@@ -13,7 +13,6 @@ use huddle_wire::data::{
 use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::version::{FormatVersion, rehearsal};
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId, ServerId};
 
 use crate::harness::{Cluster, Packet};
@@ -395,27 +394,4 @@ fn a_read_with_more_projections_than_a_router_may_send_is_refused() {
     node.handle_request(now, Cluster::operator(leader), request);
     let Some(Output::Reply(_, reply)) = node.poll_output() else { panic!("it didn't reply") };
     assert!(reply.body == ReplyBody::Refused(Refusal::Invalid));
-}
-
-#[test]
-fn beside_an_old_leader_a_witness_gives_no_stamp_until_a_peer_has_answered_it() {
-    for format in [5, 6] {
-        rehearsal::support_at_most(Some(FormatVersion(format)));
-        let mut shop = Shop::open(6, 6);
-        rehearsal::support_at_most(None);
-        shop.run(seconds(1));
-        let leader = shop.leader_of(CELL).unwrap();
-        let witness = 3 + (leader + 1) % 3;
-        shop.kill(witness);
-        shop.start(witness);
-        shop.run(seconds(3));
-        let stamp = shop.node(leader).cell().unwrap().replica().quorum_stamp();
-        let reply = ask_in_mode_and_wait(&mut shop, witness, 0, ReadMode::Witness);
-        assert!(matches!(reply.body, ReplyBody::Read { .. }) && reply.quorum_stamp == stamp);
-        shop.run(seconds(1));
-
-        shop.loses = Box::new(|it| matches!(it, Packet::Peer { .. }));
-        let reply = ask_in_mode_and_wait(&mut shop, witness, 0, ReadMode::Witness);
-        assert!(!matches!(reply.body, ReplyBody::Read { .. }), "it witnesses unchecked");
-    }
 }

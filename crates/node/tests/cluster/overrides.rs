@@ -1,13 +1,11 @@
 //! The override loses only the writes that its disk lacks. Afterwards every key has one owner.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -132,30 +130,6 @@ fn an_option_that_was_left_over_does_not_act_on_a_backup_from_before_its_use() {
             shop.read(ITEMS);
         }
     }
-}
-
-#[test]
-fn during_an_upgrade_the_override_waits_for_its_end() {
-    let mut shop = Shop::open(9, 9);
-    let item = shop.native_of(CellId(1));
-    kill_one_of_cell_1(&mut shop);
-    shop.gather(item..item + 1, CellId(2));
-    shop.write(item..item + 1);
-    (0..9).for_each(|server| shop.kill(server));
-    let mut folder = shop.servers[3].folder.borrow_mut();
-    folder.format_version = Some(FormatVersion(6));
-    let map = Arc::make_mut(folder.map.as_mut().unwrap());
-    (map.version, map.format_version) = (map.version - 1, FormatVersion(6));
-    drop(folder);
-    start_override(&mut shop);
-    shop.run(seconds(20));
-    let now = shop.now;
-    assert!(!shop.node(3).is_ready(now), "it serves what it gave away");
-    assert!(shop.node(3).waits(now).iter().any(|it| it.contains("waits for the upgrade")));
-
-    (0..3).chain(6..9).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
-    shop.read(ITEMS);
 }
 
 /// Cell 1 is overridden with a disk that lacks a move to cell 2, while these servers are down.

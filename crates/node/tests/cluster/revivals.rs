@@ -141,18 +141,6 @@ fn so_does_one_of_a_cell_that_three_emptied_servers_started_anew_under_an_old_co
     empty_a_cell_under_an_old_coordinator(|_| {});
 }
 
-#[test]
-#[cfg(debug_assertions)]
-fn even_if_an_earlier_release_runs_beside_them() {
-    use huddle_wire::version::{FormatVersion, rehearsal};
-    empty_a_cell_under_an_old_coordinator(|shop| {
-        shop.kill(1);
-        rehearsal::support_at_most(Some(FormatVersion(6)));
-        shop.start(1);
-        rehearsal::support_at_most(None);
-    });
-}
-
 fn empty_a_cell_under_an_old_coordinator(meanwhile: impl FnOnce(&mut Shop)) {
     let mut cluster = Cluster::unfounded(6, 6, hashed());
     cluster.wait_until("there is a map", |it| {
@@ -472,64 +460,6 @@ fn two_old_disks_of_the_coordinator_wait_if_a_spare_is_up() {
     }
     shop.run(seconds(40));
     assert_eq!((shop.coordinator_leader(), shop.leader_of(CellId(0))), (None, None));
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn during_an_upgrade_two_old_disks_wait_for_the_third_if_an_upgraded_witness_is_up() {
-    use huddle_wire::version::{FormatVersion, rehearsal};
-    let mut cluster = Cluster::unfounded(7, 6, hashed());
-    cluster.servers[6].node = None;
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    cluster.start(6);
-    rehearsal::support_at_most(None);
-    cluster.found();
-    let mut shop = Shop::stock(cluster);
-    shop.loses = Box::new(|it| {
-        let is_new = matches!(it, Packet::Peer { to: ServerId(6), .. }) && is_milestone(it);
-        assert!(!is_new, "an earlier release is sent a milestone");
-        false
-    });
-    with_two_old_folders(&mut shop);
-    assert!(!shop.map().format_version.is_at_least_0_5(), "set-up");
-    (3..5).for_each(|server| shop.start(server));
-    assert_the_pair_waits(&mut shop);
-}
-
-/// A coordinator of 0.4 gives a seat away whether or not its holder is excluded.
-#[test]
-#[cfg(debug_assertions)]
-fn during_an_upgrade_an_old_disk_meets_a_successor_that_crashed_before_its_first_sync() {
-    use huddle_wire::version::{FormatVersion, rehearsal};
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    let mut shop = Shop::open(7, 6);
-    shop.run(seconds(2));
-    let backup = back_up(&shop, 3);
-    shop.kill(4);
-    shop.write(ITEMS);
-    [3, 5].into_iter().for_each(|server| shop.kill(server));
-    shop.servers[3].folder.replace(backup);
-
-    let mut map = huddle_wire::Map::clone(&shop.map());
-    let (former, successor, seats) = (ServerId(5), ServerId(6), &mut map.cells[1].seats);
-    seats.change = Some(huddle_wire::SeatChange { former, successor, entry: Default::default() });
-    (seats.servers[2], seats.generation) = (successor, 1);
-    map.version += 1;
-    let message = PeerMessage::Map(map.into());
-    shop.deliver(Packet::Peer { from: ServerId(0), to: successor, message });
-    shop.servers[6].node = None;
-    shop.servers[6].folder.borrow_mut().disks.clear();
-    [3, 4, 6].into_iter().for_each(|server| shop.start(server));
-    for _ in 0..200 {
-        // The coordinator would do this, had it made that map.
-        shop.node(6).cell_mut().unwrap().replica_mut().confirm_seats();
-        shop.run(seconds(1) / 10);
-        assert_eq!(shop.leader_of(CellId(1)), None, "a write is lost");
-    }
-    shop.start(5);
-    shop.run(seconds(10));
-    shop.restart_router(Options::default());
-    shop.read(ITEMS);
 }
 
 #[test]

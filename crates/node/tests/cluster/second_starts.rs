@@ -26,6 +26,7 @@ fn with_unheard_start(elections: usize) -> Cluster {
     cluster.loses = Box::new(|it| {
         let is_inside = |server: &ServerId| (4..6).contains(&server.0);
         matches!(it, Packet::Peer { from, to, .. } if is_inside(from) != is_inside(to))
+            || matches!(it, Packet::Peer { from: ServerId(3), message: PeerMessage::Report(_), .. })
     });
     cluster.run(seconds(10));
     for _ in 0..elections {

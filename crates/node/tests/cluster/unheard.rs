@@ -145,35 +145,3 @@ fn a_successor_invites_an_emptied_former_holder_that_knows_of_no_present_host() 
     shop.restart_router(Options::default());
     shop.read(ITEMS);
 }
-
-#[test]
-#[cfg(debug_assertions)]
-fn a_server_of_a_new_cell_goes_on_though_it_has_missed_two_changes_of_seats() {
-    use huddle_wire::version::{FormatVersion, rehearsal};
-    let mut cluster = Cluster::unfounded(9, 6, crate::shop::hashed());
-    cluster.servers[0].node = None;
-    rehearsal::support_at_most(Some(FormatVersion(6)));
-    cluster.start(0);
-    rehearsal::support_at_most(None);
-    // The cell starts, but the coordinator doesn't hear so.
-    cluster.loses = Box::new(|it| {
-        matches!(it, Packet::Peer { from: ServerId(3..), message: PeerMessage::Report(_), .. })
-    });
-    cluster.wait_until("the cell has an entry", |it| {
-        it.init(std::time::Duration::ZERO);
-        it.node(3).cell().is_some_and(|cell| cell.replica().applied() > 0)
-    });
-    cluster.loses = Box::new(|it| {
-        let is_inside = |server: &ServerId| (3..6).contains(&server.0);
-        matches!(it, Packet::Peer { from, to, .. } if is_inside(from) != is_inside(to))
-    });
-    cluster.run(seconds(5));
-    [4, 5].into_iter().for_each(|server| replace(&mut cluster, server));
-    assert!(!cluster.map().format_version.is_at_least_0_5(), "set-up");
-
-    cluster.loses = Box::new(|_| false);
-    cluster.run(seconds(20));
-    assert!(cluster.node(3).cell().unwrap().replica().joined(), "a sound disk has stopped");
-    cluster.found();
-    Shop::stock(cluster).read(ITEMS);
-}

@@ -20,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::control::{Control, Notice};
 use crate::founding::Sender;
 use crate::peer::PeerMessage;
-use crate::version::rehearsal;
 pub use send_buffer::SendBuffer;
 
 /// The size of the length that opens each frame.
@@ -110,7 +109,7 @@ impl Message for PeerMessage {
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         match frame.split_last_chunk() {
             Some((body, &sum)) if u64::from_le_bytes(sum) == xxh3_64(body) => from_postcard(body),
-            _ => rehearsal::decode(&frame),
+            _ => Err(Malformed),
         }
     }
 }

@@ -61,7 +61,6 @@ fn override_the_only_cell(cluster: &mut TestCluster) {
 fn a_backup_from_before_an_override_is_kept() {
     let mut cluster = TestCluster::start(3);
     let path = cluster.scratch.path().join("shop");
-    wait_until("the upgrade is over", || cluster.status()["format_version"] == 7);
     cluster.kill(Process::Server(0));
     wait_until("it is saved", || cluster.redis().set::<_, _, ()>("k", "v").is_ok());
     assert_eq!(report(&cluster, "backup --to", &path)["items"], 1);
@@ -81,7 +80,6 @@ fn a_backup_from_before_an_override_is_kept() {
 #[test]
 fn so_is_one_from_between_two_overrides_that_have_one_number() {
     let mut cluster = TestCluster::start(3);
-    wait_until("the upgrade is over", || cluster.status()["format_version"] == 7);
     (0..3).for_each(|id| cluster.kill(Process::Server(id)));
     let copy = |from: &Path, to: &Path| {
         assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());

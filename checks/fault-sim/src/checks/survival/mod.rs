@@ -15,8 +15,7 @@ use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::replica::{
-    Body, Exclusion, ExclusionStage, Incarnation, Pull, Pulled, ReplicaMessage, ReplicaStatus,
-    Token,
+    Exclusion, ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus, Token,
 };
 use huddle_wire::{Group, Map, Seats, ServerId};
 
@@ -38,28 +37,12 @@ pub(crate) struct Survival {
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
     /// Those of them that came in a format without lives.
     without_lives: BTreeSet<(usize, Group, usize)>,
-    /// Below format 7 an answer needs its echo. By the same key: the last.
-    echoes: BTreeMap<(usize, Group, usize), Echo>,
-    /// Likewise, the token of the last welcome.
+    /// By the same key, the token of the last welcome.
     tokens: BTreeMap<(usize, Group, usize), LastToken>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
     map: Option<Arc<Map>>,
-}
-
-#[derive(Default)]
-struct Echo {
-    asked: Option<Pull>,
-    given: Option<(Pull, Token)>,
-    /// That of the asker's last hello. It drops an echo that comes with an earlier one.
-    token: Option<Token>,
-}
-
-impl Echo {
-    fn is_lacking(&self) -> bool {
-        self.asked.is_some() && self.given != self.asked.zip(self.token)
-    }
 }
 
 struct LastToken {
@@ -128,7 +111,6 @@ impl World {
                 _ => death.survival.without_lives.remove(&(to, group, from)),
             };
         }
-        death.survival.note_echo(from, group, to, message);
         self.aim_death_at_copy(group, message);
     }
 
@@ -265,24 +247,6 @@ impl Survival {
         partner.zip(dead).is_some_and(|(partner, dead)| partner.changed_at >= Some(dead.heard_at))
     }
 
-    fn note_echo(&mut self, from: usize, group: Group, to: usize, message: &ReplicaMessage) {
-        let is_echo = |pull| matches!(pull, Pull::Entries(after) if after.term == u64::MAX);
-        match *message {
-            ReplicaMessage::Hello { token, .. } => {
-                self.echoes.entry((from, group, to)).or_default().token = Some(token);
-            }
-            ReplicaMessage::Linked { body: Body::Pull(it), .. } if is_echo(it) => {
-                self.echoes.entry((from, group, to)).or_default().asked = Some(it);
-            }
-            ReplicaMessage::Linked { token, body: Body::Pulled(Pulled::Refused(it)), .. }
-                if is_echo(it) =>
-            {
-                self.echoes.entry((to, group, from)).or_default().given = Some((it, token));
-            }
-            _ => {}
-        }
-    }
-
     /// Takes the map if it is the latest, and returns the groups in which a seat has moved.
     fn note_map(&mut self, map: &Arc<Map>, now: Micros) -> Vec<Group> {
         if self.map.as_ref().is_some_and(|known| known.version >= map.version) {
@@ -295,9 +259,8 @@ impl Survival {
             self.seat_moves.remove(&group);
             // What it was told in a seat that it had earlier says nothing of what was saved since.
             self.answers.retain(|&(asker, it, _), _| (asker, it) != (successor, group));
-            if group == Group::Coordinator || before.format_version.is_at_least_0_4() {
-                self.seat_moves.insert(group, SeatMove { former, successor, at: now });
-            }
+
+            self.seat_moves.insert(group, SeatMove { former, successor, at: now });
             Some(group)
         });
         moved.collect()

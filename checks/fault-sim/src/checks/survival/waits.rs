@@ -4,7 +4,7 @@ use huddle_replica::Replica;
 use huddle_wire::replica::ExclusionStage;
 use huddle_wire::{CellStage, Group, Map, SeatChange, Seats, ServerId};
 
-use super::{Echo, SeatMove, Survival, holders};
+use super::{SeatMove, Survival, holders};
 use crate::world::World;
 
 /// Why a group may wait for its dead server.
@@ -84,12 +84,9 @@ impl World {
         let longest = replicas().map(Replica::last).max()?;
         let still_needs_dead = |server| {
             let Some(replica) = self.replica(server, group) else { return true };
-            // Once the format has lives, only the answer to a claim counts.
-            // Before, one counts only with its echo.
+            // Only the answer to a claim counts.
             let key = (server, group, dead);
-            let is_void = survival.without_lives.contains(&key)
-                && (map.format_version.is_at_least_0_5()
-                    || survival.echoes.get(&key).is_some_and(Echo::is_lacking));
+            let is_void = survival.without_lives.contains(&key);
             let answer = survival.answers.get(&key).filter(|_| !is_void);
             !replica.joined()
                 && answer

@@ -1,20 +1,18 @@
-//! Format versions, which let a cluster be upgraded one server at a time.
+//! Format versions.
 //!
-//! One number covers everything that is sent or stored. A build supports a range of versions, and a
-//! cluster has one *active* version, in its map. The coordinator raises it once all servers support
-//! a higher one. (CockroachDB's cluster version and Kafka's metadata version work in the same way.)
+//! One number covers everything that is sent or stored. A build *speaks* a range of versions, and
+//! reads what was stored in those or in earlier ones. A cluster has one *active* version, in its map,
+//! which the coordinator raises once all servers speak a higher one. (CockroachDB's cluster version
+//! and Kafka's metadata version work in the same way.) This build speaks only one.
 //!
 //! Invariants:
-//! - Nothing is sent to a server, logged or stored in a format above the active version. A
-//!   milestone is sent to one that has just shown that it can read it.
-//! - A server syncs a higher active version to its folder before it takes any message from a peer
-//!   that has it. So a folder's version covers everything in the folder.
-//! - A build that doesn't support a server's active version can't talk to it, nor open its folder.
+//! - Two programs whose ranges don't overlap exchange nothing but the handshake.
+//! - A server syncs a higher version to its folder before it stores anything in that version, or
+//!   takes any message from a peer that has it. So a folder's version covers everything in it.
+//! - A map that was stored by an earlier build names that build's version until the coordinator has a
+//!   leader. So nothing that is sent may depend on a map's version.
 //!
-//! Routers take no part in this. A server accepts any whose range overlaps its own, and answers in
-//! the format of the question. CONTRIBUTING.md says how to change a format.
-
-pub mod rehearsal;
+//! CONTRIBUTING.md says how to change a format.
 
 use std::fmt;
 
@@ -23,16 +21,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, from_postcard};
 
-/// The newest version that this build supports.
-pub const WIRE_VERSION: FormatVersion = FormatVersion(7);
-/// The oldest. It is at most the previous release's newest, from 0.3 on.
-const OLDEST_VERSION: FormatVersion = FormatVersion(5);
+/// The version that this build speaks and writes.
+pub const WIRE_VERSION: FormatVersion = FormatVersion(8);
+/// The oldest version of stored data that it reads.
+pub const OLDEST_STORED_VERSION: FormatVersion = FormatVersion(5);
 
 /// A version of every format: of messages, log entries, records and files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormatVersion(pub u16);
 
 impl FormatVersion {
+    /// Whether this build reads what was stored in this version.
+    pub fn is_readable(self) -> bool {
+        (OLDEST_STORED_VERSION..=WIRE_VERSION).contains(&self)
+    }
+
     /// Whether the messages and log entries that release 0.4 added may be used.
     pub fn is_at_least_0_4(self) -> bool {
         self >= Self(6)
@@ -44,7 +47,7 @@ impl FormatVersion {
     }
 }
 
-/// The versions that a build supports, both ends included.
+/// The versions that a build speaks, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Supported {
     /// The oldest.
@@ -56,7 +59,7 @@ pub struct Supported {
 impl Supported {
     /// What this build supports.
     pub fn by_this_build() -> Self {
-        Self { oldest: OLDEST_VERSION, newest: rehearsal::newest_version() }
+        Self { oldest: WIRE_VERSION, newest: WIRE_VERSION }
     }
 
     /// Whether `version` is in the range.
@@ -117,20 +120,16 @@ impl fmt::Display for Versions {
 
 /// Encodes something to be stored, behind the number of its format.
 pub fn encode_stored(version: FormatVersion, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = version.0.to_le_bytes().to_vec();
-    if rehearsal::uses_next_format(version) {
-        bytes.extend(rehearsal::encode(value));
-        return bytes;
-    }
+    let bytes = version.0.to_le_bytes().to_vec();
     postcard::to_extend(value, bytes).expect("plain data always encodes")
 }
 
-/// Reads what [`encode_stored`] wrote, in any version that this build supports.
+/// Reads what [`encode_stored`] wrote, in any version that this build reads.
 pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     let (version, body) = bytes.split_first_chunk().ok_or(Malformed)?;
-    match FormatVersion(u16::from_le_bytes(*version)) {
-        version if !Supported::by_this_build().contains(version) => Err(Malformed),
-        version if rehearsal::uses_next_format(version) => rehearsal::decode(body),
-        _ => from_postcard(body),
+    if FormatVersion(u16::from_le_bytes(*version)).is_readable() {
+        from_postcard(body)
+    } else {
+        Err(Malformed)
     }
 }
