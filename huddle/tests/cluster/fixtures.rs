@@ -1,5 +1,8 @@
 //! This build opens the data folders of earlier releases, which are kept in `tests/fixtures`.
 
+mod archive;
+mod states;
+
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -128,15 +131,9 @@ fn start_servers(
 }
 
 #[test]
-#[ignore = "scripts/make_fixture.sh runs it"]
-fn save_a_fixture() {
-    save(Path::new(&std::env::var_os("HUDDLE_FIXTURE").expect("HUDDLE_FIXTURE names the archive")));
-}
-
-#[test]
 fn the_folders_of_every_earlier_release_are_opened() {
     let fixtures = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures"));
-    for archive in fixtures.iter().filter(|path| path.extension().is_some_and(|it| it == "gz")) {
+    for archive in fixtures.iter().filter(|path| path.to_string_lossy().contains("/folders-")) {
         check_sample(&open(archive, |_| {}));
     }
 }

@@ -74,16 +74,21 @@ impl TestCluster {
         adjust: impl FnOnce(&mut Options, &Path),
         adjust_commands: impl FnOnce(&mut Manifest),
     ) -> Self {
+        let mut this = Self::prepare(servers, adjust);
+        adjust_commands(&mut this.manifest);
+        this.launch().unwrap();
+        this.wait_ready().unwrap();
+        this
+    }
+
+    /// Takes the ports and the folder, and starts nothing.
+    pub fn prepare(servers: u32, adjust: impl FnOnce(&mut Options, &Path)) -> Self {
         let (_turn, scratch) = (Turn::take(), tempfile::tempdir().unwrap());
         let mut options = Options::new(servers, scratch.path().join("cluster"));
         options.program = Some(PROGRAM.into());
         options.gateway_args.push("--threads=1".into());
         adjust(&mut options, scratch.path());
-        let mut this = Self { cluster: Cluster::prepare(&options).unwrap(), scratch, _turn };
-        adjust_commands(&mut this.manifest);
-        this.launch().unwrap();
-        this.wait_ready().unwrap();
-        this
+        Self { cluster: Cluster::prepare(&options).unwrap(), scratch, _turn }
     }
 
     pub fn address(&self) -> &str {

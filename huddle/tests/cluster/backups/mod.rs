@@ -216,14 +216,6 @@ fn fixtures_folder() -> PathBuf {
 }
 
 #[test]
-#[ignore = "it makes the fixture of a new format: see tests/fixtures/README.md"]
-fn save_a_fixture() {
-    let (cluster, name) = (TestCluster::start(3), std::env::var("HUDDLE_FIXTURE").unwrap());
-    store_sample(&mut cluster.redis());
-    report(&cluster, "backup --to", &fixtures_folder().join(name));
-}
-
-#[test]
 fn the_backup_of_every_earlier_release_is_restored() {
     let cluster = TestCluster::start(3);
     let mut redis = cluster.redis();

@@ -1,0 +1,157 @@
+"""A cluster of real processes on loopback, in which each process may run another release."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from types import TracebackType
+from typing import Any, Self
+
+import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
+
+NAME = "fixture"
+COORDINATORS = (0, 1, 3)
+SERVERS_MAX = 9
+PATIENCE_SECONDS = 120
+
+
+def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> None:
+    """An error from a gateway counts as "not yet"."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            if holds():
+                return
+        except redis.RedisError:
+            pass
+        time.sleep(pause)
+    raise TimeoutError(f"gave up waiting until {what}")
+
+
+def release(program: Path) -> str:
+    """Such as "0.5"."""
+    return ".".join(subprocess.check_output([program, "--version"], text=True).split()[1].split(".")[:2])
+
+
+class Cluster:
+    """Takes 20 ports from `first_port` on. Leaving a `with` block kills its processes."""
+
+    def __init__(self, folder: Path, servers: int, first_port: int) -> None:
+        self.folder, self.ids, self.first_port = folder, range(servers), first_port
+        self.servers: dict[int, subprocess.Popen[bytes]] = {}
+        self.gateways: dict[int, subprocess.Popen[bytes]] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: object, trace: TracebackType | None) -> None:
+        self.stop_all()
+
+    def address(self, server: int) -> str:
+        return f"127.0.0.1:{self.first_port + 2 * server}"
+
+    def peer_address(self, server: int) -> str:
+        return f"127.0.0.1:{self.first_port + 2 * server + 1}"
+
+    def gateway_port(self, gateway: int) -> int:
+        return self.first_port + 2 * SERVERS_MAX + gateway
+
+    def data_folder(self, server: int) -> Path:
+        return self.folder / f"server-{server}"
+
+    def log(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+    def identity(self, server: int) -> dict[str, Any]:
+        return dict(json.loads((self.data_folder(server) / "identity").read_text().splitlines()[0]))
+
+    def spawn(self, name: str, command: list[str]) -> subprocess.Popen[bytes]:
+        with (self.folder / f"{name}.log").open("wb") as log:
+            return subprocess.Popen(command, stdout=log, stderr=log)
+
+    def start(self, program: Path, servers: Iterable[int], *options: str) -> None:
+        hosts = ",".join(f"{host}={self.peer_address(host)}" for host in COORDINATORS)
+        for server in servers:
+            command = [str(program), "server", f"--cluster={NAME}", f"--id={server}", "--threads=1"]
+            command += [f"--dir={self.data_folder(server)}", f"--coordinators={hosts}", "--placement=hash"]
+            command += [f"--listen={self.address(server)}", f"--peer-listen={self.peer_address(server)}"]
+            command += [f"--founders={len(self.ids)}", *options]
+            self.servers[server] = self.spawn(f"server-{server}", command)
+
+    def start_gateway(self, program: Path, gateway: int = 0) -> None:
+        seeds = ",".join(map(self.peer_address, self.ids))
+        cluster_id = self.identity(0)["affiliation"]["Member"]
+        command = [str(program), "gateway", f"--seeds={seeds}", f"--cluster-id={cluster_id:016x}", "--threads=1"]
+        command.append(f"--listen=127.0.0.1:{self.gateway_port(gateway)}")
+        self.gateways[gateway] = self.spawn(f"gateway-{gateway}", command)
+
+    def found(self, program: Path) -> None:
+        self.start(program, self.ids)
+        init = [str(program), "init", f"--seeds={self.peer_address(0)}", f"--cluster={NAME}", "--listen-for=0"]
+        subprocess.run([*init, f"--timeout={PATIENCE_SECONDS}"], check=True, capture_output=True)
+        wait_until("server 0 has joined", lambda: "Member" in self.identity(0)["affiliation"])
+        self.start_gateway(program)
+        self.wait_healthy()
+
+    def stop(self, servers: Iterable[int], how: signal.Signals = signal.SIGKILL) -> None:
+        end([self.servers.pop(server) for server in list(servers)], how)
+
+    def stop_all(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self.stop(self.servers, how)
+        end([self.gateways.pop(gateway) for gateway in list(self.gateways)], how)
+
+    def send(self, servers: Iterable[int], what: signal.Signals) -> None:
+        for server in servers:
+            self.servers[server].send_signal(what)
+
+    def lose(self, servers: list[int]) -> None:
+        self.stop(servers)
+        for server in servers:
+            shutil.rmtree(self.data_folder(server))
+
+    def connect(self, database: int = 0, gateway: int = 0) -> redis.Redis:
+        """It never resends a command, and leaves replies as they came, with a character for each byte."""
+        client = redis.Redis(
+            "127.0.0.1",
+            self.gateway_port(gateway),
+            database,
+            protocol=2,
+            encoding="latin-1",
+            decode_responses=True,
+            single_connection_client=True,
+            socket_timeout=30,
+            retry=Retry(NoBackoff(), 0),
+        )
+        client.response_callbacks.clear()
+        return client
+
+    def call(self, *words: object, database: int = 0, gateway: int = 0) -> Any:
+        with self.connect(database, gateway) as client:
+            return client.execute_command(*words)
+
+    def command(self, program: Path, *words: str) -> subprocess.CompletedProcess[str]:
+        gateway = f"--gateway=127.0.0.1:{self.gateway_port(0)}"
+        return subprocess.run([program, *words, gateway], capture_output=True, text=True)
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.call("HUDDLE.STATUS")))
+
+    def wait_healthy(self) -> None:
+        def is_healthy() -> bool:
+            status = self.status()
+            cells = all(cell["health"] == "healthy" and cell["stage"] != "new" for cell in status["cells"])
+            return cells and status["coordinator"]["up"] and not status.get("recovery")
+
+        wait_until("the cluster is healthy", is_healthy)
+
+
+def end(processes: list[subprocess.Popen[bytes]], how: signal.Signals) -> None:
+    for process in processes:
+        process.send_signal(how)
+    for process in processes:
+        process.wait(PATIENCE_SECONDS)
