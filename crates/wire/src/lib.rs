@@ -33,6 +33,7 @@ pub mod recovery;
 pub mod redis_cluster;
 pub mod replica;
 mod settings_serial;
+pub mod step;
 pub mod usage;
 pub mod version;
 

@@ -7,8 +7,16 @@
 pub const KEY_BYTES_MAX: usize = 480;
 /// The longest key with the prefix that names its database: what a cell may be asked to store.
 pub const QUALIFIED_KEY_BYTES_MAX: usize = KEY_BYTES_MAX + crate::keyspace::PREFIX_BYTES;
-/// The longest string, and the most that a hash's fields and values may take together.
+/// The longest string.
 pub const VALUE_BYTES_MAX: usize = 1 << 20;
+/// The most that a hash's fields and values, or a set's members, may take with their lengths.
+pub const COLLECTION_BYTES_MAX: usize = 1 << 20;
+/// The most keys in one command. Guessed.
+pub const COMMAND_KEYS_MAX: usize = 1 << 16;
+/// The work that one cell's share of a commit may do, counted in bytes read, made or copied. Guessed: on the
+/// widest hashes, a server's thread takes a tenth of a second for it. It also fits a command that reads
+/// and returns the longest string.
+pub const WORK_BYTES_MAX: usize = (16 << 20) + 2 * VALUE_BYTES_MAX;
 /// The most keys in one request to one server. A router splits larger ones.
 pub const REQUEST_KEYS_MAX: usize = 4096;
 /// A write request holds at most this many bytes of keys and values, or else a single write.

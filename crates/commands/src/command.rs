@@ -1,0 +1,89 @@
+//! A client's command: a row with its words, and the steps that it splits into.
+
+use bytes::Bytes;
+use huddle_wire::keyspace::Database;
+use huddle_wire::limits::KEY_BYTES_MAX;
+use huddle_wire::step::{Action, Call, Step, WORD_OVERHEAD_BYTES};
+
+use crate::error::{Error, Limit};
+use crate::limits::COMMAND_KEYS_MAX;
+use crate::row::{Combine, KeyPlaces, Row, Run};
+use crate::words::{is, unknown_subcommand};
+
+/// A command whose keys have been found. Its other words are checked when it runs.
+#[derive(Clone, Debug)]
+pub struct Command {
+    row: &'static Row,
+    keys: Vec<Bytes>,
+    words: Vec<Bytes>,
+}
+
+impl Command {
+    /// `words` are those after the name. The error is the command's reply.
+    pub fn new(row: &'static Row, database: Database, words: Vec<Bytes>) -> Result<Self, Error> {
+        if !row.takes(words.len() + 1) || row.keys == KeyPlaces::Alternate && words.len() % 2 == 1 {
+            return Err(Error::wrong_arity(row.name));
+        }
+        if row.keys == KeyPlaces::Second && (words.len() < 2 || !is(&words[0], "usage")) {
+            return Err(unknown_subcommand(&row.name.to_ascii_uppercase(), &words[0]));
+        }
+        let target = row.target.map_or(Ok(database), |target| target(database, &words))?;
+        let places = row.keys.among(words.len());
+        let count = places.len();
+        if count > COMMAND_KEYS_MAX {
+            return Err(Limit::KeyCount.into());
+        }
+        let mut keys = Vec::with_capacity(count);
+        for mut key in places.map(|place| words[place].clone()) {
+            if key.len() > KEY_BYTES_MAX {
+                return Err(Limit::Key.into());
+            }
+            if keys.len() + 1 == count { target } else { database }.qualify(&mut key);
+            keys.push(key);
+        }
+        Ok(Self { row, keys, words })
+    }
+
+    /// What kind of command it is.
+    pub fn row(&self) -> &'static Row {
+        self.row
+    }
+
+    /// Its qualified keys, in order. One may be there twice.
+    pub fn keys(&self) -> &[Bytes] {
+        &self.keys
+    }
+
+    /// Its words after the name, as the client wrote them.
+    pub fn words(&self) -> &[Bytes] {
+        &self.words
+    }
+
+    /// About what its steps count toward the size of a request.
+    pub fn size_bytes(&self) -> usize {
+        let word_bytes = self.words.iter().map(|word| WORD_OVERHEAD_BYTES + word.len());
+        word_bytes.sum::<usize>() + self.keys.len() * 3 * WORD_OVERHEAD_BYTES
+    }
+
+    /// One step for each key, and how their replies combine. Its row must not run beside the gateway.
+    pub fn into_steps(self) -> (Vec<Step>, Combine) {
+        let Run::InCells { number, combine, .. } = self.row.run else {
+            panic!("{} has no steps", self.row.name)
+        };
+        let step = |(position, key): (usize, &Bytes)| {
+            let call = Call { command: number, words: self.step_words(position).to_vec() };
+            Step { key: key.clone(), action: Action::Call(call) }
+        };
+        (self.keys.iter().enumerate().map(step).collect(), combine)
+    }
+
+    /// The words of the step on the key at `position`.
+    pub(crate) fn step_words(&self, position: usize) -> &[Bytes] {
+        match self.row.keys {
+            KeyPlaces::First => &self.words[1..],
+            KeyPlaces::Second | KeyPlaces::FirstTwo => &self.words[2..],
+            KeyPlaces::All => &[],
+            KeyPlaces::Alternate => &self.words[2 * position + 1..][..1],
+        }
+    }
+}

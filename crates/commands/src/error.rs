@@ -1,0 +1,63 @@
+//! Why a command failed. Each error displays as the whole text of its Redis reply.
+
+pub use huddle_wire::step::Limit;
+use serde::{Deserialize, Serialize};
+
+/// Why a command failed. Cells record replies, so add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message explains it")]
+pub enum Error {
+    #[error(transparent)]
+    Limit(#[from] Limit),
+    /// An error that no program needs to tell from the others.
+    #[error("{0}")]
+    Other(String),
+    #[error("ERR syntax error")]
+    Syntax,
+    #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
+    WrongType,
+    #[error("ERR value is not an integer or out of range")]
+    NotAnInteger,
+    #[error("ERR hash value is not an integer")]
+    FieldNotAnInteger,
+    #[error("ERR increment or decrement would overflow")]
+    Overflow,
+    #[error("ERR value is not a valid float")]
+    NotAFloat,
+    #[error("ERR hash value is not a float")]
+    FieldNotAFloat,
+    #[error("ERR value is NaN or Infinity")]
+    IncrementNotFinite,
+    #[error("ERR increment would produce NaN or Infinity")]
+    SumNotFinite,
+}
+
+impl Error {
+    /// Whether it is one of Huddle's own limits, rather than an error that Redis would give too.
+    pub fn is_limit(&self) -> bool {
+        matches!(self, Self::Limit(_))
+    }
+
+    /// The command `name` has too many words or too few.
+    pub fn wrong_arity(name: &str) -> Self {
+        Self::Other(format!("ERR wrong number of arguments for '{name}' command"))
+    }
+}
+
+impl From<&str> for Error {
+    fn from(text: &str) -> Self {
+        Self::Other(text.into())
+    }
+}
+
+impl From<String> for Error {
+    fn from(text: String) -> Self {
+        Self::Other(text)
+    }
+}
+
+impl From<Error> for String {
+    fn from(error: Error) -> Self {
+        error.to_string()
+    }
+}

@@ -1,0 +1,143 @@
+//! The items that some commands work on, as an overlay on the stored records.
+//!
+//! Commands change only the overlay, and count their work and replies as they go. So nothing need
+//! predict what a command does: if a limit is passed, the overlay is dropped, and nothing is done.
+
+use bytes::Bytes;
+use huddle_base::{Seeded, UnixMillis};
+use huddle_wire::step::{Action, Step};
+use indexmap::IndexMap;
+
+use crate::draft::Draft;
+use crate::key::{Context, Key};
+
+/// A script's time to live that is no longer than this always runs from its commit. It could be over
+/// before then, and a lock would never be held. Guessed: several of a gateway's deadlines.
+const SHORT_LIFE_MILLIS_MAX: i64 = 30_000;
+
+/// Some keys at one instant, with the changes that commands have made to them.
+#[derive(Debug)]
+pub struct Keys {
+    drafts: IndexMap<Bytes, Draft, Seeded>,
+    pub(crate) context: Context,
+    /// The bytes that the encoded replies have taken, and the most that they may.
+    pub(crate) reply_bytes: usize,
+    pub(crate) reply_bytes_max: usize,
+    has_shown_clock: bool,
+}
+
+/// How far some commands depend on the time of day. Each is more than the one before.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+pub enum TimeUse {
+    /// On the same records, they would do the same at any time.
+    #[default]
+    None,
+    /// They have seen it, or been judged by it, only through an expiry.
+    Expiry,
+    /// They have read it.
+    Clock,
+}
+
+impl Keys {
+    /// No key is loaded yet. In a cell, `time` and `seed` must come from the log's entry.
+    pub fn new(time: UnixMillis, seed: u64, reply_bytes_max: usize) -> Self {
+        let (drafts, context) = (IndexMap::default(), Context::new(time, seed));
+        Self { drafts, context, reply_bytes: 0, reply_bytes_max, has_shown_clock: false }
+    }
+
+    /// Gives a qualified key its stored item, which is neither due nor a placeholder. A key that is
+    /// loaded already keeps what it has.
+    pub fn load(&mut self, key: Bytes, stored: Option<Bytes>) {
+        self.drafts.entry(key).or_insert_with(|| {
+            // The next command finds out if this was too much.
+            self.context.meter.spent_bytes += stored.as_ref().map_or(0, Bytes::len);
+            Draft::new(stored)
+        });
+    }
+
+    /// Whether [`Self::load`] has been called for the key.
+    pub fn is_loaded(&self, key: &[u8]) -> bool {
+        self.drafts.contains_key(key)
+    }
+
+    /// The work so far, in bytes read, made or copied.
+    pub fn work_bytes(&self) -> usize {
+        self.context.meter.spent_bytes
+    }
+
+    /// What the replies of steps have taken so far.
+    pub fn reply_bytes(&self) -> usize {
+        self.reply_bytes
+    }
+
+    /// Forgets the work so far, for a caller that bounds the time itself and holds up no server.
+    pub fn renew_allowance(&mut self) {
+        self.context.meter.spent_bytes = 0;
+    }
+
+    /// Whether any command has changed an item.
+    pub fn is_changed(&self) -> bool {
+        self.drafts.values().any(|draft| draft.is_changed)
+    }
+
+    /// The time of day that commands see. Whoever asks may work out an expiry from it.
+    pub fn show_time(&mut self) -> UnixMillis {
+        self.has_shown_clock = true;
+        for draft in self.drafts.values_mut() {
+            draft.has_shown_time |= draft.expires_at.is_some() && !draft.is_expiry_relative;
+        }
+        self.context.time
+    }
+
+    /// How far what was done depends on the time of day.
+    pub fn time_use(&self) -> TimeUse {
+        let has_shown_time = || self.drafts.values().any(|draft| draft.has_shown_time);
+        match self.has_shown_clock {
+            true => TimeUse::Clock,
+            false if self.context.has_compared_time || has_shown_time() => TimeUse::Expiry,
+            false => TimeUse::None,
+        }
+    }
+
+    /// What each key that was changed is to hold, in the order of loading. None deletes, and is also
+    /// what a key gets that came and went.
+    pub fn into_changes(self) -> impl Iterator<Item = (Bytes, Option<Vec<u8>>)> {
+        let changed = self.drafts.into_iter().filter(|(_, draft)| draft.is_changed);
+        changed.map(|(key, draft)| (key, draft.encode()))
+    }
+
+    /// The same, as steps for the owning cells.
+    ///
+    /// A time to live runs from the commit, so the delay until then never cuts it short. But if the
+    /// commands have seen the time or the item's expiry, it runs from their own time: one that is read
+    /// and written back would otherwise grow.
+    pub fn into_steps(self) -> Vec<Step> {
+        let (time, has_shown_clock) = (self.context.time, self.has_shown_clock);
+        let step = |(key, draft): (Bytes, Draft)| {
+            let lives_long = draft.expires_at > Some(time.plus(SHORT_LIFE_MILLIS_MAX));
+            let is_fixed = draft.has_shown_time || has_shown_clock && lives_long;
+            let expires_at = draft.expires_at.filter(|_| draft.is_expiry_relative && !is_fixed);
+            let lifetime_millis = expires_at.map(|at| at.0.saturating_sub(time.0));
+            let put = |stored: Vec<u8>| Action::Put { stored: stored.into(), lifetime_millis };
+            Step { key, action: draft.encode().map_or(Action::Delete, put) }
+        };
+        self.drafts.into_iter().filter(|(_, draft)| draft.is_changed).map(step).collect()
+    }
+
+    /// The key must be loaded.
+    pub(crate) fn key<'a>(&'a mut self, name: &'a [u8]) -> Key<'a> {
+        let item = self.drafts.get_mut(name).expect("a command's keys are loaded before it runs");
+        Key { name, item, context: &mut self.context }
+    }
+}

@@ -1,0 +1,111 @@
+//! Running steps in a cell, and whole commands beside a gateway.
+//!
+//! A step may have come from any router, so one with an unknown number or the wrong number of words
+//! gets an error reply.
+
+use bytes::Bytes;
+use huddle_wire::step::{Action, Call, Step};
+
+use crate::command::Command;
+use crate::draft::Draft;
+use crate::error::{Error, Limit};
+use crate::key::{Key, Replied};
+use crate::keys::Keys;
+use crate::reply::Reply;
+use crate::row::{Row, Run};
+use crate::stored::is_placeholder;
+use crate::table;
+
+impl Keys {
+    /// Runs a step on its key, which must be loaded, and returns its encoded [`Reply`]. After an error,
+    /// these keys must be dropped.
+    pub fn run(&mut self, step: &Step) -> Result<Bytes, Limit> {
+        self.context.meter.spend(0)?;
+        let mut key = self.key(&step.key);
+        let reply = unless_limit(match &step.action {
+            Action::Call(call) => run_call(&mut key, call),
+            Action::Put { stored, lifetime_millis } => put(&mut key, stored, *lifetime_millis),
+            Action::Delete => Ok(Reply::flag(key.item.delete())),
+        })?
+        .encode();
+        self.reply_bytes += reply.len();
+        if self.reply_bytes > self.reply_bytes_max {
+            return Err(Limit::Reply { bytes: self.reply_bytes as u64 });
+        }
+        Ok(reply)
+    }
+
+    /// Runs any command on its keys, which must be loaded. After an error, these keys must be dropped.
+    pub fn execute(&mut self, command: &Command) -> Result<Reply, Limit> {
+        self.context.meter.spend(0)?;
+        match command.row().run {
+            Run::Beside(function) => unless_limit(function(self, command.keys(), command.words())),
+            Run::InCells { function, combine, .. } => {
+                let run = |(position, name): (usize, &Bytes)| {
+                    unless_limit(function(&mut self.key(name), command.step_words(position)))
+                };
+                let replies: Result<Vec<_>, _> =
+                    command.keys().iter().enumerate().map(run).collect();
+                Ok(combine.apply(replies?.into_iter()))
+            }
+        }
+    }
+}
+
+/// Whether a step depends on more of its item than the first [`crate::HEAD_BYTES_MAX`] bytes.
+pub fn needs_value(step: &Step) -> bool {
+    matches!(&step.action, Action::Call(call) if call_needs_value(call))
+}
+
+/// Whether neither a step's reply nor the item that it writes depends on what its key held. If its
+/// words are wrong, it writes nothing.
+pub fn is_blind(step: &Step) -> bool {
+    match &step.action {
+        Action::Call(call) => row_of(call).is_some_and(|row| (row.is_blind)(&call.words)),
+        Action::Put { .. } => true,
+        Action::Delete => false,
+    }
+}
+
+/// Whether a step can never change its item.
+pub fn only_reads(step: &Step) -> bool {
+    matches!(&step.action, Action::Call(call) if row_of(call).is_none_or(|row| !row.writes))
+}
+
+pub(crate) fn call_needs_value(call: &Call) -> bool {
+    row_of(call).is_some_and(|row| (row.needs_value)(&call.words))
+}
+
+pub(crate) fn row_of(call: &Call) -> Option<&'static Row> {
+    table::numbered(call.command).filter(|row| row.step_takes(call.words.len()))
+}
+
+pub(crate) fn run_call(key: &mut Key<'_>, call: &Call) -> Replied {
+    match row_of(call).map(|row| row.run) {
+        Some(Run::InCells { function, .. }) => function(key, &call.words),
+        _ => {
+            Err(format!("ERR this server has no command {} with those words", call.command.0)
+                .into())
+        }
+    }
+}
+
+/// An expiry that has passed is kept, and the item then expires as any does.
+pub(crate) fn put(key: &mut Key<'_>, stored: &Bytes, lifetime_millis: Option<i64>) -> Replied {
+    if is_placeholder(stored) {
+        return Err("ERR that record is no item".into());
+    }
+    let mut item = Draft::new(Some(stored.clone()));
+    key.context.meter.check_size(item.kind().expect("it was given"), item.payload_bytes())?;
+    item.expires_at = lifetime_millis.map(|it| key.context.time.plus(it)).or(item.expires_at);
+    key.item.replace(item);
+    Ok(Reply::OK)
+}
+
+/// An error that Redis would give too is a reply.
+pub(crate) fn unless_limit(replied: Replied) -> Result<Reply, Limit> {
+    match replied {
+        Err(Error::Limit(limit)) => Err(limit),
+        other => Ok(other.into()),
+    }
+}

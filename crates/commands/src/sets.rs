@@ -1,0 +1,83 @@
+//! The commands on sets. A set is stored as a hash whose values are empty.
+
+use bytes::Bytes;
+use huddle_wire::item::Kind::Set;
+
+use crate::collections::{self, Choice, choose, field, look_up};
+use crate::error::Error;
+use crate::key::{Key, Replied};
+use crate::keys::Keys;
+use crate::reply::Reply;
+use crate::row::KeyPlaces::FirstTwo;
+use crate::row::{Row, beside, read, write};
+use crate::words::integer;
+
+#[rustfmt::skip]
+pub(crate) const ROWS: &[Row] = &[
+    write(400, "sadd", -3, |key, words| add(key, words).map(Reply::count)),
+    write(401, "srem", -3, |key, words| collections::delete(key, Set, words).map(Reply::count)),
+    write(402, "spop", -2, pop),
+    beside("smove", 4, FirstTwo, move_member),
+    read(403, "smembers", 2, |key, _| choose(key, Set, Choice::All, |it| it.name()).map(Reply::Set)),
+    read(404, "scard", 2, |key, _| collections::count(key, Set)),
+    read(405, "sismember", 3, |key, words| Ok(are_members(key, words)?.remove(0))),
+    read(406, "smismember", -3, |key, words| are_members(key, words).map(Reply::Array)),
+    read(407, "srandmember", -2, random_members),
+    read(408, "sscan", -3, |key, words| collections::scan(key, Set, words)),
+];
+
+/// Says how many of the members are new.
+pub(crate) fn add(key: &mut Key<'_>, members: &[Bytes]) -> Result<usize, Error> {
+    collections::set(key, Set, members.iter().map(|member| (member, Bytes::new())))
+}
+
+fn are_members(key: &mut Key<'_>, names: &[Bytes]) -> Result<Vec<Reply>, Error> {
+    let found = look_up(key, Set, names)?.into_iter();
+    Ok(found.map(|value| Reply::flag(value != Reply::Null)).collect())
+}
+
+/// `SPOP key [count]`
+fn pop(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
+    match words {
+        [] => Ok(pop_up_to(key, 1)?.pop().unwrap_or(Reply::Null)),
+        [count] => {
+            let count = integer(count).ok().and_then(|count| count.try_into().ok());
+            pop_up_to(key, count.ok_or("ERR value is out of range, must be positive")?)
+                .map(Reply::Set)
+        }
+        _ => Err(Error::Syntax),
+    }
+}
+
+pub(crate) fn pop_up_to(key: &mut Key<'_>, count: u64) -> Result<Vec<Reply>, Error> {
+    let popped = choose(key, Set, Choice::Distinct(count), |it| it.name())?;
+    let name =
+        |reply: &Reply| if let Reply::Bulk(name) = reply { Some(name.clone()) } else { None };
+    collections::delete(key, Set, &Vec::from_iter(popped.iter().filter_map(name)))?;
+    Ok(popped)
+}
+
+/// `SRANDMEMBER key [count]`
+fn random_members(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
+    match words {
+        [] => {
+            Ok(choose(key, Set, Choice::Distinct(1), |it| it.name())?.pop().unwrap_or(Reply::Null))
+        }
+        [count] => choose(key, Set, Choice::of_count(count)?, |it| it.name()).map(Reply::Array),
+        _ => Err(Error::Syntax),
+    }
+}
+
+/// `SMOVE source destination member`
+fn move_member(keys: &mut Keys, names: &[Bytes], words: &[Bytes]) -> Replied {
+    if !keys.key(&names[0]).item.exists() {
+        return Ok(Reply::flag(false));
+    }
+    let is_member = field(&mut keys.key(&names[0]), Set, &words[2])?.is_some();
+    keys.key(&names[1]).item.fields(Set)?;
+    if is_member && names[0] != names[1] {
+        add(&mut keys.key(&names[1]), &words[2..])?;
+        collections::delete(&mut keys.key(&names[0]), Set, &words[2..])?;
+    }
+    Ok(Reply::flag(is_member))
+}

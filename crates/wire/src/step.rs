@@ -1,0 +1,93 @@
+//! What a commit or a query asks of one key.
+//!
+//! This crate and the router carry steps without understanding them. `huddle-commands` makes them,
+//! runs them in the owning cell, and reads their replies, which travel as plain bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
+};
+
+/// What each step or word counts toward a limit on bytes, beside its own bytes. Derived: no less
+/// than the tag and the length that encode it.
+pub const WORD_OVERHEAD_BYTES: usize = 4;
+
+/// Names a command in messages and in logs. A number never changes its meaning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommandNumber(pub u16);
+
+/// One thing that is done to one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// The qualified key.
+    pub key: Bytes,
+    /// What is done to it.
+    pub action: Action,
+}
+
+/// What a step does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Runs a command.
+    Call(Call),
+    /// Replaces the whole item.
+    Put {
+        /// Its type, expiry and contents, as a cell stores them.
+        stored: Bytes,
+        /// Replaces that expiry with one this long after the cell's leader takes the commit.
+        lifetime_millis: Option<i64>,
+    },
+    /// Deletes the item.
+    Delete,
+}
+
+/// A command on one key, which is named beside it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    /// Which command it is.
+    pub command: CommandNumber,
+    /// Its words, without its name and its key.
+    pub words: Vec<Bytes>,
+}
+
+/// One of Huddle's own limits. Redis would have carried the command out, so a transaction or a
+/// script that passes one must change nothing at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message explains it")]
+pub enum Limit {
+    #[error("ERR string exceeds maximum allowed size ({} MiB)", VALUE_BYTES_MAX >> 20)]
+    String,
+    #[error("ERR hash or set exceeds maximum allowed size ({} MiB)", COLLECTION_BYTES_MAX >> 20)]
+    Collection,
+    #[error("ERR a key is longer than {KEY_BYTES_MAX} bytes")]
+    Key,
+    #[error("ERR more than {COMMAND_KEYS_MAX} keys at once")]
+    KeyCount,
+    #[error("ERR the commands would read and return more than {} MiB at once", WORK_BYTES_MAX >> 20)]
+    Work,
+    /// The replies so far, with the one that didn't fit, take `bytes`.
+    #[error("ERR the replies exceed the maximum allowed size: they take at least {bytes} bytes")]
+    Reply { bytes: u64 },
+}
+
+impl Step {
+    /// No less than its encoding takes.
+    pub fn size_bytes(&self) -> usize {
+        let action_bytes = match &self.action {
+            Action::Call(call) => call.size_bytes(),
+            Action::Put { stored, .. } => stored.len() + 4 * WORD_OVERHEAD_BYTES,
+            Action::Delete => 0,
+        };
+        WORD_OVERHEAD_BYTES + self.key.len() + action_bytes
+    }
+}
+
+impl Call {
+    /// No less than its encoding takes.
+    pub fn size_bytes(&self) -> usize {
+        let words = self.words.iter().map(|word| WORD_OVERHEAD_BYTES + word.len());
+        2 * WORD_OVERHEAD_BYTES + words.sum::<usize>()
+    }
+}
