@@ -68,6 +68,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [growth](growth.md) | How are cells added, drained and healed? |
 | [drains](drains.md) | Why did drains stall, and how is one cancelled? |
+| [whole-imports](whole-imports.md) | How does an import know that it has everything? |
+| [tools-that-overwrite](tools-that-overwrite.md) | How are a backup, a restore and the benchmark kept from destroying data? |
 | [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
 | [recovery](recovery.md) | What is the way back from losing a whole cell, or the coordinator? |
 

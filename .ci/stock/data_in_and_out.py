@@ -94,7 +94,9 @@ class DataInAndOut(TlsClusterTest):
         source(db=17).set("beyond", 1)
         client.config_resetstat()
 
-        report = self.report("import", "--from", f"redis://{address}")
+        self.assertIn("10 keys were skipped", self.failure("import", "--from", f"redis://{address}"))
+        client.config_resetstat()
+        report = self.report("import", "--from", f"redis://{address}", "--allow-skipped", "--replace")
         reasons = {f"type_{name}": 1 for name in ["list", "zset", "stream"]}
         reasons |= {"key_too_long": 1, "value_too_long": 5, "database_above_15": 1}
         self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
@@ -136,7 +138,7 @@ class DataInAndOut(TlsClusterTest):
             source().mset({f"item:{number}": os.urandom(2000) for number in range(1000)})
             source().pipeline().hset("cart", "tea", 1).expire("cart", 5000).execute()
             source().config_set("maxmemory", MIB)
-            self.assertEqual(self.report("import", "--from", f"redis://{address}")["written"], 1001)
+            self.assertEqual(self.report("import", "--from", f"redis://{address}", "--replace")["written"], 1001)
             self.assertEqual(self.huddle().get("item:7"), source().get("item:7"))
             self.assertAlmostEqual(self.huddle().ttl("cart"), 5000, delta=200)
             self.assertEqual(self.huddle().ttl("item:7"), -1)
@@ -162,7 +164,7 @@ class DataInAndOut(TlsClusterTest):
 
         for node in nodes:
             node.execute_command("ACL SETUSER reader +cluster|nodes")
-        report = self.report("import", "--from", replica)
+        report = self.report("import", "--from", replica, "--replace")
         self.assertEqual((report["written"], report["nodes"]), (3001, 3))
         self.assertEqual(self.huddle().mget(items), list(items.values()))
         self.assertEqual(self.huddle().pexpiretime("cart"), source.pexpiretime("cart"))

@@ -188,7 +188,7 @@ def imports(c):
     def import_once(turn):
         refill(turn)
         assert within(30, c.gateways[0].ready)
-        start, result = now(), c.tool("import", "--gateway", f"127.0.0.1:{c.gateways[0].port}", "--from", "redis://127.0.0.1:23000", "--json")
+        start, result = now(), c.tool("import", "--replace", "--allow-skipped", "--gateway", f"127.0.0.1:{c.gateways[0].port}", "--from", "redis://127.0.0.1:23000", "--json")
         c.log("import", turn, result.returncode, result.stdout[:200], result.stderr[-200:])
         if result.returncode:  # It needs its gateway at the start.
             excused = now() - start > 60 or any(name == "g0" and a <= start + 1 and start - 1 <= b for name, a, b in c.disturbances)

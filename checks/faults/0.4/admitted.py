@@ -104,7 +104,7 @@ def late_write_of_a_restore_undoes_a_saved_one(cluster):
             ends = listener.accept()[0], socket.create_connection(("127.0.0.1", BASE_PORT + 51))
             for pair in ends, ends[::-1]: threading.Thread(target=relay, args=pair, daemon=True).start()
     threading.Thread(target=proxy, args=[socket.create_server(("127.0.0.1", BASE_PORT + 90))], daemon=True).start()
-    done = tool("restore", "--gateway", f"127.0.0.1:{BASE_PORT + 90}", "--from", path)
+    done = tool("restore", "--replace", "--gateway", f"127.0.0.1:{BASE_PORT + 90}", "--from", path)
     assert held, "no write was held back"
     if done.returncode: return
     assert saves(client, "k", "new")

@@ -105,7 +105,7 @@ def restores(run, has_mover=True):
 
     def restorer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, catalogue, has_mover, "restore", "--gateway", gateway(), "--from", path)
+        result = load(run, catalogue, has_mover, "restore", "--replace", "--gateway", gateway(), "--from", path)
         run.expect("a restore goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("a restore brings back every item, with its type and expiry")
         run.count("restores")
@@ -136,7 +136,7 @@ def imports(run, has_mover=True):
 
     def importer(session, gateway, rng):
         spoil(catalogue, session, gateway, rng)
-        result = load(run, catalogue, has_mover, "import", "--gateway", gateway(), "--from", url)
+        result = load(run, catalogue, has_mover, "import", "--replace", "--allow-skipped", "--gateway", gateway(), "--from", url)
         run.expect("an import goes on through faults", result.returncode == 0, result.stderr[-300:])
         catalogue.expect("an import brings every item, with its type and expiry")
         counts = [json.loads(result.stdout or "{}").get(field) for field in ("written", "skipped")]

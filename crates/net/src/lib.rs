@@ -26,6 +26,7 @@ pub mod http;
 mod listener;
 mod names;
 mod password;
+pub mod pem;
 mod security;
 mod sockets;
 mod strangers;
@@ -40,7 +41,7 @@ pub use listener::{Call, Listener, Socket, Stream};
 pub use password::{Password, read_password};
 pub use security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
-    MEMBER_NAME, Security, public_acceptor, public_client,
+    MEMBER_NAME, Security, public_acceptor, tls_provider,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use strangers::{Stranger, StrangerLimits};

@@ -11,7 +11,7 @@ use subtle::ConstantTimeEq;
 pub struct Password(Digest);
 
 impl Password {
-    /// Reads a password from `path`. A final line ending isn't part of it.
+    /// Reads a password from `path`. A byte order mark and a final line ending aren't part of it.
     pub fn load(path: &Path) -> io::Result<Self> {
         Ok(Self(digest(&SHA256, &read_password(path)?)))
     }
@@ -34,10 +34,37 @@ pub fn read_password(path: &Path) -> io::Result<Vec<u8>> {
         io::Error::other(format!("can't use the password file {}: {reason}", path.display()))
     };
     let contents = fs::read(path).map_err(|error| unusable(&error))?;
-    let line = contents.strip_suffix(b"\n").unwrap_or(&contents);
+    let line = contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&contents);
+    let line = line.strip_suffix(b"\n").unwrap_or(line);
     let line = line.strip_suffix(b"\r").unwrap_or(line);
     if line.is_empty() || line.contains(&b'\n') {
         return Err(unusable(&"it must hold one line that isn't empty"));
     }
+    if line.contains(&0) {
+        return Err(unusable(&"it has a zero byte, as UTF-16 does: save it as UTF-8"));
+    }
+    if line.trim_ascii() != line {
+        return Err(unusable(&"the password begins or ends with a space"));
+    }
     Ok(line.to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_password_is_what_an_editor_shows_or_the_file_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |contents: &[u8]| {
+            fs::write(&file, contents).unwrap();
+            read_password(file.path()).ok()
+        };
+        for contents in [&b"a word"[..], b"a word\n", b"\xef\xbb\xbfa word\r\n"] {
+            assert_eq!(read(contents).unwrap(), b"a word");
+        }
+        for contents in [&b"\n"[..], b"word \n", b"\tword", b"a\nb", b"\xff\xfew\0o\0"] {
+            assert_eq!(read(contents), None);
+        }
+    }
 }

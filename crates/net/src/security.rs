@@ -3,20 +3,19 @@
 //! Under TLS both ends show a certificate signed by the cluster's own authority, and whoever has
 //! one is a member. Certificates carry one fixed name, so servers can change address freely.
 
-use std::fmt::{self, Display};
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::Connection;
+use crate::pem::{certificates, private_key, unusable};
 use crate::sockets::tune;
 
 /// In a folder of certificates: the cluster's authority.
@@ -53,8 +52,7 @@ impl Security {
         let Some(folder) = folder else { return Ok(Self::Plain) };
         let roots = roots(&folder.join(AUTHORITY_FILE))?;
         let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
-        let key_path = folder.join(KEY_FILE);
-        let key = PrivateKeyDer::from_pem_file(&key_path).map_err(unusable(&key_path))?;
+        let key = private_key(&folder.join(KEY_FILE))?;
 
         let provider = quick_provider();
         let versions = [&rustls::version::TLS13];
@@ -99,28 +97,18 @@ impl fmt::Debug for Security {
 
 /// TLS for clients outside the cluster, who show no certificate of their own.
 pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
-    let private_key = PrivateKeyDer::from_pem_file(key).map_err(unusable(key))?;
     let server = ServerConfig::builder_with_provider(quick_provider())
         .with_safe_default_protocol_versions()
         .map_err(unusable(certificate))?
         .with_no_client_auth()
-        .with_single_cert(certificates(certificate)?, private_key)
+        .with_single_cert(certificates(certificate)?, private_key(key)?)
         .map_err(unusable(certificate))?;
     Ok(Arc::new(server).into())
 }
 
-/// TLS for a program that calls a gateway, and trusts the authority in this file.
-pub fn public_client(authority: &Path) -> io::Result<Arc<ClientConfig>> {
-    let client = ClientConfig::builder_with_provider(provider().into())
-        .with_safe_default_protocol_versions()
-        .map_err(unusable(authority))?
-        .with_root_certificates(roots(authority)?)
-        .with_no_client_auth();
-    Ok(Arc::new(client))
-}
-
+/// The cryptography that every TLS connection uses.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-fn provider() -> CryptoProvider {
+pub fn tls_provider() -> CryptoProvider {
     let mut provider = rustls::crypto::ring::default_provider();
     // The first is the one that a caller offers. The default, P-384, takes milliseconds.
     provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
@@ -129,7 +117,7 @@ fn provider() -> CryptoProvider {
 
 /// Without P-384, which a stranger would choose. Every program that has TLS 1.3 also has P-256.
 fn quick_provider() -> Arc<CryptoProvider> {
-    let mut provider = provider();
+    let mut provider = tls_provider();
     provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     Arc::new(provider)
 }
@@ -140,12 +128,4 @@ fn roots(path: &Path) -> io::Result<Arc<RootCertStore>> {
         roots.add(authority).map_err(unusable(path))?;
     }
     Ok(Arc::new(roots))
-}
-
-fn certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(unusable(path))
-}
-
-fn unusable<E: Display>(path: &Path) -> impl Fn(E) -> io::Error {
-    move |error| io::Error::other(format!("can't use {} for TLS: {error}", path.display()))
 }

@@ -5,6 +5,7 @@
 mod addresses;
 mod backups;
 mod bad_input;
+mod benchmark;
 mod cluster_mode;
 mod commands;
 mod disks;

@@ -106,7 +106,8 @@ fn the_handshake_counts_toward_the_time_to_log_in() {
     let cluster = start();
     let authority = cluster.scratch.path().join("certs/ca.pem");
     // The handshake begins with the first read.
-    let mut stranger = huddle_launch::open_stream(cluster.address(), Some(&authority)).unwrap();
+    let tls = huddle_launch::Tls::new(Some(&authority), None).unwrap();
+    let mut stranger = huddle_launch::open_stream(cluster.address(), Some(&tls)).unwrap();
     std::thread::sleep(Duration::from_secs(9));
     let began = Instant::now();
     assert!(!stranger.read(&mut [0]).is_ok_and(|bytes| bytes > 0));

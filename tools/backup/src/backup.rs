@@ -18,13 +18,13 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
+use huddle_launch::convert;
 use huddle_net::clock;
 use huddle_wire::dump::entries;
 use huddle_wire::keyspace::Cursor;
 use huddle_wire::version::FormatVersion;
 use indicatif::{HumanBytes, ProgressBar};
 
-use crate::connection::convert;
 use crate::file::{Draft, Origin, Writer};
 use crate::link::{Cluster, Link, Options};
 use crate::progress;
@@ -210,7 +210,8 @@ impl Display for Report {
         if let Some(kept) = &self.earlier_backup_kept_as {
             write!(
                 output,
-                "\nthe earlier backup is kept as {kept}: it is of another cluster, from before a \
+                "\nthe earlier backup is kept as {kept}: it has many keys that this one lacks, \
+                 or it is of another cluster, from before a \
                  cell was written off or overridden, or unreadable"
             )?;
         }

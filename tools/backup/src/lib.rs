@@ -10,10 +10,9 @@
 //! | [`restore`], [`import`] | each gives the `loader` entries, from a file or from Redis |
 //! | `loader` | writes entries in batches, side by side |
 //! | `file` | the format of a backup, and how one replaces another |
-//! | `link`, `connection` | a connection to a gateway that outlasts failures, and a plain one |
+//! | `link` | a connection to a gateway that outlasts failures |
 
 pub mod backup;
-mod connection;
 mod file;
 pub mod import;
 mod link;

@@ -7,11 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use huddle_launch::{Refused, Target};
+use huddle_launch::{Connection, Refused, Target, convert, error_code};
 use redis::{Cmd, FromRedisValue, cmd};
 use serde::de::DeserializeOwned;
-
-use crate::connection::{Connection, convert, error_code};
 
 /// The wait before another try. Guessed: well under an election.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -98,7 +96,7 @@ impl<'a> Cluster<'a> {
 fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {
     let mut gateway = options.target.connect()?;
     let identity: Identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
-    Ok((Connection::new(gateway.into_stream()), identity.cluster_id))
+    Ok((gateway.into_connection(), identity.cluster_id))
 }
 
 pub struct Link<'a> {

@@ -22,7 +22,7 @@ use crate::progress;
 const EXAMPLES: &str = "\
 Examples:
   huddle restore --gateway shop.example:6379 --from shop.backup
-  huddle restore --from shop.backup --only-missing
+  huddle restore --from shop.backup --replace
   huddle restore --from shop.backup --check";
 
 /// The options of `huddle restore`.

@@ -16,7 +16,7 @@ Examples:
   huddle bench queries.trace.xz --gateway 127.0.0.1:7000 --direct --find-peak --json
   huddle bench builtin:steady --redis 127.0.0.1:6379,127.0.0.1:6380 --pre-placed --load read
 
-It overwrites the trace's keys: never point it at data that you need.";
+It writes the trace's keys, and refuses to start if one of them holds other data.";
 
 /// Replays a trace from many independent clients, and checks every answer.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,9 +24,11 @@ It overwrites the trace's keys: never point it at data that you need.";
 #[command(group(ArgGroup::new("target").required(true).args(["gateway", "redis", "bare_socket"])))]
 #[allow(missing_docs, reason = "the comments are the help text")]
 pub struct Args {
-    /// A trace file, plain or xz, or builtin:NAME[,scale=X][,seed=N][,hours=N].
+    /// A query log, in any form that `simulate` reads, or builtin:NAME[,scale=X][,seed=N][,hours=N].
     #[allow(rustdoc::broken_intra_doc_links, reason = "the comment is the help text")]
     pub trace: PathBuf,
+    #[command(flatten)]
+    pub input: huddle_workload::InputOptions,
     /// Huddle's gateways. The clients are dealt out among them.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub gateway: Vec<String>,
@@ -112,6 +114,11 @@ pub struct Args {
     /// Which items to write before the run.
     #[arg(long, default_value = "all")]
     pub load: Load,
+    // Gains a run on a store that has other values under the trace's keys. Off because it destroys
+    // them. Turn it on for a store that holds nothing of worth. See journal/tools-that-overwrite.md.
+    /// Overwrite the trace's keys, even if they hold data that the benchmark didn't write.
+    #[arg(long)]
+    pub replace: bool,
     // Gains one load for many runs. Off because it measures nothing. Turn it on before several
     // machines play one trace. See journal/best-sellers.md.
     /// Stop after loading.

@@ -84,12 +84,11 @@ impl Checker {
             let key = rest.split_off(..key.len()).expect("every key was copied");
             Entry { key, key_hash: xxh3_64(key), floor: AtomicU64::new(0) }
         });
-        let noise = (0u64..).flat_map(|word| xxh3_64(&word.to_le_bytes()).to_le_bytes());
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let history = History { last_version: since_epoch.as_nanos() as u64, ..History::default() };
         Self {
             entries: entries.collect(),
-            noise: noise.take(value_bytes - WORD_BYTES).collect(),
+            noise: noise().take(value_bytes - WORD_BYTES).collect(),
             history: Mutex::new(history),
             wrong_answers: AtomicU64::new(0),
         }
@@ -174,6 +173,18 @@ impl Checker {
     fn history(&self) -> std::sync::MutexGuard<'_, History> {
         self.history.lock().expect("no client panics while it holds the history")
     }
+}
+
+/// Whether the first bytes of a key's value show that some run of the benchmark wrote it.
+pub fn is_own_value(key: &[u8], start: &[u8]) -> bool {
+    start.split_first_chunk().is_some_and(|(version, body)| {
+        let noise: Vec<_> = noise().take(VALUE_BYTES_MIN - WORD_BYTES).collect();
+        is_stamped(body, &noise, stamp(xxh3_64(key), u64::from_le_bytes(*version)))
+    })
+}
+
+fn noise() -> impl Iterator<Item = u8> {
+    (0u64..).flat_map(|word| xxh3_64(&word.to_le_bytes()).to_le_bytes())
 }
 
 fn stamp(key_hash: u64, version: u64) -> u64 {

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use huddle_client::{Options, Reads};
-use huddle_workload::{Trace, Workload};
+use huddle_workload::{Input, Item, Trace, Workload};
 use serde::Serialize;
 
 use crate::args::{Load, ReadsFrom};
 use crate::mover::Mover;
 use crate::peak::Search;
-use crate::{Args, Endpoint, Fleet, Pace, Phase, Report, Script, Target, sets};
+use crate::{Args, Endpoint, Fleet, Pace, Phase, Report, Script, Target, foreign_keys, sets};
 
 const SETTLE_STEP: Duration = Duration::from_secs(2);
 /// The fan-out has settled when this many steps in a row bring it down by less than 3%.
@@ -53,10 +53,23 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
     let script = Arc::new(open_script(args)?);
     let target = choose_target(args, script.trace())?;
     let gateway = target.gateway().cloned();
+    let loaded = match args.load {
+        Load::All if !args.bare_socket => script.all_items(),
+        Load::Read if !args.bare_socket => script.items_read(),
+        _ => Vec::new(),
+    };
+    if !args.replace {
+        let mut written = Vec::from_iter(script.items_written().chain(loaded.iter().copied()));
+        written.sort_unstable();
+        written.dedup();
+        foreign_keys::refuse(&target, &script, &written)?;
+    }
     let mut fleet = Fleet::connect(Arc::clone(&script), target, args.clients, args.value_bytes)?;
     fleet.next_step = args.from as u64;
     fleet.shows_progress = true;
-    load(args, &script, &fleet)?;
+    if !loaded.is_empty() {
+        load(&fleet, loaded)?;
+    }
     if args.load_only {
         return Ok(None);
     }
@@ -85,10 +98,16 @@ pub fn measure(args: &Args) -> anyhow::Result<Option<Outcome>> {
 }
 
 fn open_script(args: &Args) -> anyhow::Result<Script> {
-    let mut trace = if args.draw_part { draw_part(args)? } else { Trace::open(&args.trace)? };
+    let mut trace = if args.draw_part { draw_part(args)? } else { open_trace(args)? };
     trace.truncate(args.queries.unwrap_or(usize::MAX));
     let script = if args.draw_part { Script::of_share } else { Script::new };
     Ok(script(trace, args.part))
+}
+
+fn open_trace(args: &Args) -> anyhow::Result<Trace> {
+    let input = Input::open(&args.trace, &args.input)?;
+    eprintln!("{}", input.describe());
+    Ok(input.trace)
 }
 
 fn draw_part(args: &Args) -> anyhow::Result<Trace> {
@@ -151,12 +170,7 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     Ok(Target::Direct { gateway, seeds: cluster.seeds, options, server_count })
 }
 
-fn load(args: &Args, script: &Script, fleet: &Fleet) -> anyhow::Result<()> {
-    let items = match args.load {
-        Load::All if !args.bare_socket => script.all_items(),
-        Load::Read if !args.bare_socket => script.items_read(),
-        _ => return Ok(()),
-    };
+fn load(fleet: &Fleet, items: Vec<Item>) -> anyhow::Result<()> {
     let (count, start) = (items.len(), Instant::now());
     fleet.load(items)?;
     eprintln!("loaded {count} items in {:.1} s", start.elapsed().as_secs_f64());

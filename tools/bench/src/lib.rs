@@ -15,6 +15,7 @@ mod control;
 mod cpu;
 mod drive;
 mod fleet;
+mod foreign_keys;
 mod mover;
 mod peak;
 mod report;

@@ -110,6 +110,14 @@ impl Script {
         self.all_items().into_iter().filter(|&item| is_read[item as usize]).collect()
     }
 
+    /// This part's share of the items that the trace writes.
+    pub(crate) fn items_written(&self) -> impl Iterator<Item = Item> {
+        self.trace.operations().filter_map(|operation| match operation {
+            Operation::Write(item) => self.part.writes(item).then_some(item),
+            Operation::Query(_) => None,
+        })
+    }
+
     fn position(&self, query: usize) -> usize {
         self.query_positions[query % self.query_positions.len()]
     }

@@ -1,24 +1,22 @@
-//! Just enough of a Redis client, and of an HTTP one, to ask a gateway about its cluster.
+//! Asks a gateway about its cluster, by the Redis protocol or by HTTP.
 
 use std::fmt;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
-use rustls::pki_types::ServerName;
-use rustls::{ClientConnection, StreamOwned};
+use anyhow::{Context, anyhow, bail};
+use redis::{RedisError, Value};
+
+use crate::connection::{Connection, Stream, convert};
+use crate::tls::Tls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLY_BYTES_MAX: u64 = 64 << 20;
 
 const WRONG_PORT: &str = "it isn't a gateway's Redis port, or it expects TLS (--ca)";
-
-/// A connection, with or without TLS.
-pub trait Stream: Read + Write + Send {}
-impl<T: Read + Write + Send> Stream for T {}
 
 /// How to reach a gateway.
 #[derive(clap::Args)]
@@ -46,7 +44,7 @@ impl Target {
 /// A blocking connection to a gateway, for commands whose reply is one string or number.
 pub struct Gateway {
     address: String,
-    stream: BufReader<Box<dyn Stream>>,
+    connection: Connection,
 }
 
 /// What answers at an address is no gateway, or doesn't let us in. Asking again won't help.
@@ -69,9 +67,10 @@ impl Gateway {
         authority: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let password = password_file.map(huddle_net::read_password).transpose()?;
-        let stream = open_stream(address, authority)
+        let tls = authority.map(|authority| Tls::new(Some(authority), None)).transpose()?;
+        let stream = open_stream(address, tls.as_ref())
             .with_context(|| format!("can't reach a gateway at {address}"))?;
-        let mut gateway = Self { address: address.to_owned(), stream: BufReader::new(stream) };
+        let mut gateway = Self { address: address.to_owned(), connection: Connection::new(stream) };
         if let Some(password) = password {
             gateway.call(&[b"AUTH".as_slice(), &password])?;
         }
@@ -80,34 +79,20 @@ impl Gateway {
 
     /// Sends a command. A nil reply is empty, and an error reply is an error.
     pub fn call(&mut self, words: &[impl AsRef<[u8]>]) -> anyhow::Result<String> {
-        let mut command = format!("*{}\r\n", words.len()).into_bytes();
-        for word in words.iter().map(AsRef::as_ref) {
-            write!(command, "${}\r\n", word.len())?;
-            command.extend([word, b"\r\n"].concat());
-        }
-        self.stream
-            .get_mut()
-            .write_all(&command)
-            .map_err(|error| anyhow!("can't send to the gateway: {error}"))?;
-
-        let mut reply = (&mut self.stream).take(REPLY_BYTES_MAX);
-        let mut line = String::new();
-        reply.read_line(&mut line).context("the gateway didn't answer")?;
-        match line.trim_end().split_at_checked(1) {
-            Some(("+" | ":", text)) => Ok(text.to_owned()),
-            Some(("-", error)) => Err(self.explain(error)),
-            Some(("$", "-1")) => Ok(String::new()),
-            Some(("$", length)) => {
-                let length: u64 = length.parse()?;
-                let mut text = Vec::new();
-                reply.take(length.saturating_add(2)).read_to_end(&mut text)?;
-                ensure!(text.len() as u64 == length.saturating_add(2), "the reply was cut short");
-                Ok(String::from_utf8_lossy(&text[..text.len() - 2]).into_owned())
-            }
-            None if line.is_empty() => {
-                bail!("{} closed the connection: {WRONG_PORT}", self.address)
-            }
-            _ => Err(Refused(format!("{} doesn't speak RESP: {WRONG_PORT}", self.address)).into()),
+        let (mut command, address) = (redis::Cmd::new(), &self.address);
+        words.iter().for_each(|word| _ = command.arg(word.as_ref()));
+        match self.connection.pipeline([command]).map(|mut replies| replies.remove(0)) {
+            Ok(Value::Nil) => Ok(String::new()),
+            Ok(reply) => convert(reply).map_err(|error| self.explain(&error.to_string())),
+            Err(error) => match error.downcast_ref::<RedisError>() {
+                Some(cause) if !cause.is_io_error() => {
+                    Err(Refused(format!("{address} doesn't speak RESP: {WRONG_PORT}")).into())
+                }
+                Some(cause) if cause.is_connection_dropped() => {
+                    bail!("{address} closed the connection: {WRONG_PORT}")
+                }
+                _ => Err(error.context("the gateway didn't answer")),
+            },
         }
     }
 
@@ -125,8 +110,8 @@ impl Gateway {
     }
 
     /// The connection, for a caller that reads replies of other kinds.
-    pub fn into_stream(self) -> Box<dyn Stream> {
-        self.stream.into_inner()
+    pub fn into_connection(self) -> Connection {
+        self.connection
     }
 
     /// Sends a command whose reply is JSON.
@@ -135,14 +120,12 @@ impl Gateway {
     }
 }
 
-/// Connects to `HOST:PORT`, over TLS if given the authority to trust. Reads and writes time out.
-pub fn open_stream(address: &str, authority: Option<&Path>) -> anyhow::Result<Box<dyn Stream>> {
+/// Connects to `HOST:PORT`. Reads and writes time out.
+pub fn open_stream(address: &str, tls: Option<&Tls>) -> anyhow::Result<Box<dyn Stream>> {
     let socket = call(address)?;
-    let Some(authority) = authority else { return Ok(Box::new(socket)) };
+    let Some(tls) = tls else { return Ok(Box::new(socket)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-    let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
-    let session = ClientConnection::new(huddle_net::public_client(authority)?, name)?;
-    Ok(Box::new(StreamOwned::new(session, socket)))
+    Ok(Box::new(tls.secure(host.trim_matches(['[', ']']), socket)?))
 }
 
 /// Fetches a path over plain HTTP, and returns the status code and the body.

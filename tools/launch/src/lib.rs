@@ -14,19 +14,23 @@
 //! ```
 
 mod cluster;
+mod connection;
 mod gateway;
 mod layout;
 mod options;
 mod ports;
 mod processes;
+mod tls;
 mod up;
 
 pub use cluster::Cluster;
-pub use gateway::{Gateway, Refused, Stream, Target, http_get, open_stream};
+pub use connection::{Connection, Stream, convert, error_code};
+pub use gateway::{Gateway, Refused, Target, http_get, open_stream};
 pub use huddle_server::SettingsArgs;
 pub use layout::{GatewayEntry, Manifest, ServerEntry};
 pub use options::Options;
 pub use ports::Ports;
 pub use processes::Process;
 pub use rustix::process::Signal;
+pub use tls::Tls;
 pub use up::{run, stop_signals};

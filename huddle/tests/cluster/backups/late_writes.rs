@@ -61,7 +61,8 @@ fn restore(
 fn a_late_write_of_a_restore_undoes_no_write_and_no_delete() {
     let cluster = TestCluster::start(3);
     let mut redis = cluster.redis();
-    for (words, later) in [("restore --from", Some("new")), ("restore --only-missing --from", None)]
+    for (words, later) in
+        [("restore --replace --from", Some("new")), ("restore --only-missing --from", None)]
     {
         let mut is_first = true;
         let (output, mut held) = restore(&cluster, words, move |_| std::mem::take(&mut is_first));
@@ -81,7 +82,7 @@ fn a_late_write_of_a_restore_undoes_no_write_and_no_delete() {
 fn a_key_that_always_changes_is_restored_unless_that_write_is_left_in_doubt() {
     let cluster = TestCluster::start(3);
     let race = |redis: &mut Connection| redis.set::<_, _, ()>("k", "busy").unwrap();
-    let (output, _) = restore(&cluster, "restore --from", move |redis| {
+    let (output, _) = restore(&cluster, "restore --replace --from", move |redis| {
         race(redis);
         false
     });
@@ -89,7 +90,7 @@ fn a_key_that_always_changes_is_restored_unless_that_write_is_left_in_doubt() {
     assert_eq!(cluster.redis().get::<_, String>("k").unwrap(), OLD);
 
     let mut tries = 0;
-    let (output, _) = restore(&cluster, "restore --from", move |redis| {
+    let (output, _) = restore(&cluster, "restore --replace --from", move |redis| {
         race(redis);
         tries += 1;
         tries > 4

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use super::*;
 
-const REPLACE: &str = "restore --from";
+const REPLACE: &str = "restore --replace --from";
 const ONLY_MISSING: &str = "restore --only-missing --from";
 
 /// Backs up "k" as 100, and restores it over `earlier`. The first write is lost on its way, or if it

@@ -114,7 +114,7 @@ fn everything_comes_back_on_a_cluster_of_another_size_and_nothing_is_learned() {
     let cluster = TestCluster::start(3);
     let mut redis = cluster.redis();
     let () = redis.hset("a", "of another", "type").and_then(|()| redis.set("cart", 1)).unwrap();
-    assert_eq!(report(&cluster, "restore --from", &path)["written"], expected.len());
+    assert_eq!(report(&cluster, "restore --replace --from", &path)["written"], expected.len());
     assert!(everything(&mut redis) == expected);
 }
 
@@ -137,7 +137,12 @@ fn a_restore_spares_newer_keys_if_asked_and_never_deletes_for_an_expired_item() 
     assert_eq!(redis.hget::<_, _, String>("session", "user").unwrap(), "ann");
     assert_eq!(redis.get::<_, String>("cart").unwrap(), "new");
 
-    report(&cluster, "restore --from", &path);
+    let unasked = cluster.command(&format!("restore --from {}", path.display()));
+    fails_saying(unasked, r#"1 keys ("cart" in database 0) exist with other values"#);
+    assert_eq!(redis.get::<_, String>("cart").unwrap(), "new");
+
+    report(&cluster, "restore --replace --from", &path);
+    assert_eq!(report(&cluster, "restore --from", &path)["kept"], 16 * 7);
     assert_eq!(redis.hget::<_, _, u32>("cart", "tea").unwrap(), 0);
     assert_eq!(redis.mget::<_, Vec<String>>(&["brief", "extra"]).unwrap(), ["new", "new"]);
 }

@@ -5,6 +5,7 @@
 //! backup, and a file that is cut anywhere. The checksums don't stop a deliberate change.
 
 mod replace;
+mod sample;
 #[cfg(test)]
 mod tests;
 

@@ -8,12 +8,13 @@
 //! whoever planted one could keep it open, or have another name for it.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufReader, ErrorKind, Seek};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
+use super::sample::Sample;
 use super::{Origin, Reader};
 
 /// Only its owner may read a backup: it has everything that the cluster's password guards.
@@ -54,7 +55,7 @@ impl Draft {
 
     /// A backup of another cluster, or from before a write-off or override, may be the only copy of
     /// some items. A nightly job must not replace it with what is left, so it gets a second name.
-    /// So does a file that can't be read, since it may be either.
+    /// So does one with much that the new one lacks, and a file that can't be read.
     fn keep_if_irreplaceable(&self, new: &Origin) -> anyhow::Result<Option<PathBuf>> {
         let earlier = match File::open(&self.destination) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -65,11 +66,14 @@ impl Draft {
             // Two histories without names may be different ones.
             && new.histories.values().all(Option::is_some)
         };
-        let started = match Reader::new(&earlier).map(|(_, old)| old) {
-            Ok(old) if old.cluster_id == new.cluster_id && has_same_losses(&old) => {
-                return Ok(None);
+        let started = match Reader::new(BufReader::new(&earlier)) {
+            Ok((entries, old)) => {
+                let is_alike = old.cluster_id == new.cluster_id && has_same_losses(&old);
+                if is_alike && self.supersedes(entries, new)? {
+                    return Ok(None);
+                }
+                old.started_unix_millis
             }
-            Ok(old) => old.started_unix_millis,
             Err(_) if earlier.metadata()?.len() == 0 => return Ok(None),
             Err(_) => new.started_unix_millis,
         };
@@ -88,6 +92,25 @@ impl Draft {
         }
         self.sync_folder()?;
         Ok(Some(kept))
+    }
+
+    /// Whether this backup has most of what the earlier one would still restore. It reads both whole.
+    fn supersedes(&self, earlier: Reader<impl io::Read>, new: &Origin) -> anyhow::Result<bool> {
+        let mut sample = Sample::default();
+        let is_whole = earlier.for_each(|entry| {
+            if entry.item.expires_at.is_none_or(|at| at.0 > new.started_unix_millis) {
+                sample.add_earlier(&entry);
+            }
+            Ok(())
+        });
+        (&self.file).rewind()?;
+        let (entries, _) = Reader::new(BufReader::new(&self.file))?;
+        let read_back = entries.for_each(|entry| {
+            sample.add_new(&entry);
+            Ok(())
+        });
+        read_back.context("the new backup doesn't read back")?;
+        Ok(is_whole.is_ok() && !sample.has_lost_much())
     }
 
     fn sync_folder(&self) -> anyhow::Result<()> {
@@ -110,7 +133,7 @@ impl Drop for Draft {
 }
 
 fn create_private(path: &Path) -> io::Result<File> {
-    File::options().write(true).create_new(true).mode(FILE_MODE).open(path)
+    File::options().read(true).write(true).create_new(true).mode(FILE_MODE).open(path)
 }
 
 /// Removes whatever has the name, unless a running backup is writing to it.

@@ -193,3 +193,40 @@ fn a_new_folder_and_an_earlier_backup_that_was_just_copied_there_are_synced() {
     assert!(synced.contains(&path) || synced.contains(&kept.unwrap()), "{synced:?}");
     assert!(synced.contains(&above.join("new")) && synced.contains(&above), "{synced:?}");
 }
+
+#[test]
+fn a_backup_with_much_that_the_new_one_lacks_is_kept() {
+    use huddle_wire::item::{Contents, Item};
+
+    // Each is a database, a range of keys, the values' bytes and the expiry.
+    type Keys = (usize, std::ops::Range<u32>, usize, Option<i64>);
+    let is_kept = |earlier: &[Keys], new: &[Keys]| {
+        let folder = tempfile::tempdir().unwrap();
+        let save = |all: &[Keys]| {
+            let (draft, origin) =
+                (Draft::create(&folder.path().join("shop")).unwrap(), origin("a", &[], 100));
+            let mut writer = Writer::new(&draft.file, &origin).unwrap();
+            for (database, keys, bytes, expiry) in all.iter().cloned() {
+                let database = huddle_wire::keyspace::Database::new(database).unwrap();
+                let contents = Contents::String(vec![7; bytes].into());
+                let item = Item { contents, expires_at: expiry.map(huddle_base::UnixMillis) };
+                let entry = |key: u32| {
+                    encoded(&Entry { database, key: key.to_string().into(), item: item.clone() })
+                };
+                writer.add(&keys.clone().flat_map(entry).collect::<Vec<_>>(), keys.len()).unwrap();
+            }
+            writer.finish().unwrap();
+            draft.commit(&origin).unwrap().is_some()
+        };
+        !save(earlier) && save(new)
+    };
+    let shop = [(0, 0..20_000, 100, None), (1, 0..10, 100, None)];
+    let with_orders = |cache: Keys| [cache, shop[1].clone()];
+    assert!(is_kept(&shop, &[]), "all was flushed");
+    assert!(is_kept(&shop, &shop[..1]), "a small database was flushed");
+    assert!(is_kept(&shop, &with_orders((0, 20_000..60_000, 100, None))), "and filled again");
+    assert!(is_kept(&shop, &with_orders((0, 0..20_000, 1, None))), "the values were emptied");
+    assert!(!is_kept(&shop, &with_orders((0, 2000..40_000, 100, None))), "an ordinary day");
+    assert!(!is_kept(&[(0, 0..100, 1, Some(99))], &[]), "the keys have expired");
+    assert!(is_kept(&[(0, 0..100, 1, Some(101))], &[]), "they have not");
+}

@@ -1,14 +1,16 @@
-//! A `redis://` URL. It may hold a password, so no error quotes it.
+//! Where a Redis is, and how to log in, from a `redis://` URL. That may hold a password, so no error quotes it.
 
 use anyhow::{Context, ensure};
+use huddle_launch::{Connection, Tls};
 use percent_encoding::percent_decode_str;
 
 const DEFAULT_PORT: u16 = 6379;
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Address {
     pub host_and_port: String,
     pub wants_tls: bool,
+    pub tls: Option<Tls>,
     pub user: Option<Vec<u8>>,
     pub password: Option<Vec<u8>>,
     pub database: Option<usize>,
@@ -25,6 +27,7 @@ impl Address {
         Ok(Self {
             host_and_port: format!("{host}:{}", url.port().unwrap_or(DEFAULT_PORT)),
             wants_tls: url.scheme() == "rediss",
+            tls: None,
             user: Some(url.username()).filter(|user| !user.is_empty()).map(decode),
             password: url.password().map(decode),
             database: (!path.is_empty()).then(|| path.parse()).transpose().context(FORM)?,
@@ -32,8 +35,27 @@ impl Address {
     }
 
     /// Another node, with the same credentials.
-    pub fn at(&self, host_and_port: &str) -> Self {
-        Self { host_and_port: host_and_port.to_owned(), ..self.clone() }
+    pub fn at(&self, host: &str, port: u16) -> Self {
+        let host = if host.contains(':') { format!("[{host}]") } else { host.to_owned() };
+        Self { host_and_port: format!("{host}:{port}"), ..self.clone() }
+    }
+
+    /// A connection that has logged in.
+    pub fn connect(&self) -> anyhow::Result<Connection> {
+        let log_in = || {
+            let stream = huddle_launch::open_stream(&self.host_and_port, self.tls.as_ref())?;
+            let mut connection = Connection::new(stream);
+            let credentials: Vec<_> = self.user.iter().chain(&self.password).collect();
+            if !credentials.is_empty() {
+                connection.call::<()>(redis::cmd("AUTH").arg(credentials))?;
+            }
+            anyhow::Ok(connection)
+        };
+        log_in().with_context(|| self.refusal())
+    }
+
+    pub fn refusal(&self) -> String {
+        format!("can't use the Redis at {}", self.host_and_port)
     }
 }
 

@@ -5,9 +5,11 @@
 //! the same slots, in the same epoch, before and after, and was neither giving nor taking any. Each
 //! connection is shown to lead to the primary that it is meant for.
 
-use std::path::Path;
+use std::collections::HashMap;
 
 use anyhow::{Context, ensure};
+use huddle_launch::convert;
+use redis::{Value, cmd};
 
 use super::address::Address;
 use super::source::Source;
@@ -28,10 +30,10 @@ pub struct Primary {
 }
 
 /// The primaries that the node at `address` knows of, once each has confirmed its slots.
-pub fn primaries(address: &Address, authority: Option<&Path>) -> anyhow::Result<Vec<Primary>> {
-    let primaries = list(&mut Source::connect(address, authority)?, address)?;
+pub fn primaries(address: &Address) -> anyhow::Result<Vec<Primary>> {
+    let primaries = list(&Source::connect(address)?, address)?;
     for primary in &primaries {
-        let (_, theirs) = primary.reach(address, authority)?;
+        let (_, theirs) = primary.reach(address)?;
         // One may not have heard of another yet, but none may know of a different owner.
         let is_known = |it: &Primary| primaries.iter().any(|known| known.has_same_slots(it));
         ensure!(theirs.iter().all(is_known), RESHARDED);
@@ -47,8 +49,35 @@ pub fn primaries(address: &Address, authority: Option<&Path>) -> anyhow::Result<
     Ok(primaries)
 }
 
-fn list(source: &mut Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
-    parse(&source.cluster_nodes()?, address).context("a bad reply to CLUSTER NODES")
+fn list(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
+    let listing: String =
+        source.connection().call(cmd("CLUSTER").arg("NODES")).with_context(|| {
+            format!(
+                "can't list the Redis Cluster's nodes: give the user +cluster|nodes, {ONE_BY_ONE}"
+            )
+        })?;
+    let has_names = listing.lines().filter_map(|line| line.split(' ').nth(1)).any(has_name);
+    let hosts = has_names.then(|| preferred_hosts(source)).transpose()?.unwrap_or_default();
+    parse(&listing, &hosts, address).context("a bad reply to CLUSTER NODES")
+}
+
+fn has_name(endpoint: &str) -> bool {
+    endpoint.split(',').nth(1).is_some_and(|name| !name.is_empty())
+}
+
+/// Of a node that has both a name and an address, only `CLUSTER SLOTS` says which clients use.
+fn preferred_hosts(source: &Source) -> anyhow::Result<HashMap<String, String>> {
+    let ranges: Vec<Vec<Value>> = (source.connection().call(cmd("CLUSTER").arg("SLOTS")))
+        .with_context(|| {
+            format!("the nodes have names: give the user +cluster|slots, {ONE_BY_ONE}")
+        })?;
+    let host = |range: Vec<Value>| {
+        let primary = range.into_iter().nth(2)?.into_sequence().ok()?;
+        let [host, _, id, ..] = &primary[..] else { return None };
+        let host = convert::<String>(host.clone()).ok().filter(|it| !matches!(&**it, "" | "?"))?;
+        Some((convert(id.clone()).ok()?, host))
+    };
+    Ok(ranges.into_iter().filter_map(host).collect())
 }
 
 /// How many of them claim each slot. None if a slot is being given or taken.
@@ -63,30 +92,22 @@ fn count_owners(primaries: &[Primary]) -> Option<Vec<usize>> {
 }
 
 /// Fails unless the cluster is still laid out as `before`.
-pub fn check_unchanged(
-    before: &[Primary],
-    address: &Address,
-    authority: Option<&Path>,
-) -> anyhow::Result<()> {
-    ensure!(primaries(address, authority)? == before, RESHARDED);
+pub fn check_unchanged(before: &[Primary], address: &Address) -> anyhow::Result<()> {
+    ensure!(primaries(address)? == before, RESHARDED);
     Ok(())
 }
 
 impl Primary {
     /// A connection that leads to this very node. `entry` has the credentials.
-    pub fn connect(&self, entry: &Address, authority: Option<&Path>) -> anyhow::Result<Source> {
-        Ok(self.reach(entry, authority)?.0)
+    pub fn connect(&self, entry: &Address) -> anyhow::Result<Source> {
+        Ok(self.reach(entry)?.0)
     }
 
     /// The same, with the primaries that it knows of.
-    fn reach(
-        &self,
-        entry: &Address,
-        authority: Option<&Path>,
-    ) -> anyhow::Result<(Source, Vec<Self>)> {
-        let address = entry.at(&self.host_and_port);
-        let mut source = Source::connect(&address, authority)?;
-        let theirs = list(&mut source, &address)?;
+    fn reach(&self, entry: &Address) -> anyhow::Result<(Source, Vec<Self>)> {
+        let address = Address { host_and_port: self.host_and_port.clone(), ..entry.clone() };
+        let source = Source::connect(&address)?;
+        let theirs = list(&source, &address)?;
         let reached = theirs.iter().find(|it| it.is_myself && it.id == self.id).with_context(|| {
             let Self { host_and_port, id, .. } = self;
             format!(
@@ -105,7 +126,7 @@ impl Primary {
 }
 
 /// Each line is `id ip:port@bus[,hostname] flags primary ping pong epoch link slots...`.
-fn parse(listing: &str, asked: &Address) -> Option<Vec<Primary>> {
+fn parse(listing: &str, hosts: &HashMap<String, String>, asked: &Address) -> Option<Vec<Primary>> {
     let mut primaries = Vec::new();
     for line in listing.lines() {
         let words: Vec<_> = line.split_whitespace().collect();
@@ -116,7 +137,12 @@ fn parse(listing: &str, asked: &Address) -> Option<Vec<Primary>> {
         let is_myself = flags.contains("myself");
         let host_and_port = match is_myself {
             true => asked.host_and_port.clone(),
-            false => host_and_port(endpoint)?,
+            false => {
+                let (ip, port) = endpoint.split('@').next()?.rsplit_once(':')?;
+                asked
+                    .at(hosts.get(*id).map_or(ip, String::as_str), port.parse().ok()?)
+                    .host_and_port
+            }
         };
         let slots = slots.iter().map(ToString::to_string).collect();
         primaries.push(Primary {
@@ -129,16 +155,6 @@ fn parse(listing: &str, asked: &Address) -> Option<Vec<Primary>> {
     }
     primaries.sort_by(|one, other| one.id.cmp(&other.id));
     Some(primaries)
-}
-
-/// A host's name is preferred, since a certificate is for that.
-fn host_and_port(endpoint: &str) -> Option<String> {
-    let mut parts = endpoint.split(',');
-    let (ip, port) = parts.next()?.split('@').next()?.rsplit_once(':')?;
-    Some(match parts.next().filter(|name| !name.is_empty()).unwrap_or(ip) {
-        host if host.contains(':') => format!("[{host}]:{port}"),
-        host => format!("{host}:{port}"),
-    })
 }
 
 #[cfg(test)]
@@ -164,7 +180,7 @@ mod tests {
                     {
                         _ = match line.as_str() {
                             "NODES" => write!(socket, "${}\r\n{listing}\r\n", listing.len()),
-                            "DBSIZE" | "INFO" | "PEXPIRETIME" | "HPEXPIRETIME" | "SELECT" => {
+                            "DBSIZE" | "PEXPIRETIME" | "HPEXPIRETIME" => {
                                 write!(socket, ":0\r\n")
                             }
                             _ => Ok(()),
@@ -174,7 +190,7 @@ mod tests {
             });
         }
         let entry = Address::parse(&format!("redis://{}", addresses[0])).unwrap();
-        primaries(&entry, None).map(|all| all.len()).map_err(|error| format!("{error:#}"))
+        primaries(&entry).map(|all| all.len()).map_err(|error| format!("{error:#}"))
     }
 
     const A: &str = "a #0@1 myself,master - 0 0 1 connected 0-99\n";
@@ -210,7 +226,9 @@ mod tests {
             a :7000@17000 myself,master - 0 0 1 connected 0-99 101\n\
             b ::1:7001@17001,,shard-id=7 master - 0 9 2 connected 100 102-299\n\
             c 10.0.0.3:7000@17000 slave a 0 9 1 connected\n";
-        let primaries = parse(listing, &Address::parse("redis://entry:7000").unwrap()).unwrap();
+        let hosts = [("d".into(), "cache4.example".into())].into();
+        let primaries =
+            parse(listing, &hosts, &Address::parse("redis://entry:7000").unwrap()).unwrap();
         let addresses: Vec<_> = primaries.iter().map(|it| &it.host_and_port).collect();
         assert_eq!(addresses, ["entry:7000", "[::1]:7001", "cache4.example:7000"]);
     }

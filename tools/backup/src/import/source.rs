@@ -5,24 +5,27 @@
 //! A key whose type changes between two steps goes through them again.
 
 use std::fmt::{self, Display};
-use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_launch::{convert, error_code};
 use huddle_net::clock;
 use huddle_wire::dump::Entry;
 use huddle_wire::item::{Contents, Item, Kind};
-use huddle_wire::keyspace::{DATABASES, Database};
+use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use redis::{Cmd, Value, cmd};
 
 use super::address::Address;
+use super::identity::{Identity, await_catching_up};
+use super::kept_alive::KeptAlive;
 use super::recent_keys::RecentKeys;
-use crate::connection::{Connection, convert, error_code};
 
 /// The keys asked of each `SCAN`. Guessed: about a millisecond of Redis's time.
 const SCAN_KEYS: usize = 1000;
+/// A Redis with more databases isn't imported whole. Guessed.
+const DATABASES_MAX: usize = 1 << 16;
 /// The values asked for in one pipeline weigh about this much. Guessed.
 const PIPELINE_BYTES: usize = 4 << 20;
 /// A hash or a set with more fields can't fit. Derived: nearly all of them take four bytes or more.
@@ -66,95 +69,66 @@ struct Wanted {
 }
 
 pub struct Source {
-    connection: Connection,
-    /// The reply to `INFO`, if that is allowed.
-    info: String,
+    connection: KeptAlive,
+    address: Address,
     /// `PEXPIRETIME` is exact, but came with Redis 7.
     has_expiry_times: bool,
     /// Single fields can expire from Redis 7.4.
     has_field_expiries: bool,
-    /// Whether it is, or may be, a node of a Redis Cluster.
-    pub is_cluster_node: bool,
     /// A Redis that is over its `maxmemory` answers reads, but not inside `MULTI`.
     is_full: bool,
 }
 
 impl Source {
-    pub fn connect(address: &Address, authority: Option<&Path>) -> anyhow::Result<Self> {
-        let context = || format!("can't use the Redis at {}", address.host_and_port);
-        Self::log_in(address, authority).with_context(context)
-    }
-
-    fn log_in(address: &Address, authority: Option<&Path>) -> anyhow::Result<Self> {
-        ensure!(authority.is_some() || !address.wants_tls, "rediss:// needs --from-ca");
-        let stream = huddle_launch::open_stream(&address.host_and_port, authority)?;
-        let mut connection = Connection::new(stream);
-        let credentials: Vec<_> = address.user.iter().chain(&address.password).collect();
-        if !credentials.is_empty() {
-            connection.call::<()>(cmd("AUTH").arg(credentials))?;
-        }
-        connection.call::<u64>(&cmd("DBSIZE"))?;
-        let probes = [
-            cmd("INFO"),
-            on_key("PEXPIRETIME", b""),
-            field_expiries(b"", &[Default::default()]),
-            on_key("SELECT", b"1"),
-        ];
-        let [info, expiry_time, field_expiry, selected] =
+    pub fn connect(address: &Address) -> anyhow::Result<Self> {
+        let connection = KeptAlive::new(address.connect()?);
+        let probes = [on_key("PEXPIRETIME", b""), field_expiries(b"", &[Default::default()])];
+        let [expiry_time, field_expiry] =
             connection.pipeline(probes)?.try_into().expect("each command has a reply");
-        let is_refused_by_cluster =
-            |error: anyhow::Error| error.to_string().contains("cluster mode");
-        let info: String = convert(info).unwrap_or_default();
-        // Only `CLUSTER NODES` can tell then, and a part must not pass for the whole.
-        let is_unknown =
-            !info.contains("cluster_enabled:") && error_code(&selected) == Some("NOPERM");
         Ok(Self {
             connection,
+            address: address.clone(),
             has_expiry_times: matches!(error_code(&expiry_time), None | Some("MOVED" | "ASK")),
             has_field_expiries: error_code(&field_expiry) != Some("ERR"),
-            is_cluster_node: info.contains("cluster_enabled:1")
-                || is_unknown
-                || convert::<()>(selected).is_err_and(is_refused_by_cluster),
             is_full: false,
-            info,
         })
     }
 
-    /// The reply to `CLUSTER NODES`.
-    pub fn cluster_nodes(&mut self) -> anyhow::Result<String> {
-        self.connection.call(cmd("CLUSTER").arg("NODES")).context(
-            "can't list the Redis Cluster's nodes: give the user +cluster|nodes, or import from \
-             each primary with --one-node",
-        )
+    pub fn identity(&self) -> anyhow::Result<Identity> {
+        Identity::ask(&self.connection).with_context(|| self.address.refusal())
     }
 
-    /// The databases to copy, each with its number of keys.
+    /// The same, once it is shown to have all the keys that it should: a replica may lack some.
+    pub fn establish(&self) -> anyhow::Result<Identity> {
+        let identity = self.identity()?;
+        identity.is_replica.then(|| await_catching_up(&self.address)).transpose()?;
+        Ok(identity)
+    }
+
+    pub fn connection(&self) -> &KeptAlive {
+        &self.connection
+    }
+
+    /// The databases to copy, each with its number of keys. It tries each number in turn, which
+    /// needs no right but those that copying does.
     pub fn databases(&mut self, only: Option<usize>) -> anyhow::Result<Vec<(usize, u64)>> {
-        let number = |line: &str| line.strip_prefix("db")?.split_once(":keys=")?.0.parse().ok();
-        let mut numbers: Vec<usize> = match only {
-            Some(number) => vec![number],
-            // A gateway's list lacks what its cluster didn't count in time.
-            None if self.info.contains("# Keyspace") && !self.info.contains("huddle_version:") => {
-                self.info.lines().filter_map(number).collect()
+        let first = only.unwrap_or(0);
+        self.select(first)?;
+        let mut all = vec![(first, self.connection.call(&cmd("DBSIZE"))?)];
+        for number in (1..).take_while(|_| only.is_none()) {
+            ensure!(number <= DATABASES_MAX, "its databases have no end: name one in the URL");
+            let commands = [cmd("SELECT").arg(number).to_owned(), cmd("DBSIZE")];
+            let [selected, keys] =
+                self.connection.pipeline(commands)?.try_into().expect("each command has a reply");
+            // A lack of rights has another code, and must fail the import.
+            if error_code(&selected) == Some("ERR") {
+                break;
             }
-            None => (0..self.database_count()?).collect(),
-        };
-        if only.is_none() && !numbers.contains(&0) {
-            numbers.insert(0, 0);
+            convert::<()>(selected).with_context(|| format!("can't select database {number}"))?;
+            all.push((number, convert(keys)?));
         }
-        let count = |number| {
-            self.select(number)?;
-            Ok((number, self.connection.call(&cmd("DBSIZE"))?))
-        };
-        numbers.into_iter().map(count).collect()
-    }
-
-    /// How many of the databases that Huddle has can be selected here.
-    fn database_count(&mut self) -> anyhow::Result<usize> {
-        let select = |number| cmd("SELECT").arg(number).to_owned();
-        let replies = self.connection.pipeline((0..DATABASES).map(select))?;
-        // A lack of rights has another code, and must fail the import.
-        Ok(replies.iter().position(|reply| error_code(reply) == Some("ERR")).unwrap_or(DATABASES))
+        all.retain(|&(_, keys)| keys > 0);
+        Ok(all)
     }
 
     /// Visits every key that exists throughout, once.

@@ -9,7 +9,7 @@ use super::*;
 
 /// It has three hashes of the fields `a` and `b`. In `expiring`, `b` has an expiry. In `expired` it
 /// has run out just after the first reading. Its scan gives `lasting` twice, as after its table has shrunk.
-/// Its `INFO` is that of a gateway whose cluster didn't count its keys in time.
+/// It has 20 databases, and doesn't say what it is.
 fn serve(listener: &TcpListener) {
     let (mut stream, mut parser) = (listener.accept().unwrap().0, Parser::new());
     let (mut queued, mut has_expired) = (None::<String>, false);
@@ -18,7 +18,7 @@ fn serve(listener: &TcpListener) {
         let reply = match Vec::from_iter(words.iter().map(String::as_str))[..] {
             ["SCAN", "0", ..] => "*2 $1 4 *3 $7 lasting $8 expiring $7 expired",
             ["SCAN", ..] => "*2 $1 0 *1 $7 lasting",
-            ["INFO"] => "+huddle_version:0.5.0,#_Keyspace",
+            ["SELECT", "20"] => "-ERR",
             ["TYPE", _] => "+hash",
             ["HGETALL", "expired"] if std::mem::replace(&mut has_expired, true) => "*2 $1 a $1 1",
             ["HGETALL", _] => "*4 $1 a $1 1 $1 b $1 2",
@@ -42,9 +42,7 @@ fn serve(listener: &TcpListener) {
             }
             (_, None) => reply.into(),
         };
-        stream
-            .write_all((reply.replace(' ', "\r\n").replace("#_", "# ") + "\r\n").as_bytes())
-            .unwrap();
+        stream.write_all((reply.replace(' ', "\r\n") + "\r\n").as_bytes()).unwrap();
     }
 }
 
@@ -52,12 +50,17 @@ fn connect() -> Source {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = Address::parse(&format!("redis://{}", listener.local_addr().unwrap())).unwrap();
     std::thread::spawn(move || serve(&listener));
-    Source::connect(&address, None).unwrap()
+    Source::connect(&address).unwrap()
 }
 
 #[test]
-fn no_database_is_left_out_because_a_gateway_does_not_list_it() {
-    assert_eq!(connect().databases(None).unwrap().len(), 16);
+fn a_server_that_does_not_say_what_it_is_is_refused() {
+    assert!(format!("{:#}", connect().establish().unwrap_err()).contains("neither HELLO nor INFO"));
+}
+
+#[test]
+fn every_database_is_found_without_a_list() {
+    assert_eq!(connect().databases(None).unwrap().len(), 20);
 }
 
 #[test]

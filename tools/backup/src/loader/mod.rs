@@ -1,6 +1,7 @@
 //! Writes entries to a cluster, in batches, over several connections.
 //!
 //! Invariants: it succeeds only if each entry was saved, was expired, or found its key and kept it;
+//! it overwrites a key only if told to;
 //! and it holds no more than a few batches for each connection.
 //!
 //! An entry whose outcome is unknown is sent again, and the first try may still arrive at any time. So
@@ -25,7 +26,7 @@ use huddle_wire::guard::Version;
 use huddle_wire::item::{Contents, Item};
 
 use self::doubt::Named;
-use self::sending::{Outcome, send};
+use self::sending::{Outcome, digests, send};
 use crate::link::{Cluster, Link};
 
 /// A batch is sent once it has this many bytes. Derived: one write request.
@@ -33,14 +34,18 @@ const BATCH_BYTES: usize = huddle_wire::limits::WRITE_BYTES_MAX;
 /// Batches that wait for a connection. Guessed.
 const BATCHES_QUEUED_MAX: usize = 4;
 
-/// The option that `restore` and `import` share.
+/// The options that `restore` and `import` share.
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Mode {
-    // Gains a refill that keeps newer values; no speed was measured. Off because a restore should
-    // give back what the file holds. Turn it on after a write-off, or while clients write.
-    // journal/backups.md has the design, though not this option.
-    /// Write only the keys that don't exist, and leave the others as they are
+    // Gains an exact copy over a store that has data. Off because it destroys newer values. Turn it
+    // on to undo wrong writes, or for a second import. See journal/tools-that-overwrite.md.
+    /// Overwrite keys that exist [default: leave them, and fail if one has another value]
+    #[arg(long, conflicts_with = "only_missing")]
+    replace: bool,
+    // Gains a refill that keeps newer values, and succeeds. Off because the result is then no copy.
+    // Turn it on after a recovery, or while clients write. See journal/tools-that-overwrite.md.
+    /// Write only the keys that don't exist, whatever the others hold
     #[arg(long)]
     only_missing: bool,
 }
@@ -49,7 +54,7 @@ pub struct Mode {
 #[derive(Default, serde::Serialize)]
 pub struct Totals {
     written: u64,
-    /// Keys that existed, under `--only-missing`.
+    /// Keys that existed, and were left.
     kept: u64,
     expired: u64,
     /// Sendings whose outcome was unknown.
@@ -57,6 +62,9 @@ pub struct Totals {
     /// Keys that may have changed after such a sending, and were left as they are.
     #[serde(skip)]
     unsettled: Named,
+    /// Keys that were left though they hold something else, if the user didn't ask for that.
+    #[serde(skip)]
+    differing: Named,
 }
 
 /// Each entry is encoded apart, so that any of them can be sent again.
@@ -129,11 +137,10 @@ pub fn load<T>(
     mode: &Mode,
     produce: impl FnOnce(&mut Sink) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Totals)> {
-    let if_exists = if mode.only_missing { IfExists::Keep } else { IfExists::Replace };
     let (queue, batches) = sync_channel(BATCHES_QUEUED_MAX);
     std::thread::scope(|scope| {
         // The receiver ends with this thread, which is how the sink learns of a failure.
-        let writers = scope.spawn(move || write_all(cluster, batches, if_exists));
+        let writers = scope.spawn(move || write_all(cluster, batches, mode));
         let mut sink = Sink { queue, batch: Batch::new(), batch_bytes: 0 };
         let produced = produce(&mut sink).and_then(|result| sink.flush().map(|()| result));
         drop(sink);
@@ -145,24 +152,25 @@ pub fn load<T>(
              writes was unknown, and then a client, an expiry or a move changed them, or they were \
              missing and out of reach for a minute, which looks the same. Run it again with \
              --only-missing to write every key that is missing, even if a client has deleted it, \
-             or without to replace every key. Of the others it {totals}",
+             or with --replace to overwrite every key. Of the others it {totals}",
             totals.unsettled
+        );
+        ensure!(
+            totals.differing.count == 0,
+            "{} exist with other values or expiries, and were left as they are. Give --replace to \
+             overwrite them, or --only-missing to accept them. In all it {totals}",
+            totals.differing
         );
         Ok((produced, totals))
     })
 }
 
-fn write_all(
-    cluster: &Cluster,
-    batches: Receiver<Batch>,
-    if_exists: IfExists,
-) -> anyhow::Result<Totals> {
+fn write_all(cluster: &Cluster, batches: Receiver<Batch>, mode: &Mode) -> anyhow::Result<Totals> {
     let (batches, totals) = (Mutex::new(batches), Mutex::new(Totals::default()));
     let next_batch = || batches.lock().expect("no thread panics").recv().ok();
     let turns = RwLock::new(());
     cluster.in_parallel(|link| {
-        std::iter::from_fn(next_batch)
-            .try_for_each(|it| write(link, it, if_exists, &totals, &turns))
+        std::iter::from_fn(next_batch).try_for_each(|it| write(link, it, mode, &totals, &turns))
     })?;
     Ok(totals.into_inner().expect("no thread panics"))
 }
@@ -170,10 +178,11 @@ fn write_all(
 fn write(
     link: &mut Link,
     mut batch: Batch,
-    if_exists: IfExists,
+    mode: &Mode,
     totals: &Mutex<Totals>,
     turns: &RwLock<()>,
 ) -> anyhow::Result<()> {
+    let if_exists = if mode.replace { IfExists::Replace } else { IfExists::Keep };
     let (mut last_progress, mut effort) = (Instant::now(), Effort::Usual);
     while !batch.is_empty() {
         let (outcomes, error) = if effort == Effort::Usual {
@@ -183,6 +192,12 @@ fn write(
             let _turn = turns.write().expect("no thread panics");
             send(link, &mut batch, if_exists, effort)?
         };
+        if !mode.only_missing {
+            let kept = batch.iter().zip(&outcomes).filter(|it| *it.1 == Some(Loaded::Kept));
+            for entry in differing(link, kept.map(|(entry, _)| entry).collect())? {
+                totals.lock().expect("no thread panics").differing.add(&entry);
+            }
+        }
         let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Some(Loaded::Changed)));
         let is_full = outcomes.contains(&Some(Loaded::Full));
         batch = totals.lock().expect("no thread panics").settle(batch, outcomes)?;
@@ -202,6 +217,20 @@ fn write(
         }
     }
     Ok(())
+}
+
+/// Those of the entries whose keys hold something else.
+fn differing(link: &mut Link, kept: Vec<&Unsaved>) -> anyhow::Result<Vec<Entry>> {
+    let (stubs, started) = (Vec::from_iter(kept.iter().map(|it| &it.stub[..])), Instant::now());
+    let held = loop {
+        match digests(link, &stubs)? {
+            Ok(held) => break held,
+            Err(error) => link.pause(started, error)?,
+        }
+    };
+    let differing =
+        kept.into_iter().zip(held).filter(|(it, held)| it.entry().into_digest() != *held);
+    Ok(differing.map(|(it, _)| it.entry()).collect())
 }
 
 impl Totals {

@@ -117,7 +117,10 @@ fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) 
 }
 
 /// Reads what these entries' keys hold. The inner error may pass.
-fn digests(link: &mut Link, stubs: &[&[u8]]) -> anyhow::Result<anyhow::Result<Vec<Digest>>> {
+pub(super) fn digests(
+    link: &mut Link,
+    stubs: &[&[u8]],
+) -> anyhow::Result<anyhow::Result<Vec<Digest>>> {
     let (mut digests, mut count) = (Vec::new(), stubs.len());
     while digests.len() < stubs.len() {
         let asked = &stubs[digests.len()..stubs.len().min(digests.len() + count)];

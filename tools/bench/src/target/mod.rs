@@ -71,6 +71,19 @@ impl Target {
         }
     }
 
+    /// The servers that have the items between them, each by the Redis protocol.
+    pub(crate) fn stores(&self) -> &[Endpoint] {
+        match self {
+            Self::Redis { servers, .. } => servers,
+            _ => self.gateway().map_or(&[], std::slice::from_ref),
+        }
+    }
+
+    /// Which of those has an item.
+    pub(crate) fn store_of(&self, item: u32) -> usize {
+        if let Self::Redis { placement, .. } = self { placement[item as usize].into() } else { 0 }
+    }
+
     /// The gateway that takes operators' commands.
     pub(crate) fn gateway(&self) -> Option<&Endpoint> {
         match self {

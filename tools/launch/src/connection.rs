@@ -4,18 +4,23 @@ use std::borrow::Borrow;
 use std::io::{Read, Write};
 
 use anyhow::{Context, bail};
-use huddle_launch::Stream;
 use redis::{Cmd, FromRedisValue, Parser, Value};
 
 /// The most that the replies to one request may take. Guessed: many times what is ever asked for.
 const REPLIES_BYTES_MAX: u64 = 256 << 20;
 
+/// A connection, with or without TLS.
+pub trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// A stream, with what has been read of its replies.
 pub struct Connection {
     stream: Box<dyn Stream>,
     parser: Parser,
 }
 
 impl Connection {
+    /// Nothing must have been sent on `stream`.
     pub fn new(stream: Box<dyn Stream>) -> Self {
         Self { stream, parser: Parser::new() }
     }

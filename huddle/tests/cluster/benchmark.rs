@@ -1,0 +1,30 @@
+//! `huddle bench` beside other people's data.
+
+use redis::Commands;
+
+use crate::support::*;
+
+#[test]
+fn only_its_own_keys_are_overwritten_unless_it_is_told_otherwise() {
+    let cluster = TestCluster::start(3);
+    let (mut redis, path) = (cluster.redis(), cluster.scratch.path().join("trace"));
+    std::fs::write(&path, "read written\n!set written\n").unwrap();
+    let bench = |options: &str| {
+        let words = format!("bench {} --clients 1 --warmup 0 --seconds 0.1", path.display());
+        cluster.command(&format!("{words} {options}"))
+    };
+    for precious in ["", "a value of over sixteen bytes"] {
+        let () = redis.set("written", precious).unwrap();
+        for options in ["--load all", "--load none"] {
+            fails_saying(bench(options), "\"written\" holds data");
+        }
+        assert_eq!(redis.get::<_, String>("written").unwrap(), precious);
+    }
+    let () = redis.del("written").and_then(|()| redis.hset("read", "field", 1)).unwrap();
+    fails_saying(bench("--load all"), "\"read\" holds data");
+    assert!(!redis.exists::<_, bool>("written").unwrap());
+
+    for options in ["--replace", "--load none", "--value-bytes 16"] {
+        succeeds(bench(options));
+    }
+}
