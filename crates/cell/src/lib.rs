@@ -235,6 +235,7 @@ impl Cell {
     /// Says what the time of day is, from now until the next call.
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
         self.wall_clock = wall_clock;
+        self.context.replica.set_wall_clock(wall_clock);
     }
 
     /// Does whatever is due. Call it after each batch of inputs, at [`Cell::poll_timeout`], and

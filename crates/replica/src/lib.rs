@@ -85,6 +85,11 @@
 //! If one peer has been dead for some seconds, the other two *exclude* it from their quorums, as
 //! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`).
 //!
+//! # How a group starts: seeds
+//!
+//! Empty disks, or too few, can't start a group. The caller gives every seat the same seed, which
+//! names the seats and the log to go on from ([`Replica::seed`]). They then rejoin as above.
+//!
 //! # Using it
 //!
 //! The caller passes in messages and proposals, calls [`Replica::advance`], applies what
@@ -112,6 +117,7 @@
 //! | `stragglers` | how long followers take to sync, and whether one is late |
 //! | `fencing` | incarnations and tokens |
 //! | `lineage` | lives and eras, which show a superseded process and a revived old group |
+//! | `surveys`, `completeness` | what a recovery learns of disks, and which of them it may rely on |
 //! | `wait` | why a replica takes no part, for an operator |
 //! | `exclusion` | which seats count toward a quorum |
 //! | `catch_up` | rejoining, both ends of a transfer of the table, and the throttle on writes meanwhile |
@@ -121,6 +127,7 @@
 //! `former-holders.md`, `rejoining.md` and `transfers.md`.
 
 mod catch_up;
+mod completeness;
 mod config;
 mod consensus;
 mod election_timer;
@@ -133,6 +140,7 @@ mod read_checks;
 mod replica;
 mod resignation;
 mod stragglers;
+mod surveys;
 mod wait;
 
 use huddle_wire::ServerId;
@@ -143,6 +151,7 @@ pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
 pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};
 pub use replica::Replica;
+pub use surveys::{Judgement, judge, survey};
 pub use wait::Wait;
 
 /// An index into [`huddle_wire::Seats::servers`].

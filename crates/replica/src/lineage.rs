@@ -15,7 +15,8 @@ use std::collections::BTreeSet;
 
 use huddle_wire::ServerId;
 use huddle_wire::replica::{
-    DEPARTURES_KEPT, Departure, ERAS_KEPT, Era, Lineage, PairStart, Standing,
+    DEPARTURES_KEPT, Departure, ERAS_KEPT, Era, Exclusion, ExclusionStage, Lineage, PairStart,
+    Standing,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -68,7 +69,7 @@ pub(crate) fn lists(known: &Lineage, era: Era) -> bool {
 
 /// Whether a disk that knows `behind` took entries in `era`, after a start without `seat` of which
 /// `ahead` shows no trace. This decides once `era` is too long ago to tell.
-pub(crate) fn doubts_pair_start(era: Era, seat: Seat, behind: &Lineage, ahead: &Lineage) -> bool {
+fn doubts_pair_start(era: Era, seat: Seat, behind: &Lineage, ahead: &Lineage) -> bool {
     let (own, theirs) = (behind.pair_starts[seat], ahead.pair_starts[seat]);
     let has_started_anew = theirs.is_some_and(|it| it.era == Era::default());
     own.is_some_and(|it| it.era.count > 0 && it.era <= era && !ahead.eras.contains(&it.era))
@@ -124,5 +125,36 @@ pub(crate) fn merge(own: &Lineage, other: &Lineage) -> Lineage {
         pair_starts: [0, 1, 2].map(|seat| own.pair_starts[seat].max(other.pair_starts[seat])),
         departures: latest(own.departures.into_iter().chain(other.departures)),
         lives_since: own.lives_since.max(other.lives_since),
+    }
+}
+
+/// What one disk knows of its group's past.
+#[derive(Clone, Copy)]
+pub(crate) struct Past<'a> {
+    pub lineage: &'a Lineage,
+    /// The latest era in which it took entries.
+    pub era: Era,
+    pub records: [Exclusion; 3],
+}
+
+impl Past<'_> {
+    /// Whether it takes `seat` for excluded, where `theirs` show that exclusion to have ended. A
+    /// readmission is on both partners' disks before it counts, so this disk is then old.
+    pub fn has_missed_return(self, seat: Seat, theirs: [Exclusion; 3]) -> bool {
+        let own = self.records[seat];
+        own.stage == ExclusionStage::Excluded && own.readmissions < theirs[seat].readmissions
+    }
+
+    /// Whether it took entries in another history than that of a disk which knows `theirs`. `missed` is
+    /// a seat whose readmission it has missed.
+    pub fn has_forked(self, missed: Option<Seat>, theirs: &Lineage) -> bool {
+        let went_on_without = |seat: Seat| {
+            let readmissions = self.records[seat].readmissions;
+            let is_its_own =
+                self.lineage.pair_starts[seat].is_some_and(|it| it.readmissions == readmissions);
+            !knows(theirs, self.era)
+                || (is_its_own && doubts_pair_start(self.era, seat, self.lineage, theirs))
+        };
+        missed.is_some_and(went_on_without) || is_left_behind(self.era, self.lineage, theirs)
     }
 }

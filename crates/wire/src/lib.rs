@@ -32,6 +32,7 @@ mod read_limit;
 pub mod recovery;
 pub mod redis_cluster;
 pub mod replica;
+pub mod seeding;
 mod settings_serial;
 pub mod step;
 pub mod usage;

@@ -184,6 +184,17 @@ pub struct ReplicaStatus {
     /// It was taking part when the asker's seat changed hands, hasn't restarted, and has been greeted
     /// by no other incarnation in that seat since.
     pub saw_seat_change: bool,
+    /// What is left of its seed, until it first joins.
+    pub start: Option<Start>,
+}
+
+/// What a disk keeps of its [`Seed`](crate::seeding::Seed) until it first joins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// Nobody joins with a log that ends earlier.
+    pub floor: Position,
+    /// The seat that the other two may start without.
+    pub absent: Option<u8>,
 }
 
 /// Whether one seat takes part in quorums. Of two records, the greater is the later.

@@ -183,6 +183,17 @@ impl Answers {
         [former, leader, joined, was_excluded.then_some(nothing)].into_iter().flatten().min()
     }
 
+    /// The log that any seeded disk among these must reach before anybody joins.
+    pub fn seed_floor(&self, own: ReplicaStatus) -> Position {
+        let starts = self.with_earlier().with(own).filter_map(|it| it.start);
+        starts.map(|it| it.floor).max().unwrap_or_default()
+    }
+
+    /// Whether one of these disks was seeded without `seat`, and has never joined.
+    pub fn were_seeded_without(&self, own: ReplicaStatus, seat: Seat) -> bool {
+        self.with(own).filter_map(|it| it.start?.absent).any(|it| usize::from(it) == seat)
+    }
+
     pub fn highest_term(&self) -> u64 {
         let all = self.by_seat.into_iter().flatten().chain(self.former.map(|it| it.status));
         all.map(|status| status.term).max().unwrap_or(0)
@@ -288,7 +299,7 @@ impl Answers {
         Self { by_seat: [0, 1, 2].map(|seat| self.by_seat[seat].or(self.earlier[seat])), ..*self }
     }
 
-    fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> + Clone {
+    fn with(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> + Clone + use<> {
         self.by_seat.into_iter().flatten().chain([own])
     }
 

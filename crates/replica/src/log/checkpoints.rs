@@ -108,7 +108,7 @@ impl Checkpoints {
         Due { index, at: within(usual).min(at_latest), at_latest }
     }
 
-    fn note_synced(&mut self, table: &mut dyn Table) {
+    pub fn note_synced(&mut self, table: &mut dyn Table) {
         // Asked even when none is running, because the table frees a little memory at each call.
         let synced = table.synced();
         if let Some(running) = self.running.take_if(|running| synced >= running.ticket) {

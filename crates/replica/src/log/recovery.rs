@@ -5,9 +5,10 @@
 //! to be recent: see `catch_up::rejoin`.
 
 use bytes::Bytes;
-use huddle_base::probe;
+use huddle_base::{UnixMillis, probe};
 use huddle_store::{Applied, Disk, LogEntry, Table};
-use huddle_wire::replica::{Era, Lineage, Position, Standing};
+use huddle_wire::replica::{Era, Lineage, Position, Standing, Start};
+use huddle_wire::seeding::{Condition, DiskSurvey};
 use huddle_wire::{Seats, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -72,14 +73,20 @@ pub(crate) struct HardState {
     /// Whether it was trusted until a change of seats, and hasn't caught up since. Only the override asks.
     #[serde(skip)]
     pub was_trusted: bool,
+    /// From its seed until it first joins: see `replica::seeding`.
+    #[serde(skip)]
+    pub start: Option<Start>,
+    /// See [`crate::completeness`].
+    #[serde(skip)]
+    pub complete_at: Option<UnixMillis>,
 }
 
 impl HardState {
-    fn empty(seats: Seats, trusted: bool) -> Self {
+    pub fn empty(seats: Seats) -> Self {
         Self {
             term: 0,
             vote: 0,
-            trusted,
+            trusted: false,
             seats,
             contested_by: [None; 3],
             lineage: Lineage::default(),
@@ -92,6 +99,8 @@ impl HardState {
             moved: [false; 3],
             suspects: [false; 3],
             was_trusted: false,
+            start: None,
+            complete_at: None,
         }
     }
 
@@ -151,11 +160,35 @@ impl HardState {
 }
 
 impl SavedState {
+    /// What a disk with this state, and a log that ends at `last`, tells a survey.
+    pub fn survey(&self, last: Position) -> DiskSurvey {
+        let hard = &self.hard;
+        let condition = match () {
+            () if hard.is_forked => Condition::Stopped,
+            () if hard.suspects.contains(&true) => Condition::Disputed,
+            () if hard.trusted => Condition::Sound,
+            () if last.index > 0 => Condition::Partial,
+            () => Condition::Empty,
+        };
+        DiskSurvey {
+            seats: Some(hard.seats),
+            term: hard.term.max(last.term),
+            last,
+            condition,
+            has_joined: false,
+            complete_at: hard.complete_at,
+            exclusions: self.exclusions,
+            lineage: hard.lineage,
+            written_era: hard.written_era,
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
         let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
-        postcard::to_stdvec(&(all, hard.moved, hard.suspects, hard.was_trusted))
+        let latest = (hard.start, hard.complete_at);
+        postcard::to_stdvec(&(all, hard.moved, hard.suspects, hard.was_trusted, latest))
             .expect("numbers always encode")
             .into()
     }
@@ -172,7 +205,8 @@ impl SavedState {
                 postcard::take_from_bytes(rest).ok()?;
             (hard.moved, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
             (hard.suspects, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            hard.was_trusted = postcard::from_bytes(rest).unwrap_or_default();
+            (hard.was_trusted, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            (hard.start, hard.complete_at) = postcard::from_bytes(rest).unwrap_or_default();
             (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
         }
         Some(state)
@@ -201,15 +235,33 @@ pub(crate) struct Recovered {
     pub applied: Position,
 }
 
-pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
+/// A disk as it is.
+pub(crate) struct Stored {
+    pub state: Option<SavedState>,
+    pub log: MemoryLog,
+    pub applied: Position,
+    /// Whether entries are missing between the table and the log. The log is then dropped.
+    pub has_gap: bool,
+}
+
+pub(crate) fn read(disk: &mut Disk) -> Stored {
     let contents = disk.log.recover();
-    let saved_state = contents.state.and_then(|bytes| SavedState::decode(&bytes));
-    let saved_state = saved_state.filter(|state| state.hard.term < NUMBER_MAX);
+    let state = contents.state.and_then(|bytes| SavedState::decode(&bytes));
     let applied = applied_position(&*disk.table);
+    Stored {
+        state: state.filter(|state| state.hard.term < NUMBER_MAX),
+        has_gap: contents.entries.first().is_some_and(|first| first.index > applied.index + 1),
+        log: continue_from(applied, contents.entries),
+        applied,
+    }
+}
+
+pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
+    let Stored { state: saved_state, log, applied, has_gap } = read(disk);
 
     // A table that was salvaged without its log is old, but whole.
     let trusted = config.trust_own_disk && applied.index > 0;
-    let empty = HardState::empty(config.seats, trusted);
+    let empty = HardState { trusted, ..HardState::empty(config.seats) };
     let mut state = saved_state.map_or(empty, |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if let Some(seat) = state.seats.seat_left_by(config.me).filter(|_| state.trusted) {
@@ -224,12 +276,11 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     // The operator may have moved a former holder's disk here, however long ago it lost its seat.
     let was_sound = state.standing.is_some() || state.was_trusted || state.trusted;
     state.trusted |= config.trust_own_disk && was_sound && state.seats.seat_of(config.me).is_some();
-    if contents.entries.first().is_some_and(|first| first.index > applied.index + 1) {
+    if has_gap {
         probe::hit("replica: the table is older than the log");
         state.trusted = false;
     }
     state.is_new_holder |= config.is_new_holder && !state.trusted;
-    let log = continue_from(applied, contents.entries);
     state.term = state.term.max(log.last().term);
     Recovered {
         state_on_disk: saved_state,

@@ -86,6 +86,13 @@ impl LogWriter {
         self.held.push(message);
     }
 
+    /// Forgets every message that waits.
+    pub fn drop_held(&mut self) {
+        self.held.clear();
+        self.unsynced.iter_mut().for_each(|write| write.held.clear());
+        self.held_count = 0;
+    }
+
     /// Hands all changes to the disk as one write. With `puts_off_sync`, mere entries wait for a later
     /// call's sync.
     pub fn write(

@@ -32,6 +32,7 @@ impl Replica {
     /// Whether it has no seat, and its disk holds nothing that its successors may lack.
     pub fn is_released(&self) -> bool {
         !self.is_seated()
+            && !self.is_halted()
             && (self.state.standing.is_none()
                 || self.farewells.released_by == self.state.seats.servers.map(Some))
     }

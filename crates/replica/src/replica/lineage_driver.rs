@@ -13,7 +13,7 @@ use super::Replica;
 use crate::Seat;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
 use crate::exclusion::Records;
-use crate::lineage::{self, NO_NAME};
+use crate::lineage::{self, NO_NAME, Past};
 
 impl Replica {
     /// Whether it must still claim a life, before answers count.
@@ -81,11 +81,8 @@ impl Replica {
         records: Records,
         lineage: Option<Lineage>,
     ) -> bool {
-        // A readmission is on both partners' disks before it counts, so this one has missed it.
-        let missed = self.peers().into_iter().find(|&seat| {
-            let own = self.exclusions.records()[seat];
-            own.stage == Stage::Excluded && own.readmissions < records[seat].readmissions
-        });
+        let missed =
+            self.peers().into_iter().find(|&it| self.past().has_missed_return(it, records));
         // The override readmits without asking.
         let proven = missed.filter(|_| term / OVERRIDE_TERM_GAP <= self.override_count());
         if self.is_seated() && self.has_forked(proven, lineage) {
@@ -123,16 +120,8 @@ impl Replica {
 
     /// `missed` is a seat whose readmission this disk has missed.
     fn has_forked(&self, missed: Option<Seat>, lineage: Option<Lineage>) -> bool {
-        let (era, own) = (self.state.written_era, &self.state.lineage);
-        let is_unknown = |theirs: Lineage| {
-            missed.is_some_and(|seat| {
-                let readmissions = self.exclusions.records()[seat].readmissions;
-                let is_its_own =
-                    own.pair_starts[seat].is_some_and(|it| it.readmissions == readmissions);
-                !lineage::knows(&theirs, era)
-                    || (is_its_own && lineage::doubts_pair_start(era, seat, own, &theirs))
-            }) || self.is_left_behind_by(&theirs)
-        };
+        let era = self.state.written_era;
+        let is_unknown = |theirs: Lineage| self.past().has_forked(missed, &theirs);
         // A backup may have that mark too. Once the upgrade has ended, its era shows that.
         let is_backup = |theirs: Lineage| era.name != NO_NAME && lineage::lists(&theirs, era);
         let went_on_unchecked = self.state.wrote_unchecked && !lineage.is_some_and(is_backup);
@@ -142,6 +131,11 @@ impl Replica {
     /// Whether it took entries among seats that a peer with this lineage had left.
     pub(super) fn is_left_behind_by(&self, theirs: &Lineage) -> bool {
         lineage::is_left_behind(self.state.written_era, &self.state.lineage, theirs)
+    }
+
+    fn past(&self) -> Past<'_> {
+        let (lineage, era) = (&self.state.lineage, self.state.written_era);
+        Past { lineage, era, records: self.exclusions.records() }
     }
 
     /// The disk has taken entries, or a table.

@@ -24,6 +24,7 @@ mod queries;
 mod read_check_driver;
 mod rejoining;
 mod second_starts;
+mod seeding;
 mod succession;
 mod untold_eras;
 mod upgrade_guards;
@@ -32,7 +33,7 @@ mod witness_checks;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_base::{Time, probe};
+use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Exclusion, Milestone, Position, RaftMessage, ReplicaMessage};
@@ -47,6 +48,7 @@ use crate::catch_up::rejoin::Phase;
 use crate::catch_up::sender::Sender;
 use crate::catch_up::slow_tables::SlowTables;
 use crate::catch_up::throttle::Throttle;
+use crate::completeness::Completeness;
 use crate::consensus::{Consensus, Role};
 use crate::election_timer::ElectionTimer;
 use crate::exclusion::Exclusions;
@@ -64,6 +66,7 @@ use farewells::Farewells;
 use follower::LeaderProgress;
 use old_programs::OldPrograms;
 use overriding::OverrideOffers;
+use seeding::Halt;
 use succession::FormerLives;
 use upgrade_guards::UpgradeGuards;
 
@@ -89,6 +92,7 @@ pub struct Replica {
 
     seat: Seat,
     phase: Phase,
+    halt: Option<Halt>,
     /// While the replica has joined, the term and the vote here are copies of Raft's.
     state: HardState,
     fencing: Fencing,
@@ -124,6 +128,7 @@ pub struct Replica {
     read_delay: Duration,
     applied: Position,
     checkpoints: Checkpoints,
+    completeness: Completeness,
 
     /// Present exactly while Raft says that this replica leads.
     leader_leases: Option<LeaderLeases>,
@@ -164,6 +169,7 @@ impl Replica {
             events: VecDeque::new(),
             seat: 0,
             phase: Phase::Unseated,
+            halt: None,
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
             witness_checks: ReadChecks::new(fencing.incarnation()),
@@ -193,6 +199,7 @@ impl Replica {
             read_delay: Duration::ZERO,
             applied: recovered.applied,
             checkpoints: Checkpoints::new(recovered.applied.index),
+            completeness: Completeness::new(recovered.state.hard.complete_at),
             leader_leases: None,
             stragglers: Stragglers::default(),
             leader_progress: LeaderProgress::default(),
@@ -244,6 +251,11 @@ impl Replica {
         self.doubts_seats = false;
     }
 
+    /// Says what the time of day is. Only its [survey](Replica::survey) depends on that.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.completeness.wall_clock = Some(wall_clock);
+    }
+
     /// Says about how much the table holds, which decides how much log is worth keeping.
     pub fn set_table_bytes(&mut self, bytes: u64) {
         self.table_bytes = bytes;
@@ -266,6 +278,9 @@ impl Replica {
     /// Takes in a message from another replica of the group.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
+        if self.is_halted() {
+            return;
+        }
         self.advance_upgrade_guards();
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
@@ -302,6 +317,10 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        if self.is_halted() {
+            return self.advance_halted();
+        }
+        self.completeness.advance(now, self.may_read_until(), self.config.timing.lease);
         self.advance_upgrade_guards();
         self.advance_succession();
         self.advance_farewells();
@@ -336,6 +355,9 @@ impl Replica {
 
     /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
+        if self.is_halted() {
+            return if self.has_unwritten() { self.now } else { Time::NEVER };
+        }
         let role_timeout = match &self.leader_leases {
             Some(leases) => {
                 let timeout = leases.timeout(self.now, self.consensus.committed_index());
@@ -437,6 +459,7 @@ impl Replica {
             self.events.push_back(Event::Truncated);
         }
         self.consensus.log_mut().put(entry);
+        self.state.complete_at = self.completeness.to_save(self.state.complete_at);
         self.note_written();
     }
 

@@ -18,6 +18,9 @@ impl Replica {
     /// Takes note that seats have changed hands. Ignored unless the generation is higher, or they
     /// correct the first seats of a replica that has never joined.
     pub fn set_seats(&mut self, seats: Seats) {
+        if self.is_halted() {
+            return;
+        }
         let former = self.state.seats;
         // The first seats come from a command line, which may have been wrong. No peer has then
         // answered it, so it has promised nothing.

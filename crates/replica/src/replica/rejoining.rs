@@ -15,6 +15,9 @@ impl Replica {
     /// Leaves every quorum, and begins to rejoin as if the process had just started.
     pub(super) fn begin_incarnation(&mut self) {
         self.leave_quorums();
+        if self.is_halted() {
+            return;
+        }
         self.fencing = Fencing::new(&mut self.random);
         self.guards.note_new_incarnation();
         self.old_programs.shown_at = [None; 3];
@@ -73,7 +76,7 @@ impl Replica {
             return self.ask_again();
         }
         (self.state.trusted, self.state.floor, self.state.is_new_holder) = (true, None, false);
-        (self.state.standing, self.state.was_trusted) = (None, false);
+        (self.state.standing, self.state.was_trusted, self.state.start) = (None, false, None);
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();
@@ -117,6 +120,7 @@ impl Replica {
             overrides: self.config.trust_own_disk && !self.is_override_held,
             leads: self.is_leader() && self.may_read(self.now),
             saw_seat_change: false,
+            start: self.state.start,
         }
     }
 
@@ -248,7 +252,8 @@ impl Replica {
     fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {
         // A log that lacks the entry which made these seats is old, whatever its disk says.
         // A later term doesn't prove that a peer's log has it, so this is checked again on joining.
-        let (entry, floor) = (self.seat_change_entry(), self.state.floor.unwrap_or_default());
+        let entry = self.seat_change_entry();
+        let floor = self.state.floor.unwrap_or_default().max(answers.seed_floor(own));
         let is_recent = |plan: &Plan| {
             plan.target.max(own.last) >= floor
                 && if plan.target > own.last { plan.target >= entry } else { !self.lacks(entry) }
@@ -267,8 +272,12 @@ impl Replica {
             self.exclusions.stage(peer) == Stage::Excluded
                 && !self.is_behind_milestone(peer, &answers)
         };
-        let excluded_peers =
-            self.peers().into_iter().filter(|it| may_do_without && is_excluded(it));
+        let is_absent =
+            |&peer: &Seat| answers.were_seeded_without(own, peer) && self.readmissions()[peer] == 0;
+        let excluded_peers = self
+            .peers()
+            .into_iter()
+            .filter(|it| (may_do_without || is_absent(it)) && is_excluded(it));
         let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);
         if let Some(plan) = suffice.then(|| answers.plan(own.term)).filter(is_recent) {
             return Some(plan);

@@ -48,6 +48,13 @@ impl Checker {
         assert!(entry.index <= self.applied(), "entries were applied out of order");
     }
 
+    /// A recovery goes on from this replica, which may lack writes.
+    pub fn give_up_all_but(&mut self, replica: &Replica) {
+        let applied = replica.applied() as usize;
+        let pending = self.history[applied..].iter().zip(replica.unapplied(0));
+        self.history.truncate(applied + pending.take_while(|(own, its)| own == its).count());
+    }
+
     pub fn check_table(&self, replica: &Replica) {
         let mut expected = huddle_store::memory_disk::MemoryDisk::new().open().table;
         self.history[..replica.applied() as usize]

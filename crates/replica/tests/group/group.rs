@@ -170,6 +170,20 @@ impl Group {
         spare
     }
 
+    /// Only `servers` enter. The others stop, and nothing that was sent so far is heard.
+    pub fn begin_generation(&mut self, servers: &[usize], seats: Seats) {
+        (self.seats, self.absent, self.promise) = (seats, None, (0, 0));
+        self.under_way.clear();
+        for (id, server) in self.servers.iter_mut().enumerate() {
+            (server.config.seats, server.is_unchecked) = (seats, false);
+            server.inbox.clear();
+            server.reads.clear();
+            if !servers.contains(&id) {
+                server.crash();
+            }
+        }
+    }
+
     pub fn cut(&mut self, one: usize, other: usize) {
         self.cuts.extend([(one, other), (other, one)]);
     }

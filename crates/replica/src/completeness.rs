@@ -1,0 +1,48 @@
+//! The latest time of day by which a replica is known to have had every confirmed write. After a
+//! disaster it tells the operator what a surviving disk may lack.
+//!
+//! Whoever has a lease holds all that was applied when it asked for that lease. So the replica notes
+//! the time of day, and believes that note once it has a lease that it asked for later. The time of day
+//! at which a lease is held wouldn't do: a machine that was frozen wakes with its lease, at a later time.
+
+use std::time::Duration;
+
+use huddle_base::{Time, UnixMillis, WallClock};
+
+/// How far the saved time may fall behind while entries are written. Guessed: it costs a record of a
+/// few hundred bytes in a write that is made anyway.
+const SAVE_INTERVAL_MILLIS: i64 = 1000;
+
+pub(crate) struct Completeness {
+    /// None until the caller has said.
+    pub wall_clock: Option<WallClock>,
+    /// A reading of both clocks that no lease has confirmed yet.
+    noted: Option<(Time, UnixMillis)>,
+    latest: Option<UnixMillis>,
+}
+
+impl Completeness {
+    pub fn new(saved: Option<UnixMillis>) -> Self {
+        Self { wall_clock: None, noted: None, latest: saved }
+    }
+
+    pub fn latest(&self) -> Option<UnixMillis> {
+        self.latest
+    }
+
+    /// Takes the end of the lease that the replica may read under, which is at most `lease` long.
+    pub fn advance(&mut self, now: Time, lease_until: Option<Time>, lease: Duration) {
+        if let Some((_, time)) = self.noted.take_if(|(at, _)| lease_until > Some(*at + lease)) {
+            self.latest = Some(time);
+        }
+        self.noted = self.noted.or(self.wall_clock.map(|clock| (now, clock.at(now))));
+    }
+
+    /// The time to save with new entries, in place of `saved`.
+    pub fn to_save(&self, saved: Option<UnixMillis>) -> Option<UnixMillis> {
+        let is_recent = (saved.zip(self.latest)).is_some_and(|(saved, latest)| {
+            (0..SAVE_INTERVAL_MILLIS).contains(&(latest.0 - saved.0))
+        });
+        if is_recent { saved } else { self.latest }
+    }
+}
