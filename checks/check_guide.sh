@@ -4,6 +4,7 @@
 # Needs root, iproute2, nftables, curl, promtool and redis-cli. It changes nothing outside its own
 # namespaces. Usage: checks/check_guide.sh [PROGRAM] [SECONDS_OF_PARTITION]
 set -euo pipefail
+((EUID == 0)) || { echo "NOT RUN: it needs root" && exit 77; }
 [[ $$ == 1 ]] || exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 
 deploy=$(realpath "$(dirname "$0")/../deploy")

@@ -234,7 +234,19 @@ class Dashboard(ClusterTest):
                 self.password_file, self.cluster.servers[8]["pid"], "target/stock")
 
 
-if __name__ == "__main__":
+def list_cases():
+    """Each class has a cluster of its own, so it is one case for `cargo xtask ci`."""
+    tests = (test for suite in unittest.defaultTestLoader.loadTestsFromModule(sys.modules[__name__]) for test in suite)
+    for name in sorted({type(test).__name__ for test in tests}):
+        command = [sys.executable, "-W", "ignore", __file__, "--verbose", name]
+        environment = {key: os.environ[key] for key in ("HUDDLE", "PYTHONPATH")}
+        # One of them downloads Redis's own tests.
+        print("case", json.dumps({"name": name, "command": command, "environment": environment, "shares_network": True}))
+
+
+if __name__ == "__main__" and "--list" in sys.argv:
+    list_cases()
+elif __name__ == "__main__":
     result = unittest.main(exit=False).result
     # 77 tells `cargo xtask ci` that a part could not run.
     sys.exit(1 if not result.wasSuccessful() or not result.testsRun else 77 if result.skipped else 0)

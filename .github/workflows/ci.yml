@@ -22,9 +22,6 @@ jobs:
       options: --init --shm-size 4g --privileged
     steps:
       - uses: actions/checkout@v4
-        with:
-          # Some of the known bugs' cases build 0.3 from the history.
-          fetch-depth: 0
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: rustup component add clippy rustfmt
       # Debian 12's own Node.js is too old for the Redis clients that are tested.

@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
-"""Runs the cases in bugs.txt, and compares each outcome with what is expected there. It needs root.
+"""Runs cases of bugs.txt one after another, and compares each outcome with what is expected there. It needs root.
 
-    known_bugs.py PROGRAM [BUG...]       PREVIOUS names 0.3's program, or else it is built from the history
-
-It exits with 1 if a fixed bug is back. If a case proves nothing, as when its set-up breaks, it exits with 77,
-which CI reports as NOT RUN.
+It exits with 1 unless every case ends as expected, and with 77 if this machine lacks what they need.
+`cargo xtask ci known-bugs` runs the cases side by side.
 """
 
 import argparse
-import collections
+import json
 import os
 import re
 import shutil
@@ -16,21 +14,18 @@ import signal
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
-ROOT = HERE.parent.parent
-COMMIT_OF_0_3 = "a543db7"
+CHECKS = HERE.parent
 COULD_NOT_RUN = 77
 TOOLS = ["cc", "ip", "mkfs.ext4", "nft", "nsenter", "redis-server", "tc", "tcpdump", "unshare"]
-CORES_MIN = 8  # with fewer, the cases take hours
+OVERLOAD_CORES = 6
 SECONDS_MAX = 700
-STATES = ("open", "rare", "fixed", "timed")
-# The first starts 540 processes, and the others saturate six cores.
-ALONE = {"starved_gateways_never_recover", "overload: gateway_surge", "overload: server_surge"}
-AS_EXPECTED, BACK, UNCLEAR = "as expected", "THE BUG IS BACK", "UNCLEAR"
+STATES = ("fixed", "open", "rare", "timed", "release")
+# These write 600 MB/s, which delays every sync on that disk by seconds.
+FLOODS = {"audit: huge_writes", "audit: huge_writes_and_faults"}
 
 
 class Row(NamedTuple):
@@ -39,101 +34,120 @@ class Row(NamedTuple):
     test: str
     symptom: str
 
+    @property
+    def name(self) -> str:
+        return f"{self.bug}-{self.test.split(': ')[-1].split()[0]}"
 
-def read_rows():
+
+def read_rows() -> list[Row]:
     lines = [line for line in (HERE / "bugs.txt").read_text().splitlines() if line and line[0] != "#"]
     rows = [Row(int(bug), *rest) for bug, *rest in (re.split(r"\s{2,}", line, maxsplit=3) for line in lines)]
     assert all(row.state in STATES for row in rows), "bugs.txt has an unknown state"
     return rows
 
 
-def command(test, folder):
+def command(test: str, program: Path, folder: str) -> list[str | Path]:
     kind, *words = test.split()
     if kind == "check:":
-        return [sys.executable, "-B", ROOT / "checks/promises/check.py", "--dir", folder, "--only", *words]
+        return [CHECKS / "promises/check.py", "--dir", folder, "--only", *words]
     if kind == "audit:":
-        audit = ROOT / "checks/independent-audit/run.py"
-        return [sys.executable, "-B", audit, os.environ["HUDDLE"], "--dir", folder, "--only", *words]
+        return [CHECKS / "independent-audit/run.py", program, "--dir", folder, "--only", *words]
     if kind == "overload:":
-        return [sys.executable, "-B", HERE / "overload.py", os.environ["HUDDLE"], *words]
-    if kind == "simulation:":
-        return [ROOT / "target/debug/huddle-fault-sim", "--seeds", "1", *words]
-    return [sys.executable, "-B", HERE / "0.4/run.py", kind]
+        return [HERE / "overload.py", program, *words]
+    return [HERE / "0.4/run.py", kind]
 
 
-def judge(row, has_passed, output):
-    if has_passed:
-        return UNCLEAR if row.state == "open" else AS_EXPECTED
-    if not re.search(row.symptom, output):
-        return UNCLEAR
-    return {"open": AS_EXPECTED, "rare": AS_EXPECTED, "fixed": BACK, "timed": UNCLEAR}[row.state]
+def complaints(output: str) -> list[str]:
+    """Each thing that a failed case found wrong. An audit's breach includes the examples under it."""
+    found = re.findall(r"^\tBREACH .*(?:\n\t\t.*)*", output, re.MULTILINE)
+    found += re.findall(r"^(?:\w+: )?(?:FAIL|NO VERDICT|void) .*", output, re.MULTILINE)
+    for broken in re.findall(r"s late: BROKE ([\w+, ]+)", output):
+        found += [f"BROKE {check.strip()}" for check in broken.split(",")]
+    return found + re.findall(r"s late: .*(DIDN'T FINISH.*)", output)
 
 
-def run(row):
+def objection(row: Row, exit_code: int | None, output: str, is_release: bool = False) -> str | None:
+    """What is wrong with this outcome, if anything. A case that hung has no exit code."""
+    if exit_code is None:
+        return f"it didn't end in {SECONDS_MAX} s"
+    if exit_code == 0:
+        return "it passes, so change its state in bugs.txt" if row.state == "open" else None
+    found = complaints(output)
+    if not found:
+        return "it fails without a verdict"
+    if others := [it for it in found if not re.search(row.symptom, it, re.DOTALL)]:
+        return f"it fails in another way than this bug: {others[0].strip()}"
+    is_excused = row.state == "open" or (row.state in ("rare", "timed") and not is_release)
+    return None if is_excused else f"THE BUG SHOWS: {found[0]}"
+
+
+def run(row: Row, program: Path, is_release: bool) -> bool:
+    exit_code: int | None
     # Not in /tmp, which may be in memory: some cases need a real disk.
     with tempfile.TemporaryDirectory(dir="/var/tmp", ignore_cleanup_errors=True) as folder:
         os.chmod(folder, 0o755)  # or no case could show that files are readable by others
-        with subprocess.Popen(
-            command(row.test, folder),
-            env={**os.environ, "TMPDIR": folder},
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-            start_new_session=True,
-        ) as process:
-            try:
-                output = process.communicate(timeout=SECONDS_MAX)[0]
-            except subprocess.TimeoutExpired:
+        log = Path(folder, "output.txt")
+        with log.open("w") as file:
+            process = subprocess.Popen(
+                [sys.executable, "-B", *command(row.test, program, folder)],
+                env={**os.environ, "HUDDLE": str(program), "TMPDIR": folder},
+                stdout=file,
+                stderr=file,
+                start_new_session=True,
+            )
+        try:
+            exit_code = process.wait(SECONDS_MAX)
+        except subprocess.TimeoutExpired:
+            exit_code = None
+        finally:
+            if process.poll() is None:
                 os.killpg(process.pid, signal.SIGKILL)
-                output = f"no end in {SECONDS_MAX} s"
-    has_passed = process.returncode == 0
-    verdict = judge(row, has_passed, output)
-    lines = [line for line in output.splitlines() if re.search(row.symptom, line)] or output.splitlines()[-8:]
-    detail = "" if has_passed else ": " + " | ".join(line.strip() for line in lines)[:600]
-    print(f"{verdict}: bug {row.bug} ({row.state}), {row.test} {'passes' if has_passed else 'fails'}{detail}", flush=True)
-    return verdict
+                process.wait()
+        output = log.read_text(errors="replace")
+    wrong = objection(row, exit_code, output, is_release)
+    verdict = f"FAILED: {wrong}" if wrong else "passes" if exit_code == 0 else "fails as expected"
+    print(f"{output}{row.name} ({row.state}) {verdict}", flush=True)
+    return wrong is None
 
 
-def build_0_3():
-    """Returns its program, or None if this checkout lacks the history."""
-    folder = ROOT / "target/release-0.3"
-    archive = subprocess.run(["git", "archive", COMMIT_OF_0_3], cwd=ROOT, capture_output=True)
-    if archive.returncode:
-        return None
-    folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["tar", "-x"], cwd=folder, input=archive.stdout, check=True)
-    build = "cargo build --quiet --release --locked -p huddle --target-dir target"
-    return None if subprocess.run(build.split(), cwd=folder).returncode else folder / "target/release/huddle"
-
-
-def what_is_missing():
+def lacking_for(rows: list[Row]) -> str | None:
     if os.geteuid() != 0:
         return "root"
-    if len(os.sched_getaffinity(0)) < CORES_MIN:
-        return f"{CORES_MIN} cores"
+    if len(os.sched_getaffinity(0)) < OVERLOAD_CORES and any(row.test.startswith("overload:") for row in rows):
+        return f"{OVERLOAD_CORES} cores"
     return next((tool for tool in TOOLS if not shutil.which(tool)), None)
 
 
-def main():
+def print_case(row: Row, program: Path) -> None:
+    lane = "last" if row.test in FLOODS else "pinned" if row.test.startswith("overload:") else "timed"
+    words = [sys.executable, "-B", __file__, str(program), row.name]
+    print("case", json.dumps({"name": row.name, "command": words, "lane": lane}))
+
+
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("program", type=lambda path: Path(path).resolve())
-    parser.add_argument("bugs", nargs="*", type=int)
-    parser.add_argument("--at-once", type=int, default=len(os.sched_getaffinity(0)) // 4)
+    parser.add_argument("names", nargs="*", metavar="NAME", help="a bug's number, or a case's name as --list gives it")
+    parser.add_argument("--list", action="store_true", help="list the cases for `cargo xtask ci`, and run none")
+    parser.add_argument("--release", action="store_true", help="run the cases that need an idle machine; a miss counts")
     args = parser.parse_args()
-    missing = what_is_missing()
-    previous = None if missing else os.environ.get("PREVIOUS") or build_0_3()
-    if not previous:
-        print(f"NOT RUN: it needs {missing or 'a build of ' + COMMIT_OF_0_3}")
+    rows = read_rows()
+    if unknown := set(args.names) - {name for row in rows for name in (row.name, str(row.bug))}:
+        parser.error(f"no such bug or case: {', '.join(sorted(unknown))}")
+    if args.names:
+        rows = [row for row in rows if {row.name, str(row.bug)} & set(args.names)]
+    else:
+        states = ("rare", "timed", "release") if args.release else ("fixed", "open", "rare", "timed")
+        rows = [row for row in rows if row.state in states]
+    if lacking := lacking_for([] if args.list else rows):
+        print(f"NOT RUN: it needs {lacking}")
         return COULD_NOT_RUN
-    os.environ.update(HUDDLE=str(args.program), PREVIOUS=str(previous))
-
-    rows = [row for row in read_rows() if not args.bugs or row.bug in args.bugs]
-    rows.sort(key=lambda row: not row.test.startswith("audit:"))  # the longest begin first
-    with ThreadPoolExecutor(args.at_once) as pool:
-        verdicts = collections.Counter(pool.map(run, [row for row in rows if row.test not in ALONE]))
-    verdicts.update(run(row) for row in rows if row.test in ALONE)
-    print(f"known bugs: {verdicts[AS_EXPECTED]} cases as expected, {verdicts[UNCLEAR]} unclear, {verdicts[BACK]} back")
-    return 1 if verdicts[BACK] else COULD_NOT_RUN if verdicts[UNCLEAR] else 0
+    if args.list:
+        for row in rows:
+            print_case(row, args.program)
+        return 0
+    results = [run(row, args.program, args.release) for row in rows]
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":

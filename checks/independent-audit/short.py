@@ -121,17 +121,30 @@ def run_case(case, program, evidence, has_namespaces):
     return is_right
 
 
+def name_of(case):
+    """Unique, since one drill may have a bug break two promises."""
+    return "-".join([case.scenario, *([case.bug, *case.promise.replace(",", "").split()[:2]] if case.bug else [])])
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="a debug build of the huddle program")
     names = sorted({name for case in CONTROLS + PLANTED for name in (case.scenario, case.bug) if name})
     parser.add_argument("--only", nargs="+", choices=names, metavar="NAME", help="just these scenarios or bugs")
+    parser.add_argument("--case", choices=list(map(name_of, CONTROLS + PLANTED)), metavar="CASE", help="just this run")
+    parser.add_argument("--list", action="store_true", help="list the runs for `cargo xtask ci`, and make none")
     parser.add_argument("--at-once", type=int, help="[default: half the cores, and at least 2: cases mostly wait]")
     options = parser.parse_args()
     if lacking := lacking_for_all():
         print(f"NOT RUN: the audit needs {lacking}")
         raise SystemExit(COULD_NOT_RUN)
     cases = [case for case in CONTROLS + PLANTED if {case.scenario, case.bug} & set(options.only or names)]
+    cases = [case for case in cases if options.case in (None, name_of(case))]
+    if options.list:
+        for name in map(name_of, cases):
+            words = [sys.executable, "-B", __file__, str(options.program), "--case", name]
+            print("case", json.dumps({"name": name, "command": words}))
+        return
     for_networks = lacking_for_networks()
     left_out = {case: need for case in cases if (need := lacking_for(case, for_networks))}
     cases = [case for case in cases if case not in left_out]

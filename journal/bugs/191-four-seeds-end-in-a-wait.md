@@ -6,4 +6,7 @@
 
 **Cause.** Unknown. The first two look like [bug 127](127-disk-that-is-behind-stops.md), and the others like promised waits that the simulation's operator doesn't end. They were found too late to change a rule, and no fix was tried.
 
-**Test.** Each seed is in [the list of cases](../../checks/faults/bugs.txt).
+The seeds replay only at `8bbada82`, so we read their traces there. All but 11074714 begin on an earlier release. In 11074714 the coordinator's third host is behind and excluded, and its seat moves.
+Before the successor has caught up, another host is emptied. That leaves one sound disk, two empty ones, and a former holder that can't stand in. So it is the wait beside two empty disks, which the simulation's judge didn't recognise there.
+
+**Test.** `excluded_formers`, in `crates/node/tests/cluster`, plays those faults on a cell, and requires that no write be lost. It doesn't require an end to the wait.

@@ -1,7 +1,7 @@
 //! The project's own automation, which runs as `cargo xtask`.
 //!
 //! Every task works in the repository's root, and leaves what it makes under `target/`.
-//! No task installs a tool: `.ci/run` does that, and then calls `cargo xtask ci`.
+//! None installs a tool, except `ci --install`, which is what `.ci/run` calls.
 
 mod ci;
 mod dist;
@@ -33,9 +33,15 @@ enum Task {
     Fuzz(fuzz::Args),
     /// Make the release archive and the Debian package, in target/dist.
     Dist,
+    /// List a test program's tests for `ci`, which has Cargo call this.
+    #[command(hide = true)]
+    ListTests { program: PathBuf },
 }
 
 fn run(task: Task) -> anyhow::Result<()> {
+    if let Task::ListTests { program } = &task {
+        return ci::cargo_tests::list(program);
+    }
     // Read at run time, so that a copied build folder doesn't point at another checkout.
     let manifest = std::env::var_os("CARGO_MANIFEST_DIR").context("run this as `cargo xtask`")?;
     std::env::set_current_dir(PathBuf::from(manifest).join(".."))?;
@@ -46,6 +52,7 @@ fn run(task: Task) -> anyhow::Result<()> {
         Task::Sim(args) => sim::run(&args),
         Task::Fuzz(args) => fuzz::run(&args),
         Task::Dist => dist::run(),
+        Task::ListTests { .. } => unreachable!("it works in the folder that Cargo chose"),
     }
 }
 

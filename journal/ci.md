@@ -1,0 +1,108 @@
+# CI fails for every lost write, from one queue
+
+## The problem
+
+A review of 0.5 ran the judge of the known bugs on made-up output, and read the rest.
+
+- 72 of the 149 known-bug cases couldn't fail CI. A `timed` case's failure was *unclear*, which counted as NOT RUN, and four of those have a lost write as their symptom.
+- So was a fixed case that hung, or that broke another promise than the listed one.
+- A `rare` case was excused if its symptom was *anywhere* in its output, whatever else it had found. A surge that was declared void didn't say whether any answer had been wrong.
+- Seventeen tests of the audit's checkers never ran, nor did `checks/check_guide.sh`.
+- A run took 45 minutes on 32 cores. Five long checks ran one after another, and nothing recorded where the time went.
+
+## What may be excused
+
+We expected to move most of the 55 `timed` cases to a run on an idle machine. So we first ran them where they should have failed: twelve at once on four cores, with 0.5's release build, on a machine that others were loading.
+All 89 cases of that batch passed, fixed and timed alike. Their limits are far wider than their noise, and most use a twentieth of a core. So they all became `fixed`, and any failure of theirs fails CI.
+
+The heavy ones then ran four at once on those four cores, beside a build. Two of 16 failed. `colliding_keys_stall_every_replica` stopped writes for 2.5 s, where 2 s are allowed. In `written_set_limited`, with 46 routers
+and about one core in all, the servers weren't seen to be back within 60 s. One of the 271 tests on real clusters failed too, at seven at once on four cores: a backup's test got `UNKNOWN` for a wide write.
+None had its cores, so none says much about the program. They do show that the queue has to weigh its cases.
+
+| state | cases | in CI | before a release |
+|---|---|---|---|
+| `fixed` | all others | must pass | |
+| `rare`, `timed` | the audit's two floods and three loud sets, and the two surges | may fail with its symptom, and nothing else | must pass |
+| `release` | `starved_gateways_never_recover`, which starts 540 processes and judges one rate | left out | must pass |
+
+"Nothing else" is judged on each complaint: every breach of an audit, every broken check, and every verdict line must match the symptom. A failure without a verdict is never excused.
+
+One hole is left. In `huge_writes_and_faults` a server that isn't back after 60 s is [bug 62](bugs/README.md)'s symptom, and looks the same as one that never comes back. Only the run before a release fails for that.
+
+`checks/check_planted_loss.sh` keeps the whole chain honest. It plants `ForgetFormerHolder`, runs one case through the real queue, and requires a red run that names the lost write.
+We tried five pairs of a case and a planted bug. Three lost a write, and this one takes 17 s.
+
+## Where the time goes
+
+Each case ran once, on four or six busy cores. CPU time is that of the case and all its children. Sampling `/proc` every second misses short processes, so the queue uses the shell's `time`.
+
+| cases that take 2 s or more | number | wall minutes, summed | CPU minutes |
+|---|---|---|---|
+| `known-bugs` | 109 | 68 | 74 |
+| `audit` | 47 | 39 | 16 |
+| Rust tests on real clusters | 226 | 39 | 17 |
+| other Rust tests with real time | 28 | 17 | 5 |
+| the fault simulation | 13 | | 115 |
+| other tests in virtual time | 65 | | 14 |
+
+These are not all measured:
+
+- The floods and the surges weren't run, since they would have disturbed other work. Their times are guessed, and the CPU time of the three loud sets is raised, since they were starved. These seven are 62 of the 74 minutes.
+- The simulation's times are scaled up from 16 seeds of each mode, which took 0.2 to 1.2 s each. The search for planted bugs is guessed at 25 minutes.
+- A drill with a planted bug is given the time of its control. Most of `crates/node`'s 486 tests have no record yet.
+
+A clean build of the tests takes 25 CPU minutes, and a release build 18. Installing took 26 s for Debian's packages, though some were there already, and 59 s for the stock clients.
+
+So the cases on real processes mostly wait, and the simulation only computes. They fit beside each other.
+
+## The queue
+
+| lane | what | rule |
+|---|---|---|
+| urgent | installs, the debug build, the listing of cases | at once |
+| background | the release build, linters, documentation | at once, under `nice` |
+| timed | everything with real timeouts | longest first. Each counts as twice its mean use, and at least 0.75 cores |
+| idle | tests in virtual time | under `SCHED_IDLE`, so a timed case that wakes takes the core at once |
+| last | the two floods, which write 600 MB/s; `cargo run`, which may replace the program under test | when the timed cases have ended |
+
+The factor of two and the 0.75 are guesses. Replaying the recorded times under these rules gives, for 32 cores:
+
+| at | what has happened |
+|---|---|
+| 115 s | `xtask` and the tests are built, and the tests listed. Debian's packages came meanwhile |
+| 190 s | the release build is there, and the known bugs begin |
+| 535 s | the timed cases have ended, with at most 39 at once |
+| 765 s | the floods have ended. The 130 CPU minutes in virtual time fit in what the others leave until then |
+
+That is a calculation. No whole run had been timed when this was written.
+
+## What else we considered
+
+- **`cargo-nextest`** runs each test in a process too, but it has a queue of its own, which knows nothing of the Python cases. And CI would no longer run the README's command.
+  Naming `xtask` as Cargo's runner keeps `cargo test --workspace` as the one thing that decides which tests exist, with Cargo's own folder and environment for each. That listing takes 11 s.
+- **Pinning each case to cores of its own** would isolate better. But servers and the simulation choose their threads by the cores that they see, so it changes the workload.
+- **The floods in memory** would save the last four minutes. But slow syncs are what they test. Beside other cases they would fail every one that allows a gap of 2 s.
+- **The simulation at `opt-level = 3`** wasn't tried. It already runs on spare cycles, and every developer would pay for the build.
+- **`cargo-deny`** comes from conda-forge in 1.3 s, where `micromamba` is there. That build is 0.19.0, and we had compiled 0.22.3. It reads `deny.toml`, and gives the same verdict.
+
+## The pinned seeds
+
+A seed replays its bug only while the code draws the same numbers. We replayed the wide seeds of `bugs.txt` at `8bbada82`, read how each begins, and matched it with the script that its fix had brought.
+We didn't revert those fixes again. Names without a crate are in `crates/node/tests/cluster`.
+
+| bug | seeds | script |
+|---|---|---|
+| 77 | 100537 | `surging::`, in `crates/router/tests/scenarios`, has one test for each cause |
+| 115 | 2062381 | `stand_ins::a_superseded_machine_does_not_stand_in_for_its_seats_successor`, in `replica` |
+| 117 | 2037831, 2057859, 2069747 | `successors::an_empty_host_and_an_empty_successor_are_invited_…`. Its other two causes, and all three seeds, need an upgrade |
+| 131 | 4003115 | `unheard::two_old_disks_hear_the_third_at_an_address_that_their_maps_lack` |
+| 129 | 4070087, 4072089 | `forks::two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined`, in `replica` |
+| 132 | 4049481 | `unheard::a_successor_invites_an_emptied_former_holder_…` |
+| 132 | 4014805, 4070159 | `unheard::a_server_of_a_new_cell_goes_on_…` |
+| 163 | 7101054 | `second_starts::`, here and in `replica` |
+| 163, open | 11023042 | `second_starts::nor_does_it_beside_an_empty_disk_if_it_has_restarted`, in `replica`, which ends in the same wait |
+| 191, open | 11074714 | none existed, so we [traced it](bugs/191-four-seeds-end-in-a-wait.md) and wrote `excluded_formers::` |
+| none | 4082155 | none: the simulation's judge was wrong, and the program right |
+| 9, 116, 127, 132, 165, 183, 191 | 9088021, 2034606, 9042256, 9054793, 4039994, 7201074, 7215189, 9098725, 11002823, 11005568, 11073804 | none is needed: each begins on an earlier release, or rolls to a later one |
+
+`checks/fault-sim/tests/seeds.rs` pins no seed. It runs ranges, and searches them for each planted bug, so it is as good after a rewrite.
