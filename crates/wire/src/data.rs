@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use crate::Redirect;
+pub use crate::commit::shares::Writer;
 use crate::guard::{PlacedSwap, Swap, Version};
 use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page, WholeList, WholePage};
@@ -44,10 +46,6 @@ pub enum RequestBody {
     /// outcomes. Only the leader takes it. From 0.5.
     Fence(Writer, RequestId),
 }
-
-/// Whoever numbers a series of requests: a router, and its place among its siblings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Writer(pub RouterId, pub u64);
 
 /// One cell's share of a query.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -327,22 +325,6 @@ pub enum CopyOffer {
     Advised,
     /// The router may keep it, under the reply's [`CopyStamp`].
     Granted,
-}
-
-/// Where to ask next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Redirect {
-    /// The item went to `cell`.
-    Moved {
-        /// Where it went. It may have gone on since.
-        cell: CellId,
-        /// The move that released it, to be shown there.
-        proof: Option<MoveId>,
-    },
-    /// This cell knows nothing of the key, and isn't its home.
-    AskHome,
-    /// This cell was the key's home, and handed the slot to another.
-    HomeMoved(CellId),
 }
 
 /// What became of one write.

@@ -82,6 +82,11 @@ pub struct Version {
     pub exists: bool,
 }
 
+impl Version {
+    /// What a commit expects of a key that must not exist, whatever it has held before.
+    pub const ABSENT: Self = Self { cell: CellId(0), index: 0, exists: false };
+}
+
 impl Swap {
     /// What it counts toward the size of a request.
     pub fn size_bytes(&self) -> usize {

@@ -10,6 +10,7 @@
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
 pub mod codec;
+pub mod commit;
 pub mod control;
 pub mod coordination;
 pub mod data;
@@ -30,6 +31,7 @@ pub mod peer;
 pub mod policy;
 mod read_limit;
 pub mod recovery;
+mod redirect;
 pub mod redis_cluster;
 pub mod replica;
 pub mod seeding;
@@ -43,3 +45,4 @@ pub use map::*;
 pub use move_budget::MoveBudget;
 pub use move_price::MovePrice;
 pub use read_limit::ReadLimit;
+pub use redirect::Redirect;

@@ -1,0 +1,161 @@
+//! A *commit*: steps on any keys, which take effect whole, once, and at one instant.
+//!
+//! This module has what a caller gives and gets. [`shares`] has what a router and the cells say to
+//! each other in order to carry it out. Neither knows any command: a step and its reply are bytes.
+
+pub mod shares;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use serde::{Deserialize, Serialize};
+
+pub use crate::guard::Version;
+use crate::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::step::Step;
+
+/// The most distinct keys in one commit.
+pub const COMMIT_KEYS_MAX: usize = 1 << 16;
+/// The most that one commit may take, by [`Commit::size_bytes`].
+pub const COMMIT_BYTES_MAX: usize = 64 << 20;
+/// The most that may be for one key, which is never split. Derived: the longest string, with room for
+/// other steps. It must fit in one frame.
+pub const ONE_KEY_BYTES_MAX: usize = VALUE_BYTES_MAX + (2 << 20);
+const _: () = assert!(ONE_KEY_BYTES_MAX + (1 << 20) <= FRAME_BYTES_MAX);
+/// The most that the records which one commit writes may take together. They wait in their cells'
+/// memory until it is decided. Guessed: twice the largest commit.
+pub const CHANGED_BYTES_MAX: u64 = 2 * COMMIT_BYTES_MAX as u64;
+/// The longest that a [`Lock`] keeps others waiting. Derived: a script may run for this long.
+pub const HOLD_MAX: Duration = Duration::from_secs(1);
+/// What an expected version or a watch counts for, beside its key. Derived: more than it encodes to.
+pub const VERSION_BYTES: usize = 16;
+
+/// A request to change any keys. All its keys are qualified by their database.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// They are run in order. A command's own error is only its reply, and stops nothing.
+    pub steps: Vec<Step>,
+    /// Nothing is done unless each of these keys has this version.
+    pub expected: Vec<(Bytes, Version)>,
+    /// The keys whose versions are wanted, as they are before the steps. An absent one gets a
+    /// placeholder for a minute, so that its version shows whether it has come and gone.
+    pub watched: Vec<Bytes>,
+    /// Nothing is done if the replies would take more than this together.
+    pub reply_bytes_max: usize,
+    /// That of the [`Lock`] which came before, if one did.
+    pub rank: Option<Rank>,
+}
+
+impl Default for Commit {
+    fn default() -> Self {
+        Self::of(Vec::new())
+    }
+}
+
+impl Commit {
+    /// Steps without a condition. Their replies may take as much as a commit may.
+    pub fn of(steps: Vec<Step>) -> Self {
+        let (expected, watched) = Default::default();
+        Self { steps, expected, watched, reply_bytes_max: COMMIT_BYTES_MAX, rank: None }
+    }
+
+    /// How many *positions* it has: those of its steps, then of its expected versions, then of its
+    /// watches.
+    pub fn len(&self) -> usize {
+        self.steps.len() + self.expected.len() + self.watched.len()
+    }
+
+    /// Whether it names no key.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The key at a position.
+    pub fn key(&self, position: usize) -> &Bytes {
+        let Some(rest) = position.checked_sub(self.steps.len()) else {
+            return &self.steps[position].key;
+        };
+        match rest.checked_sub(self.expected.len()) {
+            None => &self.expected[rest].0,
+            Some(rest) => &self.watched[rest],
+        }
+    }
+
+    /// The key at each position. A key may come several times.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &Bytes> {
+        (0..self.len()).map(|position| self.key(position))
+    }
+
+    /// No less than what is at a position encodes to.
+    pub fn bytes_at(&self, position: usize) -> usize {
+        let step_bytes = self.steps.get(position).map(Step::size_bytes);
+        step_bytes.unwrap_or_else(|| self.key(position).len() + VERSION_BYTES)
+    }
+
+    /// The same for all positions.
+    pub fn size_bytes(&self) -> usize {
+        (0..self.len()).map(|position| self.bytes_at(position)).sum()
+    }
+}
+
+/// What a commit yields once it has taken effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// One for each step, as `huddle-commands` encodes it.
+    pub replies: Vec<Bytes>,
+    /// One for each watched key.
+    pub versions: Vec<Version>,
+}
+
+impl Committed {
+    /// What its replies take.
+    pub fn reply_bytes(&self) -> usize {
+        self.replies.iter().map(Bytes::len).sum()
+    }
+}
+
+/// Who goes first when two want one key: the lower, which is the *older*. It is a Lamport clock, so
+/// whoever keeps a rank over several tries comes to be the oldest, whatever any clock says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    /// Above every clock that its router had heard of.
+    pub clock: u64,
+    /// Differs from one router to another.
+    pub tie: u64,
+}
+
+/// A request for whole records, which also keeps other writers off their keys for a moment.
+///
+/// It only helps a commit to succeed. It may be lost or taken away, and its answers may be old, so
+/// whoever acts on them must end with a commit that expects their versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lock {
+    /// The keys, qualified by their database.
+    pub keys: Vec<Bytes>,
+    /// That of the caller's first lock, on any later one.
+    pub rank: Option<Rank>,
+    /// It ends after this long, at most [`HOLD_MAX`], or when a commit with its rank comes. With zero
+    /// it only reads.
+    pub hold: Duration,
+}
+
+/// What a [`Lock`] yields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Locked {
+    /// For the caller's later locks, and its commit.
+    pub rank: Rank,
+    /// One for each key.
+    pub seen: Vec<Seen>,
+}
+
+/// A key at one instant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    /// The record as its cell stores it. None if the key is absent.
+    pub stored: Option<Bytes>,
+    /// [`Version::ABSENT`] if it is absent.
+    pub version: Version,
+    /// The time of day on the leader that read it.
+    pub wall_time: UnixMillis,
+}

@@ -1,0 +1,186 @@
+//! How a commit is carried out: what a router asks of cells, and what cells ask of each other.
+//!
+//! A router cuts a commit into *shares*, each for one cell and small enough for one log entry. All but
+//! the last are *prepared*: run, and stored under a lock. The last one's cell then *decides*: it runs
+//! its share, and records the outcome. That is the instant at which the commit takes effect. The other
+//! shares are then *settled*. Most commits have one share, and so take one entry.
+//!
+//! Every request may be repeated, and may come late.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Commit, Committed, Rank, Seen};
+use crate::step::Limit;
+use crate::{CellId, MoveId, Redirect, RouterId};
+
+/// A router puts no more keys in one share. Derived: applying so many takes a few milliseconds.
+pub const SHARE_KEYS_MAX: usize = 1024;
+/// Nor more bytes, unless they are all for one key. Guessed.
+pub const SHARE_BYTES_MAX: usize = 1 << 20;
+/// An outcome up to this size always has room in its cell's record. A router has a larger one
+/// replaced as soon as it has heard it. Derived: that of a full share of short replies.
+pub const SMALL_OUTCOME_BYTES_MAX: usize = 8 << 10;
+/// How long a router counts on what it has heard for [`CommitId::since`]. Derived: half of the time for
+/// which a cell keeps an outcome.
+pub const MARK_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Whoever numbers a series of commits: a router, and its place among its siblings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Writer(pub RouterId, pub u64);
+
+/// One of a writer's series of commits in one deciding cell. It carries one at a time, so the cell
+/// need only keep the outcome of the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lane(pub Writer, pub u32);
+
+/// Names one attempt at a commit. An attempt has one outcome, however often it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommitId {
+    /// The cell that decides it.
+    pub decider: CellId,
+    /// Its lane there.
+    pub lane: Lane,
+    /// Above that of every earlier attempt in its lane.
+    pub number: u64,
+    /// An entry that the cell had applied before the attempt began, its *mark*. A cell that has
+    /// forgotten no later outcome knows whether it has met this attempt.
+    pub since: u64,
+}
+
+/// Names a share that is prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ShareId {
+    /// Its attempt.
+    pub commit: CommitId,
+    /// Its place among that one's shares.
+    pub number: u32,
+}
+
+/// Where a share was prepared. A decision holds for that entry alone, so a late copy of the request
+/// can't take effect a second time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepared {
+    /// As in its [`ShareId`].
+    pub number: u32,
+    /// Its cell.
+    pub cell: CellId,
+    /// The entry of that cell's log.
+    pub index: u64,
+}
+
+/// All that a commit does to some of its keys.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Share {
+    /// That part of it. It has a rank.
+    pub commit: Commit,
+    /// From redirects: these moves released the keys at these positions to the cell now asked.
+    pub proofs: Vec<(u32, MoveId)>,
+}
+
+/// What becomes of a prepared share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Its changes are made.
+    Commit {
+        /// As in its [`Prepared`].
+        prepared_at: u64,
+        /// The entry of the deciding cell's log.
+        decided_at: u64,
+    },
+    /// They are dropped.
+    Abort,
+}
+
+/// What a router asks of a cell's leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum CommitRequest {
+    /// Only wants the numbers in a [`CommitReply`].
+    Mark,
+    /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
+    /// cell asks the deciding cell.
+    Prepare { id: ShareId, share: Share, patience: Duration },
+    /// Runs the last share, all the others being `prepared`, and records the outcome.
+    Decide { id: CommitId, share: Share, prepared: Vec<Prepared> },
+    /// Ends a prepared share.
+    Settle { id: ShareId, verdict: Verdict },
+    /// Yields the attempt's outcome. If it has none, that becomes [`Outcome::Cancelled`].
+    Cancel(CommitId),
+    /// One cell's part of a [`Lock`](super::Lock). Each key has its proof, if a redirect gave one.
+    Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration },
+}
+
+/// A leader's answer to a [`CommitRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitReply {
+    /// The last entry that it has applied.
+    pub applied: u64,
+    /// The highest clock that it has seen in a [`Rank`].
+    pub clock: u64,
+    /// The result.
+    pub outcome: Outcome,
+}
+
+/// What became of a request. Of a share, nothing was done unless it is `Done`. Positions are the
+/// share's own. A cell stores these, so this is a disk format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Outcome {
+    /// The share was run by the entry at `index`, and writes records of `changed_bytes`.
+    Done { yielded: Committed, index: u64, changed_bytes: u64 },
+    /// An expected version didn't hold.
+    Conflict,
+    /// The step at this position passed a limit.
+    Limit { position: u32, limit: Limit },
+    /// What is done at this position found no room.
+    Full { position: u32 },
+    /// The cell doesn't own the keys at these positions.
+    Elsewhere(Vec<(u32, Redirect)>),
+    /// It is too much work for one entry. Its first `keys` would not be.
+    Heavy { keys: u32 },
+    /// The cell holds too many prepared shares or large outcomes just now.
+    Busy,
+    /// The attempt was given up before it was decided.
+    Cancelled,
+    /// The attempt can take no effect from now on. If it has had one, that is forgotten.
+    TooOld,
+    /// The answer to a `Mark` or a `Settle`.
+    Noted,
+    /// The answer to a `Lock`, for as many of its first keys as fit in a reply.
+    Seen(Vec<Result<Seen, Redirect>>),
+}
+
+impl Outcome {
+    /// About what it encodes to.
+    pub fn size_bytes(&self) -> usize {
+        const ELEMENT_BYTES: usize = 16;
+        match self {
+            Self::Done { yielded, .. } => {
+                yielded.reply_bytes()
+                    + yielded.replies.len()
+                    + yielded.versions.len() * ELEMENT_BYTES
+            }
+            Self::Elsewhere(redirects) => redirects.len() * ELEMENT_BYTES,
+            Self::Seen(all) => {
+                let stored = all.iter().flatten().flat_map(|seen| &seen.stored);
+                stored.map(Bytes::len).sum::<usize>() + all.len() * ELEMENT_BYTES
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// What cells' leaders say to each other of a share whose router is silent, or that is in the way of
+/// an older commit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShareMessage {
+    /// To the deciding cell: what becomes of it? If that is still open, the commit is cancelled.
+    Ask(ShareId),
+    /// From the deciding cell.
+    Settle(ShareId, Verdict),
+    /// To the deciding cell, which may now forget its verdict.
+    Settled(ShareId),
+}
