@@ -123,7 +123,7 @@ fn settings(random: &mut SmallRng, keys_per_cell: usize, is_long: bool) -> Setti
 
 fn router_options(random: &mut SmallRng) -> huddle_router::Options {
     huddle_router::Options {
-        reads: pick(random, &[Reads::Leader, Reads::AnyReplica, Reads::AnyReplica, Reads::Quorum]),
+        reads: pick(random, &[Reads::Leader, Reads::AnyReplica, Reads::AnyReplica, Reads::Leader]),
         copies: pick(random, &[0, 3, 100]),
         hint_bytes_max: pick(random, &[0, 80, 1 << 16, 1 << 16]),
         ..Default::default()

@@ -21,7 +21,7 @@ fn option(name: &str) -> Result<String> {
 async fn main() -> Result<()> {
     let mut options = Options::default();
     if option("--reads").is_ok_and(|reads| reads == "quorum") {
-        options.router.reads = Reads::Quorum;
+        options.router.reads = Reads::Leader;
     }
     let seeds: Vec<String> = option("--seeds")?.split(',').map(str::to_owned).collect();
     let first = loop {

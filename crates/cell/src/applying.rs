@@ -125,8 +125,7 @@ impl Cell {
         let (context, leader) =
             (&mut self.context, self.leader.as_mut().filter(|it| it.term == term));
         match (own, applied, leader) {
-            (Some(Purpose::Write(requester, withheld)), Applied::Written(mut outcomes), _) => {
-                withheld.restore(&mut outcomes);
+            (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
                 self.turns.handle_outcomes(now, requester, &outcomes);
                 context.reply(requester, ReplyBody::Write(outcomes));
             }

@@ -21,7 +21,6 @@ use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
 use crate::round::{Pace, Round};
-use crate::screening::Withheld;
 use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
 
@@ -41,8 +40,6 @@ pub(crate) struct Context {
     pub countersigns: Countersigns,
     /// How many overrides its history had had when its map was last known to be the latest.
     pub overrides_compared: u64,
-    /// The same when the format became 7. The cell was serving that history then.
-    pub overrides_inherited: u64,
     /// The same when it last led. Its term may have risen since it put something in the outbox.
     pub overrides_as_leader: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
@@ -68,7 +65,6 @@ impl Context {
             space: Space::default(),
             countersigns: Countersigns::new(config.seed),
             overrides_compared: 0,
-            overrides_inherited: 0,
             overrides_as_leader: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
@@ -93,11 +89,10 @@ impl Context {
         command: &Command,
         work_bytes: usize,
         requester: Requester,
-        withheld: Withheld,
     ) -> Result<Position, ProposeError> {
         let position = self.replica.propose_work(work_bytes, command.encode())?;
         self.has_proposed = true;
-        self.proposals.push_back((position, Purpose::Write(requester, withheld)));
+        self.proposals.push_back((position, Purpose::Write(requester)));
         Ok(position)
     }
 
@@ -127,7 +122,7 @@ impl Context {
         // Terms never fall along a log, so what an earlier term proposed and is still waiting for
         // will never be applied.
         while let Some((_, purpose)) = self.proposals.pop_front_if(|(at, _)| at.term < term) {
-            if let Purpose::Write(requester, _) = purpose {
+            if let Purpose::Write(requester) = purpose {
                 self.refuse(requester, Refusal::NotLeader);
             }
         }
@@ -138,7 +133,7 @@ impl Context {
     /// The table has been replaced, so what became of this replica's entries can't be known.
     pub fn abandon_proposals(&mut self) {
         for (_, purpose) in std::mem::take(&mut self.proposals) {
-            if let Purpose::Write(requester, _) = purpose {
+            if let Purpose::Write(requester) = purpose {
                 self.reply(requester, ReplyBody::Unknown);
             }
         }
@@ -194,8 +189,7 @@ impl Context {
 
     pub fn reply(&mut self, requester: Requester, body: ReplyBody) {
         let (term, leader) = (self.replica.term(), self.replica.leader());
-        let quorum_stamp = self.replica.quorum_stamp();
-        let reply = Reply { id: requester.id, term, quorum_stamp, leader, load: self.load, body };
+        let reply = Reply { id: requester.id, term, leader, load: self.load, body };
         self.outputs.push_back(Output::Reply(requester.connection, reply));
     }
 
@@ -228,10 +222,10 @@ impl Context {
         let override_count = self.overrides_as_leader;
         for (cell, mut messages) in self.outbox.take_due(now) {
             let Some(to) = self.outbox.leader_of(&self.map, cell) else { continue };
-            if override_count > 0 && self.map.format_version.is_at_least_0_5() {
+            if override_count > 0 {
                 messages.insert(0, MoveMessage::History { override_count });
             }
-            if self.outbox.take_detour(cell) && self.map.format_version.is_at_least_0_5() {
+            if self.outbox.take_detour(cell) {
                 self.send_by_followers(cell, to, &messages);
             }
             self.send_frame(cell, to, messages);

@@ -86,13 +86,7 @@ impl Cell {
             _ if request.cell != self.context.state.id => {
                 self.context.refuse(requester, Refusal::WrongCell)
             }
-            RequestBody::Read(read) => {
-                if let Some(leader) = &mut self.leader {
-                    let applied = self.context.replica.applied();
-                    leader.overtaking.given.note_read(connection, &read, applied);
-                }
-                self.reading().read(now, requester, read)
-            }
+            RequestBody::Read(read) => self.reading().read(now, requester, read),
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
             RequestBody::WriteInTerm(writer, term, writes) => {
                 let requester = Requester { writer: Some(writer), ..requester };
@@ -102,14 +96,11 @@ impl Cell {
                 self.writing().fence(now, requester, writer, through)
             }
             // A follower may not have applied the entry that created a key.
-            RequestBody::List(_) | RequestBody::WholeList(_) if !self.context.replica.leads() => {
+            RequestBody::List(_) if !self.context.replica.leads() => {
                 self.context.refuse(requester, Refusal::NotLeader)
             }
             RequestBody::List(list) => {
                 self.reading().answer_after_check(now, Question::List(requester, list))
-            }
-            RequestBody::WholeList(list) => {
-                self.reading().answer_after_check(now, Question::WholeList(requester, list))
             }
             RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }

@@ -69,7 +69,6 @@
 //! turn on those keys (`turns`), and until routers and mirrors have given up their `copies` of them.
 //! It also waits while the log holds as much work as can be applied in a moment (`backlog`).
 //! A script that has used the time fails if its key has been dealt with since it read (`overtaking`).
-//! During an upgrade from 0.3, a transaction that might have to be undone is kept out of it (`screening`).
 //!
 //! # Using it
 //!
@@ -95,7 +94,6 @@ mod expiry;
 mod feed;
 mod fences;
 mod fetching;
-mod given_snapshots;
 mod hints;
 mod inputs;
 mod inspect;
@@ -110,7 +108,6 @@ mod proposal;
 mod reachability;
 mod reading;
 mod round;
-mod screening;
 mod space;
 mod starvation;
 mod state;
@@ -218,11 +215,7 @@ impl Cell {
         if overrides > self.context.map.losses.override_count(self.id()) {
             self.context.replica.withdraw_override();
         }
-        // Before 0.5 no recovery could take from it what it had given to another cell.
-        let has_others = map.live_cells().nth(1).is_some();
-        self.context.replica.hold_override(has_others && !map.format_version.is_at_least_0_5());
         self.context.countersigns.set_needed(map.signers_needed() > 0);
-        self.context.note_inherited_overrides(&map);
         self.context.map = map;
         let floor = overrides + u64::from(self.context.is_override_number_taken());
         self.context.replica.set_override_floor(floor);
@@ -258,7 +251,6 @@ impl Cell {
         self.context.end_round_if_due(now, false);
         // Only now, so that the cell's own entries get their share of the room that has come free.
         self.writing().propose_backlog(now);
-        self.writing().release_held_swaps(now);
         self.context.flush_outbox(now);
         if self.context.take_has_proposed() || applied_any {
             self.advance_replica(now);

@@ -11,9 +11,7 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::data::{Redirect, Refusal, ReplyBody};
-use huddle_wire::keyspace::{
-    Cursor, Database, List, Page, WHOLE_PAGE_BYTES_MAX, WholeList, WholePage, is_within_limit,
-};
+use huddle_wire::keyspace::{Cursor, Database, List, Page, is_within_limit};
 use huddle_wire::{KeyHash, SlotRange};
 
 use crate::context::Context;
@@ -30,36 +28,6 @@ const CROWDED_RECORDS_MAX: usize = 2 * PAGE_RECORDS_MAX;
 pub(crate) fn list(context: &mut Context, requester: Requester, list: &List) {
     let body = listing(context, list).map_or_else(ReplyBody::Refused, ReplyBody::List);
     context.reply(requester, body);
-}
-
-/// The same for a router that asks as before 0.5.
-pub(crate) fn list_whole(context: &mut Context, requester: Requester, list: WholeList) {
-    let body = whole_listing(context, list).map_or_else(ReplyBody::Refused, ReplyBody::WholeList);
-    context.reply(requester, body);
-}
-
-/// Joins pages until one ends between two cursors.
-fn whole_listing(
-    context: &Context,
-    WholeList { from, database, count }: WholeList,
-) -> Result<Result<WholePage, Redirect>, Refusal> {
-    let mut list = List { from, after: None, database, count };
-    let (mut keys, mut key_bytes) = (Vec::new(), 0);
-    loop {
-        let page = match listing(context, &list)? {
-            Ok(page) => page,
-            Err(redirect) => return Ok(Err(redirect)),
-        };
-        list = list.following(&page);
-        key_bytes += page.keys.iter().map(Bytes::len).sum::<usize>();
-        keys.extend(page.keys);
-        if key_bytes > WHOLE_PAGE_BYTES_MAX {
-            return Err(Refusal::Invalid);
-        }
-        if page.after.is_none() {
-            return Ok(Ok(WholePage { keys, next: page.next }));
-        }
-    }
 }
 
 fn listing(context: &Context, list: &List) -> Result<Result<Page, Redirect>, Refusal> {

@@ -5,8 +5,6 @@
 //! shows a change, but nothing in the table shows the rest. So the leader remembers which entries of its
 //! own log dealt with which keys, and puts its verdict in the swap's entry.
 //!
-//! A swap of 0.4 doesn't say whether it has used the time, so each is judged as if it had.
-//!
 //! Invariant: what it doesn't know counts as overtaken. That costs a script one more try.
 
 use std::collections::VecDeque;
@@ -15,13 +13,10 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, probe};
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::guard::{Basis, Place};
-use huddle_wire::item::{Operation, Projection};
+use huddle_wire::item::Operation;
 use huddle_wire::{CellId, KeyHash};
 
-use crate::context::Context;
-use crate::given_snapshots::GivenSnapshots;
-use crate::proposal::Requester;
-use crate::state::{Command, Header, ItemKey, State, Touched};
+use crate::state::{Command, Touched};
 
 /// Guessed: at 50,000 writes a second, another key fails one in a hundred first tries of 3 ms.
 const BUCKETS: usize = 16_384;
@@ -39,7 +34,6 @@ pub(crate) struct Overtaking {
     followed: SeededMap<KeyHash, Marks>,
     /// The same keys, oldest first.
     in_order: VecDeque<KeyHash>,
-    pub given: GivenSnapshots,
 }
 
 /// Indexes of the log.
@@ -51,21 +45,12 @@ struct Marks {
     shown: u64,
 }
 
-/// On the snapshot behind a swap of 0.4.
-#[derive(PartialEq)]
-enum Verdict {
-    Current,
-    Overtaken,
-    /// It depends on entries that haven't been applied.
-    Open,
-}
-
 impl Overtaking {
     /// For a leader whose log ends at `last_index`.
     pub fn new(cell: CellId, last_index: u64) -> Self {
-        let (followed, in_order, given) = Default::default();
+        let (followed, in_order) = Default::default();
         let buckets = vec![Marks::default(); BUCKETS];
-        Self { cell, floor: last_index, buckets, followed, in_order, given }
+        Self { cell, floor: last_index, buckets, followed, in_order }
     }
 
     /// Takes note of the log's next entry.
@@ -96,14 +81,7 @@ impl Overtaking {
     }
 
     /// Fails a swap that has been overtaken. It is to be the log's next entry.
-    pub fn judge(&mut self, context: &Context, requester: Requester, write: &mut Write) {
-        match write.edit {
-            Edit::Swap(_) => self.judge_unplaced(context, requester, write),
-            _ => self.judge_placed(write),
-        }
-    }
-
-    fn judge_placed(&mut self, write: &mut Write) {
+    pub fn judge(&mut self, write: &mut Write) {
         let Edit::PlacedSwap(placed) = &mut write.edit else { return };
         let Basis::Time { place: Place { cell, index }, existed } = placed.basis else { return };
         let item = KeyHash::of(&write.key);
@@ -117,48 +95,6 @@ impl Overtaking {
             probe::hit("cell: a script's snapshot had been overtaken");
             (placed.basis, placed.swap) = (Basis::Overtaken, None);
             self.follow(item, marks);
-        }
-    }
-
-    fn judge_unplaced(&mut self, context: &Context, requester: Requester, write: &mut Write) {
-        let key = ItemKey::new(&write.key);
-        if self.verdict(context, requester, key) != Verdict::Current {
-            probe::hit("cell: a snapshot of 0.4 may have been overtaken");
-            self.given.note(requester.connection, key.hash, context.replica.last_index());
-            self.follow(key.hash, self.marks(key.hash));
-            // It yields just what a failed swap does, and a replica of 0.4 can apply it.
-            write.edit = Edit::Run(vec![Operation::Read(Projection::Snapshot)]);
-        }
-    }
-
-    /// Whether it is a swap of 0.4 that would fail now, but may pass once its key's entries are applied.
-    pub fn is_open(&mut self, context: &Context, requester: Requester, writes: &[Write]) -> bool {
-        let [Write { key, edit: Edit::Swap(_), .. }] = writes else { return false };
-        let key = ItemKey::new(key);
-        let is_open = self.verdict(context, requester, key) == Verdict::Open;
-        if is_open {
-            self.follow(key.hash, self.marks(key.hash));
-        }
-        is_open
-    }
-
-    fn verdict(&self, context: &Context, requester: Requester, key: ItemKey) -> Verdict {
-        let marks = self.marks(key.hash);
-        let given = self.given.index_for(requester, key.hash);
-        let Some(index) = given.filter(|&index| index >= self.floor.max(marks.shown)) else {
-            return Verdict::Overtaken;
-        };
-        if index >= marks.changed {
-            return Verdict::Current;
-        }
-        // Once they are applied, an item's version shows whether the writes did anything.
-        let item = State::header(context.replica.table(), key).and_then(Header::owned);
-        if !item.is_some_and(|item| item.exists && item.version <= index) {
-            Verdict::Overtaken
-        } else if marks.changed <= context.replica.applied() {
-            Verdict::Current
-        } else {
-            Verdict::Open
         }
     }
 

@@ -7,7 +7,6 @@ use huddle_wire::data::Writer;
 use huddle_wire::{ConnectionId, RequestId};
 
 use crate::leader::RecoveryFollowUp;
-use crate::screening::Withheld;
 
 /// Somebody who waits for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +27,7 @@ impl Requester {
 #[derive(Debug)]
 pub(crate) enum Purpose {
     /// A writer is owed an answer, even if this replica stops leading.
-    Write(Requester, Withheld),
+    Write(Requester),
     /// Other cells are owed answers, while this replica leads. They ask the next leader again.
     Moves,
     /// The leader keeps the log in step with the map.

@@ -35,16 +35,14 @@ impl Context {
             true => self.replica.table().is_short_of_space(),
             false => now < self.space.short_until[seat],
         });
-        // Only a follower with a lease would have warned, and none does during an upgrade.
+        // Only a follower with a lease would have warned.
         let has_room = |&seat: &usize| !is_short[seat] && self.replica.is_serving(now, seat);
-        !is_short.contains(&true)
-            || self.map.format_version.is_at_least_0_5() && (0..3).filter(has_room).count() >= 2
+        !is_short.contains(&true) || (0..3).filter(has_room).count() >= 2
     }
 
     /// A follower that doesn't serve says nothing: a copy may be using the room that was kept for it.
     pub fn warn_leader_of_space(&mut self, now: Time) {
-        let may_warn = self.map.format_version.is_at_least_0_5() && self.replica.may_read(now);
-        if now < self.space.next_check || !may_warn {
+        if now < self.space.next_check || !self.replica.may_read(now) {
             return;
         }
         self.space.next_check = now + CHECK_INTERVAL;

@@ -52,7 +52,7 @@ impl Starvation {
             (time.ran.saturating_sub(earlier.ran), time.waited.saturating_sub(earlier.waited));
         self.ran.add_for(part(ran), seconds, WINDOW_SECONDS);
         self.waited.add_for(part(waited), seconds, WINDOW_SECONDS);
-        if self.wants_relief(context) && context.map.format_version.is_at_least_0_5() {
+        if self.wants_relief(context) {
             let (me, share_per_mille) = (context.config.me, (1000.0 * self.share()) as u16);
             for peer in context.replica.seats().servers.into_iter().filter(|&it| it != me) {
                 context.send(peer, CellMessage::Starved { share_per_mille });

@@ -6,10 +6,9 @@
 //! its router's next try. A script that reads the time and changes nothing fails such a try too, but
 //! isn't a write. So a turn that has run out *lingers*, and holds only those back. Other writes pass
 //! it, since they may change nothing. Another script's swap takes it over, and it then lingers for both.
-//! A swap of 0.4 may itself be *held* in its turn, until the writes before it show whether they did anything.
 //!
 //! Invariants: this changes only the order of writes that overlap, so no promise rests on it. A write
-//! waits at most [`WAIT_MAX`] for others' turns, and as long in its own.
+//! waits at most [`WAIT_MAX`] for others' turns.
 //! Nothing here has been proposed, so a write that waits can still be refused.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -41,8 +40,6 @@ pub(crate) struct Turns {
     by_item: BTreeMap<KeyHash, Turn>,
     /// The item of each turn's first swap.
     by_request: BTreeMap<(ConnectionId, RequestId), KeyHash>,
-    /// Swaps, of which each has begun a turn.
-    held: BTreeMap<KeyHash, Admitted>,
     waiting_bytes: usize,
     /// No turn runs out before this.
     due: Time,
@@ -115,7 +112,6 @@ impl Default for Turns {
         Self {
             by_item: BTreeMap::new(),
             by_request: BTreeMap::new(),
-            held: BTreeMap::new(),
             waiting_bytes: 0,
             due: Time::NEVER,
         }
@@ -175,43 +171,6 @@ impl Turns {
         Some(request)
     }
 
-    /// Returns a request that has entered, unless it has begun a turn and `must_wait`.
-    pub fn hold_if(
-        &mut self,
-        request: Admitted,
-        must_wait: impl FnOnce(Requester, &[Write]) -> bool,
-    ) -> Option<Admitted> {
-        if !(request.is_swap()
-            && self.waiting_bytes < WAITING_BYTES_MAX
-            && self.keeps_others_back(request.requester)
-            && must_wait(request.requester, &request.writes))
-        {
-            return Some(request);
-        }
-        self.waiting_bytes += request.bytes();
-        let earlier = self.held.insert(request.items[0], request);
-        assert!(earlier.is_none(), "it has been taken first");
-        None
-    }
-
-    /// Each is to be given to [`Self::hold_if`] again.
-    pub fn take_held(&mut self) -> Vec<Admitted> {
-        self.waiting_bytes -= self.held.values().map(Admitted::bytes).sum::<usize>();
-        take(&mut self.held).into_values().collect()
-    }
-
-    /// The swaps that must go on before a request that has entered, since their router may have given them up.
-    pub fn take_held_before(&mut self, request: &Admitted) -> Vec<Admitted> {
-        let held = Vec::from_iter(request.items.iter().filter_map(|it| self.held.remove(it)));
-        self.waiting_bytes -= held.iter().map(Admitted::bytes).sum::<usize>();
-        held
-    }
-
-    fn keeps_others_back(&self, swap: Requester) -> bool {
-        let item = self.by_request.get(&(swap.connection, swap.id));
-        item.and_then(|item| self.by_item.get(item)).is_some_and(|turn| !turn.is_lingering)
-    }
-
     fn begin(&mut self, now: Time, swap: &Admitted, earlier_holders: Vec<ConnectionId>) {
         let (holder, until) = (swap.requester, now + WAIT_MAX);
         let (may_linger, waiting) = (!swap.only_shows_time(), VecDeque::new());
@@ -256,9 +215,8 @@ impl Turns {
 
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(&mut self, context: &mut Context) {
-        let Self { by_item, held, .. } = take(self);
-        for request in by_item.into_values().flat_map(|turn| turn.waiting).chain(held.into_values())
-        {
+        let Self { by_item, .. } = take(self);
+        for request in by_item.into_values().flat_map(|turn| turn.waiting) {
             context.refuse(request.requester, Refusal::NotLeader);
         }
     }
@@ -310,22 +268,6 @@ mod tests {
         assert_eq!(lingering().0.end_overdue(Time::default() + WAIT_MAX).len(), 1);
         let (mut turns, now) = lingering();
         assert_eq!(enter(&mut turns, now, 3, Edit::Watch), (true, 0));
-    }
-
-    #[test]
-    fn no_write_passes_a_held_swap() {
-        let (mut turns, start) = (Turns::default(), Time::default());
-        let request = |edit| {
-            let writes = vec![Write { key: "k".into(), proof: None, edit }];
-            Admitted::new(start, requester(1), writes, vec![KeyHash::of(b"k")])
-        };
-        assert_eq!(enter(&mut turns, start, 1, script(true)), (true, 0));
-        assert!(turns.hold_if(request(script(true)), |_, _| true).is_none());
-        assert_eq!(enter(&mut turns, start, 1, Edit::Watch), (false, 0));
-        let released = turns.end_overdue(start + WAIT_MAX);
-        let held = turns.take_held_before(&released[0]).pop().unwrap();
-        assert!(turns.hold_if(held, |_, _| true).is_some());
-        assert_eq!(turns.waiting_bytes, 0);
     }
 
     /// It may have changed nothing, as when a client polls for a lock.

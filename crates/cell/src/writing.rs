@@ -39,10 +39,6 @@ pub(crate) struct Writing<'a> {
 impl Writing<'_> {
     pub fn write(&mut self, now: Time, requester: Requester, writes: Vec<Write>) {
         let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
-        if let Some(Leader { overtaking, .. }) = self.leader.as_deref_mut() {
-            let claim = |(write, &item)| overtaking.given.claim(requester, write, item);
-            writes.iter().zip(&items).for_each(claim);
-        }
         match self.admit_writes(now, &writes, &items) {
             Ok(()) => self.take_turns(now, Admitted::new(now, requester, writes, items)),
             Err(refusal) => self.context.refuse(requester, refusal),
@@ -102,10 +98,6 @@ impl Writing<'_> {
         {
             return Err(Refusal::NotReady);
         }
-        // The router has heard of a new format version before this server.
-        if !writes.iter().all(|write| write.edit.suits_leader(self.context.map.format_version)) {
-            return Err(Refusal::NotReady);
-        }
         if leader.in_flight.is_any_frozen(now, items) {
             probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);
@@ -151,30 +143,9 @@ impl Writing<'_> {
         let (mut next, mut released) = (Some(first), VecDeque::new());
         while let Some(request) = next.take().or_else(|| released.pop_front()) {
             if let Some(request) = self.turns.enter(now, request, &mut released) {
-                for swap in self.turns.take_held_before(&request) {
-                    let (items, change) = swap.into_change();
-                    self.change_after_revoking(now, items, change);
-                }
-                self.hold_or_send_on(now, request);
+                let (items, change) = request.into_change();
+                self.change_after_revoking(now, items, change);
             }
-        }
-    }
-
-    /// Sends on the swaps that can now be judged.
-    pub fn release_held_swaps(&mut self, now: Time) {
-        for request in self.turns.take_held() {
-            self.hold_or_send_on(now, request);
-        }
-    }
-
-    fn hold_or_send_on(&mut self, now: Time, request: Admitted) {
-        let is_open = |requester, writes: &[Write]| {
-            let leader = self.leader.as_deref_mut();
-            leader.is_some_and(|it| it.overtaking.is_open(self.context, requester, writes))
-        };
-        if let Some(request) = self.turns.hold_if(request, is_open) {
-            let (items, change) = request.into_change();
-            self.change_after_revoking(now, items, change);
         }
     }
 
@@ -221,15 +192,12 @@ impl Writing<'_> {
         };
         let wall_time = self.wall_clock.at(now);
         self.track_new_entries(now);
-        let Some(Leader { screening, overtaking, .. }) = self.leader.as_deref_mut() else {
+        let Some(Leader { overtaking, .. }) = self.leader.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
-        writes.iter_mut().for_each(|write| overtaking.judge(self.context, requester, write));
-        let withheld = screening.screen(self.context, self.pending, &mut writes, wall_time);
+        writes.iter_mut().for_each(|write| overtaking.judge(write));
         let command = Command::Write { writes, room_bytes, wall_time };
-        let proposed =
-            self.context.propose_writes(&command, request.work_bytes(), requester, withheld);
-        screening.forget_unproposed(self.context.replica.last_index());
+        let proposed = self.context.propose_writes(&command, request.work_bytes(), requester);
         match proposed {
             Ok(position) => {
                 self.context.keys_since_sweep += request.items.len();

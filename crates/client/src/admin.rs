@@ -60,11 +60,6 @@ pub struct Admin<'a> {
 impl Admin<'_> {
     /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
     pub async fn order(&self, order: Order) -> Result<Effect, Error> {
-        if order == Order::SetAutomaticMoveBudget
-            && !self.client.map().format_version.is_at_least_0_4()
-        {
-            return Err(Error::Refused("an automatic budget needs every server on 0.4".into()));
-        }
         if order == Order::RebuildCoordinator {
             return self.client.rebuild_coordinator(false).await.map(|()| Effect::Done);
         }
@@ -183,7 +178,6 @@ impl Client {
     /// Asks the coordinator's hosts, the servers that aren't ready, and those that may refuse `map`.
     /// During a drain it asks all, since any of their disks may hold that up.
     async fn ask_for_waits(&self, map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
-        let is_upgrading = !map.format_version.is_at_least_0_5();
         let is_draining = map.live_cells().any(|(_, cell)| cell.stage == CellStage::Draining);
         let may_wait = |status: &&ServerStatus| {
             is_draining
@@ -196,9 +190,6 @@ impl Client {
         {
             let (client, server) = (self.clone(), server.clone());
             asking.spawn(async move {
-                if is_upgrading && !client.inner.admin.dialer.runs_0_5(&server).await {
-                    return (server.id, Vec::new());
-                }
                 let question = Control::GetWaits { id: REQUEST_ID };
                 match client.inner.admin.ask(&server, &question, ANSWER_TIMEOUT).await {
                     Ok(Notice::Waits { waits, .. }) => (server.id, waits),
@@ -206,11 +197,7 @@ impl Client {
                 }
             });
         }
-        let mut all = if is_upgrading { waits_in_upgrade(map, answers) } else { BTreeMap::new() };
-        for (server, waits) in asking.join_all().await {
-            all.entry(server).or_default().extend(waits);
-        }
-        all
+        asking.join_all().await.into_iter().collect()
     }
 
     /// Asks the servers whose terms show an override.
@@ -220,8 +207,7 @@ impl Client {
         answers: &Answers,
     ) -> BTreeMap<ServerId, Option<u64>> {
         let was_overridden = |status: &&ServerStatus| {
-            map.format_version.is_at_least_0_5()
-                && status.cell.as_ref().is_some_and(|cell| cell.term >= OVERRIDE_TERM_GAP)
+            status.cell.as_ref().is_some_and(|cell| cell.term >= OVERRIDE_TERM_GAP)
         };
         let mut asking = JoinSet::new();
         for server in
@@ -271,9 +257,8 @@ impl Client {
         let (map, item) = (self.map(), KeyHash::of(&key));
         let (home, mut holders) = (map.home(item), CopyHolders::default());
         let question = Control::GetCopyHolders { id: REQUEST_ID, item };
-        if map.format_version.is_at_least_0_4()
-            && let Ok(Notice::CopyHolders { holders: told, .. }) =
-                self.ask_cell(cell, &question, ANSWER_TIMEOUT).await
+        if let Ok(Notice::CopyHolders { holders: told, .. }) =
+            self.ask_cell(cell, &question, ANSWER_TIMEOUT).await
         {
             holders = told;
         }
@@ -367,16 +352,4 @@ fn unanswered(whom: &str, result: Result<Notice, Unanswered>) -> Error {
 /// Once items have moved, no error may say that nothing was changed.
 fn after_moving(moved: u64, error: Error) -> Error {
     if moved == 0 { error } else { Error::Unknown(format!("at least {moved} moved, but {error}")) }
-}
-
-/// An earlier release can't be asked what it waits for, but the map shows this much.
-fn waits_in_upgrade(map: &Map, answers: &Answers) -> BTreeMap<ServerId, Vec<String>> {
-    let wait = |host: ServerId| {
-        let cell = map.cell_of(host).filter(|_| matches!(answers.get(&host), Some(Some(_))))?;
-        let wait = format!(
-            "it hosts the coordinator, so the drain of cell {cell} waits for the upgrade's end"
-        );
-        (map.cell(cell)?.stage == CellStage::Draining).then(|| (host, vec![wait]))
-    };
-    map.coordinator.servers.into_iter().filter_map(wait).collect()
 }

@@ -92,12 +92,6 @@ impl Dialer {
         Ok(self.greet(&server, port).await?.0)
     }
 
-    /// Whether the server answers a call as 0.5 or later, whatever the cluster's format.
-    pub async fn runs_0_5(&self, server: &ServerEntry) -> bool {
-        let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;
-        matches!(greeted, Ok(Ok((_, it))) if it.versions.supported.newest.is_at_least_0_5())
-    }
-
     /// Whether the server's machine says that nothing listens at its peer port.
     pub async fn is_stopped(&self, server: &ServerEntry) -> bool {
         let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;

@@ -14,7 +14,6 @@ use huddle_wire::KeyHash;
 use huddle_wire::dump::{ABSENT, Digest, Entry, IfExists, Loaded};
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, List, is_within_limit, unqualified};
-use huddle_wire::limits::KEY_BYTES_MAX;
 
 use crate::driver::Call;
 use crate::keyspace::{CALL_KEYS_MAX, list_from};
@@ -24,9 +23,6 @@ use crate::{
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
-/// Before 0.5 a mark was a key. A gateway of that time leaves out the keys that sort below one that
-/// starts so, which are those of only zeros. So a cursor's first page has them, wherever they are listed.
-const MARK_START: &[u8] = &[0; KEY_BYTES_MAX];
 
 /// One page of a dump.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,14 +48,10 @@ impl Client {
         value_bytes_max: usize,
     ) -> Result<DumpPage, Error> {
         let after = after.map(|mark| marked_key(range.start, mark)).transpose()?;
-        let resumed = after.is_some().then_some(range.start);
         let page = self.list(&List { after, ..list_from(range.start, None, count) }).await?;
         let placed = page.keys.into_iter().map(|key| (Cursor::of(KeyHash::of(&key)), key));
-        let is_wanted = |(cursor, key): &(Cursor, Bytes)| {
-            range.contains(cursor) && !(resumed == Some(*cursor) && MARK_START.starts_with(key))
-        };
-        let listed: Vec<_> = placed.filter(is_wanted).collect();
-        let (taken, mut entries) = self.first_entries(&listed, value_bytes_max).await?;
+        let listed: Vec<_> = placed.filter(|(cursor, _)| range.contains(cursor)).collect();
+        let (taken, entries) = self.first_entries(&listed, value_bytes_max).await?;
         let (next, last) = match listed.get(taken) {
             Some(&(next, _)) => {
                 let last = listed[..taken].last().filter(|(cursor, _)| *cursor == next);
@@ -67,11 +59,6 @@ impl Client {
             }
             None => (page.next.min(range.end), page.after.as_ref()),
         };
-        if last.is_some() && resumed != Some(next) {
-            for zeros in keys_of_zeros(next).filter(|it| !listed[..taken].contains(it)) {
-                entries.extend(self.first_entries(&[zeros], value_bytes_max).await?.1);
-            }
-        }
         Ok(DumpPage { entries, next, after: last.map(|key| mark(key)) })
     }
 
@@ -182,19 +169,13 @@ impl Client {
     }
 }
 
-/// The keys of only zeros that have this cursor, the empty one included.
-fn keys_of_zeros(cursor: Cursor) -> impl Iterator<Item = (Cursor, Bytes)> {
-    let keys = (0..=KEY_BYTES_MAX).map(|length| Bytes::from_static(&MARK_START[..length]));
-    keys.filter(move |key| Cursor::of(KeyHash::of(key)) == cursor).map(move |key| (cursor, key))
-}
-
 /// Marks sort as their keys are listed, so that a caller can see that it advances.
 fn mark(key: &[u8]) -> Bytes {
-    [MARK_START, &KeyHash::of(key).0.to_be_bytes(), key].concat().into()
+    [&KeyHash::of(key).0.to_be_bytes(), key].concat().into()
 }
 
 fn marked_key(cursor: Cursor, marked: &Bytes) -> Result<Bytes, Error> {
-    let key = marked.slice(marked.len().min(MARK_START.len() + size_of::<KeyHash>())..);
+    let key = marked.slice(marked.len().min(size_of::<KeyHash>())..);
     if mark(&key) == marked && is_within_limit(&key) && Cursor::of(KeyHash::of(&key)) == cursor {
         return Ok(key);
     }

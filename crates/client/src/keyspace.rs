@@ -19,7 +19,7 @@ use crate::{Change, Client, Error, Glob, Written};
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 pub(crate) const PAGE_KEYS: usize = 1024;
 /// The most keys that are read or deleted at once. Only keys that were made to share a hash make a
-/// page larger, and only during an upgrade. Guessed.
+/// page larger. Guessed.
 pub(crate) const CALL_KEYS_MAX: usize = 2 * PAGE_KEYS;
 /// One step of a scan ends after this many pages, even if they were empty. Guessed.
 const STEP_PAGES_MAX: usize = 64;

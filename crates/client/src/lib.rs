@@ -160,12 +160,6 @@ impl Client {
         let _it_may_be_busy = self.inner.task.calls.try_send((Call::MakeWay, Patience::default()));
     }
 
-    /// When a write last ended as unknown for which [`Self::after_writes`] can't wait, because it is from
-    /// before an upgrade to 0.5 was complete.
-    pub fn unfenced_write_at(&self) -> Option<Time> {
-        self.inner.task.common.unfenced_write_at()
-    }
-
     /// The latest value of each key; none where it is known to be absent. A key that holds
     /// anything but a string is an error.
     pub async fn fetch(&self, keys: Vec<Bytes>) -> Result<Fetched, Error> {

@@ -278,7 +278,7 @@ mod tests {
     }
 
     fn queue_read(link: &mut Link, id: u64) {
-        let body = RequestBody::Read(Read::witness(RouterId(0)));
+        let body = RequestBody::Read(Read::sign_of_life(RouterId(0)));
         link.queue(Request { id: RequestId(id), cell: CellId(0), body });
     }
 

@@ -138,7 +138,7 @@ pub struct Explanation {
     pub price: f32,
     /// What moving one item costs the cluster, in visits.
     pub move_price: f32,
-    /// Who holds leased copies of it. Nobody is listed until every server runs 0.4.
+    /// Who holds leased copies of it.
     pub holders: huddle_wire::mirror::CopyHolders,
 }
 
@@ -214,7 +214,7 @@ pub struct ServerState {
     pub up: bool,
     /// What it said of its replica; none for a spare, or if it didn't answer.
     pub replica: Option<CellStatus>,
-    /// Why its replicas take no part, a sentence for each. Only its log says so during an upgrade.
+    /// Why its replicas take no part, a sentence for each.
     pub waits: Vec<String>,
     /// The random name of the history that its cell's last override began.
     pub history: Option<u64>,

@@ -140,14 +140,10 @@ pub struct Args {
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum ReadsOption {
     /// Each cell's leader
+    #[value(alias = "quorum")]
     Leader,
     /// The least loaded replica
     Any,
-    // Gains reads that rely on no clock while servers of 0.4 remain. Off because it doubles the
-    // fan-out and keeps no copies; its rate wasn't measured beside 0.5's default. Turn it on during
-    // an upgrade, if machines may be frozen. See journal/frozen-clocks.md.
-    /// The leader and a witness: twice the fan-out, and no reliance on clocks even at servers of 0.4
-    Quorum,
 }
 
 impl Args {
@@ -163,7 +159,6 @@ impl Args {
             reads: self.reads.map_or(defaults.reads, |reads| match reads {
                 ReadsOption::Leader => Reads::Leader,
                 ReadsOption::Any => Reads::AnyReplica,
-                ReadsOption::Quorum => Reads::Quorum,
             }),
             trusts_clocks: self.trust_clocks,
             domain: self.domain.clone(),

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use huddle_client::{Client, Contents, Error, Rejected};
+use huddle_client::{Client, Error};
 use huddle_wire::dump::{
     Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
     entries,
@@ -35,13 +35,8 @@ pub async fn page(
 }
 
 /// Replies with one byte for each entry, and with their keys' versions.
-pub async fn prepare_load(
-    chunk: &Chunk<'_>,
-    client: &Client,
-    encoded: Bytes,
-) -> Result<Reply, Error> {
+pub async fn prepare_load(client: &Client, encoded: Bytes) -> Result<Reply, Error> {
     let entries = decode(encoded)?;
-    require_upgrade(chunk, client).await?;
     let found = client.prepare_load(entries).await?;
     let outcomes = found.iter().map(|it| it.err().unwrap_or(Loaded::Written) as u8).collect();
     let versions = encode_versions(found.iter().map(|it| it.ok()));
@@ -71,11 +66,6 @@ pub async fn load(
             .map_err(|_| Error::Refused("these aren't the versions of those entries".into()))?,
         None => vec![None; entries.len()],
     };
-    if versions.iter().any(Option::is_some)
-        || entries.iter().any(|entry| matches!(entry.item.contents, Contents::Set(_)))
-    {
-        require_upgrade(chunk, client).await?;
-    }
     let outcomes = client.load(entries.into_iter().zip(versions).collect(), if_exists).await?;
     if outcomes.contains(&Loaded::Unknown) {
         chunk.setbacks.doubt_all();
@@ -91,9 +81,4 @@ fn decode(encoded: Bytes) -> Result<Vec<Entry>, Error> {
     let entries = entries(encoded).take(LOAD_ENTRIES_MAX + 1).collect::<Result<Vec<_>, _>>();
     let entries = entries.map_err(|error| Error::Refused(error.to_string()))?;
     if entries.len() > LOAD_ENTRIES_MAX { Err(too_many()) } else { Ok(entries) }
-}
-
-async fn require_upgrade(chunk: &Chunk<'_>, client: &Client) -> Result<(), Error> {
-    let is_complete = chunk.worker.gateway.upgrade.is_complete(client).await;
-    if is_complete { Ok(()) } else { Err(Error::Refused(Rejected::NeedsUpgrade.to_string())) }
 }

@@ -16,7 +16,6 @@ use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
 use crate::script::Scripts;
 use crate::session::Passwords;
 use crate::slow_log::SlowLog;
-use crate::upgrade::Upgrade;
 use crate::work::Work;
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
@@ -48,7 +47,6 @@ pub struct Gateway {
     pub seed_problem: watch::Sender<String>,
     pub last_cluster_stats: LastClusterStats,
     pub started_at: Instant,
-    pub upgrade: Upgrade,
     is_stopping: AtomicBool,
     chunks_running: AtomicUsize,
 }
@@ -86,7 +84,6 @@ impl Gateway {
             seed_problem: watch::Sender::new("no seed has answered yet".into()),
             last_cluster_stats: LastClusterStats::default(),
             started_at: Instant::now(),
-            upgrade: Upgrade::default(),
             is_stopping: AtomicBool::new(false),
             chunks_running: AtomicUsize::new(0),
             args,

@@ -46,7 +46,6 @@ mod silence;
 mod slow_log;
 mod step;
 mod task;
-mod upgrade;
 mod watch;
 mod work;
 

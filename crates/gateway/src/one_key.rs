@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_client::{Change, Client, Database, Edit, Error, Projection, Rejected, Value, Written};
+use huddle_client::{Change, Client, Database, Edit, Error, Projection, Value, Written};
 use huddle_wire::guard::{Place, Snapshot};
 use tokio::time::Instant;
 
@@ -45,9 +45,9 @@ impl Key {
         &self,
         worker: &Worker,
         patience: Patience,
-    ) -> Result<(Snapshot, Option<Place>), Trouble> {
+    ) -> Result<(Snapshot, Place), Trouble> {
         let client = self.client(worker, patience).await?;
-        let asked = vec![(self.name.clone(), Projection::snapshot_in(client.map().format_version))];
+        let asked = vec![(self.name.clone(), Projection::PlacedSnapshot)];
         match client.peek(asked).await.map(|it| it.values.last().and_then(Value::to_snapshot)) {
             Ok(Some(snapshot)) => Ok(snapshot),
             Ok(_) | Err(Error::Unreachable { .. }) => Err(Trouble(Failure::Unavailable, None)),
@@ -101,9 +101,6 @@ impl Key {
 
     async fn client(&self, worker: &Worker, patience: Patience) -> Result<Client, Trouble> {
         let client = worker.client().await.map_err(Trouble::unavailable)?;
-        if !worker.gateway.upgrade.is_complete(client).await {
-            return Err(Trouble::unavailable(Rejected::NeedsUpgrade));
-        }
         let left = patience.deadline.saturating_duration_since(Instant::now());
         let client = client.database(self.database).after_writes(patience.unknown_at);
         Ok(client.hasty(patience.is_hasty).within(left))

@@ -1,7 +1,6 @@
 //! How a cursor of `SCAN` is written, if it points among keys that share a hash.
 //!
-//! Such a number is beyond every hash, and a gateway before 0.5 would take it for the end of the
-//! scan. So it is written with a minus sign, which that gateway refuses.
+//! Such a number is beyond every hash, and is written with a minus sign.
 
 use huddle_wire::keyspace::Cursor;
 

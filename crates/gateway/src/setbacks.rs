@@ -155,8 +155,8 @@ impl Setbacks {
         *has_open = false;
     }
 
-    /// Every command that begins before `position` has been answered. Says whether a doubt may have ended.
-    pub fn pass(&self, position: u64) -> bool {
+    /// Every command that begins before `position` has been answered.
+    pub fn pass(&self, position: u64) {
         let State {
             keys,
             all_keys,
@@ -167,7 +167,6 @@ impl Setbacks {
             wasted,
             ..
         } = &mut *self.lock();
-        let had_doubts = all_keys.is_some() || !keys.is_empty();
         let is_due = *unfinished_writes == 0 && nearest.is_some_and(|horizon| horizon <= position);
         if is_due {
             keys.retain(|_, horizon| position < *horizon);
@@ -186,7 +185,6 @@ impl Setbacks {
                 .filter(|&it| it != OPEN)
                 .min();
         }
-        had_doubts && is_due
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -183,14 +183,6 @@ impl Access {
         }
     }
 
-    /// Whether a cluster can't do it until its upgrade from 0.3 is complete.
-    pub fn needs_0_4(&self) -> bool {
-        match self {
-            Self::Read { projection, .. } => projection.needs_0_4(),
-            Self::Write { operations, .. } => operations.iter().any(|(_, it)| it.needs_0_4()),
-        }
-    }
-
     /// What it counts toward the limit on one query's projections.
     pub fn projection_bytes(&self) -> usize {
         match self {

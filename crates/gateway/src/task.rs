@@ -139,7 +139,7 @@ async fn attempt(
         Task::Load(entries, versions, if_exists) => {
             dump::load(chunk, client, entries.clone(), versions.as_deref(), *if_exists).await?
         }
-        Task::PrepareLoad(entries) => dump::prepare_load(chunk, client, entries.clone()).await?,
+        Task::PrepareLoad(entries) => dump::prepare_load(client, entries.clone()).await?,
         Task::Digests(entries) => dump::digests(chunk, client, entries.clone()).await?,
         Task::RebuildBesideStoppedCells => {
             let result = client.admin().rebuild_beside_stopped_cells().await;

@@ -8,14 +8,12 @@
 //! | `stored` | the disk format |
 //! | `draft` | an item in a form that is cheap to query and change, and each projection of it |
 //! | `operations`, `collections` | each operation on a draft |
-//! | `bounds` | whether operations can pass a limit, from the size of their item alone |
 //! | `fields` | a hash's fields, or a set's members |
 //! | `scratch` | an item that is changed outside its cell, and then swapped in |
 //! | `numbers`, `decimal` | counters' arithmetic, and reading a float exactly |
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
-mod bounds;
 mod collections;
 mod decimal;
 mod draft;
@@ -31,9 +29,8 @@ use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::data::{Answer, CopyOffer, Read};
-use huddle_wire::item::{Kind, Projection, Value};
+use huddle_wire::item::{Kind, Projection};
 
-pub use bounds::{always_fit, growth_bytes_max};
 pub use draft::Draft;
 pub use operations::work_bytes_max;
 pub use scratch::{Scratch, TimeUse};
@@ -49,8 +46,6 @@ pub enum Question<'a> {
     Presence,
     /// Its string.
     String,
-    /// Its type, for a scan by a router of 0.3.
-    ScannedKind,
     /// These.
     Projections(&'a [Projection]),
 }
@@ -60,9 +55,6 @@ impl<'a> Question<'a> {
     #[inline]
     pub fn of(read: &'a Read, position: usize) -> Self {
         match read.projections.get(position) {
-            Some(only) if !read.wants_values && *only == [Projection::KindBefore0_4] => {
-                Self::ScannedKind
-            }
             Some(projections) if !projections.is_empty() => Self::Projections(projections),
             _ if read.wants_values => Self::String,
             _ => Self::Presence,
@@ -88,9 +80,6 @@ pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -
         }
         (Question::String, _) => Answer::NotAString,
         (Question::Presence, _) => Answer::Present,
-        // Any type would be wrong, and an error would leave the key out. So its scan runs out of time.
-        (Question::ScannedKind, Kind::Set) => Answer::AskLeader,
-        (Question::ScannedKind, kind) => Answer::Projected(vec![Value::Kind(kind)]),
         (Question::Projections(projections), _) => project(Some(stored), projections, wall_time),
     })
 }

@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Draft, Stored};
 
-/// A life up to this long could be over before its swap. A lock would then never be held, and a cluster in
-/// 0.4's formats would give it to every script that had found it free. Guessed: several of a gateway's deadlines.
+/// A life up to this long could be over before its swap. A lock would then never be held.
+/// Guessed: several of a gateway's deadlines.
 const SHORT_LIFE_MILLIS_MAX: i64 = 30_000;
 
 /// How far some operations depend on the time of day. Each is more than the one before.
@@ -77,17 +77,8 @@ impl Scratch {
     }
 
     /// The write that ends operations which began from this snapshot. None if they need none.
-    /// A snapshot has no place while the cluster is in 0.4's formats. Those can log that the time
-    /// was read only by a swap that puts the same item back.
-    pub fn into_edit(
-        mut self,
-        snapshot: &Snapshot,
-        place: Option<Place>,
-        time_use: TimeUse,
-    ) -> Option<Edit> {
-        self.is_changed |= place.is_none() && time_use == TimeUse::Clock;
+    pub fn into_edit(self, snapshot: &Snapshot, place: Place, time_use: TimeUse) -> Option<Edit> {
         let swap = self.into_swap(snapshot);
-        let Some(place) = place else { return swap.map(|swap| Edit::Swap(swap.into())) };
         let basis = match time_use {
             TimeUse::None => Basis::Bytes,
             _ => Basis::Time { place, existed: snapshot.stored.is_some() },

@@ -17,9 +17,8 @@ use huddle_wire::item::Kind;
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;
 const IS_PLACEHOLDER: u8 = 4;
-/// From 0.4.
 const IS_SET: u8 = 8;
-/// Only of a placeholder. From 0.4.
+/// Only of a placeholder.
 const IS_WATCHED: u8 = 16;
 
 /// What precedes the payload of an item without an expiry.

@@ -250,11 +250,3 @@ fn a_seed_decides_which_members_are_popped_and_any_may_be() {
     assert_eq!(lasts, Vec::from_iter((0..50).map(pop)));
     assert_eq!(std::collections::BTreeSet::from_iter(lasts).len(), 3);
 }
-
-// A router of 0.3 asks the same for a `SCAN` with `TYPE hash` as for one without.
-#[test]
-fn a_scan_by_a_router_that_knows_no_sets_is_not_told_that_one_is_a_hash() {
-    let set = Stored { kind: Kind::Set, expires_at: None, payload: &[] }.encode();
-    let answer = crate::answer(set.into(), crate::Question::ScannedKind, UnixMillis(0));
-    assert_eq!(answer, Some(huddle_wire::data::Answer::AskLeader));
-}

@@ -35,7 +35,7 @@ use crate::overload::Starvation;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
-use crate::{Hints, Options, Reads};
+use crate::{Hints, Options};
 
 const POISONED: &str = "a sibling panicked, and may have left its change half made";
 
@@ -88,8 +88,7 @@ pub(crate) struct Errands {
 
 impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
-        let copies_max = if options.reads == Reads::Quorum { 0 } else { options.copies };
-        let copies = Copies::new(copies_max);
+        let copies = Copies::new(options.copies);
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
@@ -115,12 +114,6 @@ impl Common {
     /// The newest map that any of the routers has seen.
     pub fn map(&self) -> Arc<Map> {
         Arc::clone(&self.latest.read().map)
-    }
-
-    /// When a write of any of the routers last ended as unknown that can't be fenced, because it is
-    /// from before an upgrade to 0.5 was complete.
-    pub fn unfenced_write_at(&self) -> Option<Time> {
-        self.doubts.read().unfenced_at
     }
 
     /// Hold it once for all the keys of a query or a reply, and not once for each.

@@ -18,8 +18,6 @@ const KEYS_MAX: usize = 1 << 20;
 #[derive(Default)]
 pub(crate) struct Doubts {
     all: Vec<Doubt>,
-    /// When a write last ended as unknown whose cell knew no fences.
-    pub unfenced_at: Option<Time>,
 }
 
 struct Doubt {

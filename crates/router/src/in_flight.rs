@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::data::Answer;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
@@ -42,24 +41,12 @@ pub(crate) enum Purpose {
     Read {
         carries_summary: bool,
     },
-    /// Asks a second replica whether a leader's answers count.
-    Witness(UnconfirmedRead),
     /// Asks a mirror.
     Mirror,
     Write,
     Fence,
     /// Asks for a page of a scan.
     List,
-    /// Asks a second replica whether that page counts.
-    PageWitness,
-}
-
-/// What a server answered to a quorum read, believing that it led.
-#[derive(Debug)]
-pub(crate) struct UnconfirmedRead {
-    pub leader: ServerId,
-    pub stamp: Option<u64>,
-    pub answers: Vec<Answer>,
 }
 
 impl SentRequest {
@@ -73,7 +60,7 @@ impl SentRequest {
         match self.purpose {
             Purpose::Read { .. } => Some(Service::Reads),
             Purpose::Write | Purpose::Fence | Purpose::List => Some(Service::Writes),
-            Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => None,
+            Purpose::Mirror => None,
         }
     }
 }
@@ -139,9 +126,7 @@ impl InFlight {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Write | Purpose::Fence | Purpose::List => LATE_AFTER_MAX,
-            Purpose::Read { .. } | Purpose::Witness(_) | Purpose::PageWitness | Purpose::Mirror => {
-                read_timeout
-            }
+            Purpose::Read { .. } | Purpose::Mirror => read_timeout,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
         old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))

@@ -27,7 +27,7 @@ pub struct Options {
     /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
     /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
-    /// How many leased copies to keep. Zero is off. Quorum reads keep none.
+    /// How many leased copies to keep. Zero is off.
     pub copies: usize,
     /// Whether to read much-read items at mirrors: servers that hold leased copies of them. Only
     /// [`Reads::AnyReplica`] does.
@@ -68,11 +68,6 @@ pub enum Reads {
     Leader,
     /// Whichever replica is least loaded.
     AnyReplica,
-    // Gains reads that rely on no clock while servers of 0.4 remain. Off because it doubles the
-    // fan-out and keeps no copies; its rate wasn't measured beside 0.5's default. Turn it on during
-    // an upgrade, if machines may be frozen. See journal/frozen-clocks.md.
-    /// The leader and then a witness. It doubles the fan-out, and relies on no clock even at servers of 0.4.
-    Quorum,
 }
 
 /// When a router reads at mirrors.

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use huddle_base::Time;
 use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::data::Writer;
-use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
 
 use crate::cluster::Cluster;
@@ -77,16 +76,10 @@ impl Shared {
             && copies.wants(now, cell, hash)
     }
 
-    /// Whether to ask servers and mirrors to answer on their leases. Before 0.5 there was no way to.
-    pub fn asks_for_leases(&self) -> bool {
-        self.options.trusts_clocks && self.cluster.map().format_version.is_at_least_0_5()
-    }
-
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
         self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))
             && self.options.reads == Reads::AnyReplica
-            && self.cluster.map().format_version.is_at_least_0_4()
             && self.cluster.mirror_places() > 3
     }
 
@@ -151,15 +144,6 @@ impl Shared {
             self.planner.set_cells(map.live_cells().count());
             self.cluster.set_map(map);
         }
-    }
-
-    /// The version that requests may use. An idle thread's map may be older than the one that its
-    /// caller has seen, and must not make it refuse what that one allows.
-    pub fn format_version(&mut self) -> FormatVersion {
-        if self.cluster.map().format_version < WIRE_VERSION {
-            self.catch_up();
-        }
-        self.cluster.map().format_version
     }
 
     /// Leaves for the first router what needs a peer connection. Says whether there was anything.

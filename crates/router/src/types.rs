@@ -154,9 +154,6 @@ pub enum Rejected {
     /// There are more than [`OPERATION_KEYS_MAX`] keys.
     #[error("more than {OPERATION_KEYS_MAX} keys at once")]
     TooManyKeys,
-    /// It uses sets, a watch or a swap, which some server may not know yet.
-    #[error("this needs every server to be upgraded to 0.4")]
-    NeedsUpgrade,
     /// Too much is in flight already.
     #[error("overloaded: too many queries and writes are in flight")]
     Overloaded,

@@ -16,7 +16,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_net::{Connection, Error, FrameReader, Hello, clock};
+use huddle_net::{Connection, Error, FrameReader, clock};
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
@@ -52,8 +52,6 @@ pub trait RequestHandler: 'static {
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
     /// The same for a request that has waited long: a read is refused.
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize);
-    /// A new connection is from a router before 0.5.
-    fn handle_old_router(&mut self, connection: ConnectionId);
     /// Forgets a connection that has ended.
     fn handle_closed(&mut self, connection: ConnectionId);
 }
@@ -114,12 +112,9 @@ impl<A: RequestHandler> DataPort<A> {
     }
 
     /// Serves one connection until it ends.
-    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection, hello: Hello) {
+    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add_data(writer, task);
-        if !hello.versions.supported.newest.is_at_least_0_5() {
-            self.handler.borrow_mut().handle_old_router(id);
-        }
         let mut source =
             Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
@@ -253,8 +248,6 @@ mod tests {
             self.answer(connection, request, frame_bytes);
         }
 
-        fn handle_old_router(&mut self, _: ConnectionId) {}
-
         fn handle_closed(&mut self, connection: ConnectionId) {
             self.inbound.remove(connection);
         }
@@ -275,7 +268,7 @@ mod tests {
             let request = Request { id, cell: CellId(0), body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
-            spawn_local(port.clone().serve(served, Hello::from_router(huddle_net::Port::Data)));
+            spawn_local(port.clone().serve(served));
 
             let is_backlogged = || table.borrow().inbound.has_room(ConnectionId(1)) == Some(false);
             while !is_backlogged() || port.parking.0.available_permits() < QueueLimit::PLACES {

@@ -70,8 +70,6 @@ pub struct Server {
     pub controls: u64,
     /// The last map sent to a server, by version. A new one goes to all, and they share its bytes.
     map_frame: (u64, Encoded),
-    /// The latest connection from each server that runs 0.3.
-    calls_from_0_3: Vec<(Sender, ConnectionId)>,
 }
 
 impl Server {
@@ -93,7 +91,6 @@ impl Server {
                 readers: None,
                 controls: 0,
                 map_frame,
-                calls_from_0_3: Vec::new(),
             })
         })
     }
@@ -142,21 +139,6 @@ impl Server {
         }
     }
 
-    /// 0.3 countersigns with two messages, which must not swap places. It has given its earlier
-    /// connection up, but late packets of that may still come.
-    fn keep_order_of_0_3(&mut self, sender: Sender, id: ConnectionId) {
-        if sender.versions.supported.newest.is_at_least_0_4() {
-            return;
-        }
-        self.calls_from_0_3.retain(|&(caller, earlier)| {
-            if (caller.server, caller.address_hash) == (sender.server, sender.address_hash) {
-                self.inbound.remove(earlier);
-            }
-            self.inbound.has_room(earlier).is_some()
-        });
-        self.calls_from_0_3.push((sender, id));
-    }
-
     /// Adds a connection to the peer port. Its writing half may become the link to its caller.
     fn add_peer(
         &mut self,
@@ -165,9 +147,7 @@ impl Server {
         task: Waker,
     ) -> ConnectionId {
         let Some(caller) = sender.filter(|&it| self.outbound.wants_way_back(it)) else {
-            let id = self.inbound.add(writer, task);
-            sender.into_iter().for_each(|it| self.keep_order_of_0_3(it, id));
-            return id;
+            return self.inbound.add(writer, task);
         };
         let unused = Connection::new(tokio::io::empty(), tokio::io::sink()).writer;
         let id = self.inbound.add(unused, task);
@@ -271,10 +251,6 @@ impl RequestHandler for Server {
         self.after_input();
     }
 
-    fn handle_old_router(&mut self, connection: ConnectionId) {
-        self.node.handle_old_router(connection);
-    }
-
     fn handle_closed(&mut self, connection: ConnectionId) {
         self.inbound.remove(connection);
         self.node.handle_closed(connection);
@@ -328,7 +304,6 @@ pub async fn serve_readers(server: Shared, mut from_threads: UnboundedReceiver<T
             ToNode::Request(connection, request, _place) => {
                 server.borrow_mut().answer(connection, request, 0)
             }
-            ToNode::OldRouter(connection) => server.borrow_mut().handle_old_router(connection),
             ToNode::Closed(connection) => server.borrow_mut().handle_closed(connection),
         }
         // A backlog must not keep the node from its peers.

@@ -147,12 +147,7 @@ pub async fn serve_data(accept_config: AcceptConfig, server: Shared, mut listene
         let me = accept_config.welcome(&server);
         match &readers {
             Some(readers) => readers.assign(call, me).await,
-            None => handshakes.begin(
-                call,
-                me,
-                |_| Ok(()),
-                async move |it, hello| port.serve(it, hello).await,
-            ),
+            None => handshakes.begin(call, me, |_| Ok(()), async move |it, _| port.serve(it).await),
         }
     }
 }

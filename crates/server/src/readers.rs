@@ -41,8 +41,6 @@ pub type Published = Arc<ArcSwapOption<Reader>>;
 pub enum ToNode {
     /// It holds a place in the bounded queue.
     Request(ConnectionId, Request, OwnedSemaphorePermit),
-    /// It comes before the connection's first request.
-    OldRouter(ConnectionId),
     /// It follows the connection's last request.
     Closed(ConnectionId),
 }
@@ -184,8 +182,8 @@ async fn run(
                 call,
                 me,
                 |_| Ok(()),
-                async move |connection, hello| {
-                    port.serve(connection, hello).await;
+                async move |connection, _| {
+                    port.serve(connection).await;
                     drop(load);
                 },
             );
@@ -211,7 +209,7 @@ impl ReadingThread {
     fn refuse(&mut self, connection: ConnectionId, request: &Request) {
         let (id, refusal) = (request.id, Refusal::Overloaded);
         let body = ReplyBody::Refused(refusal);
-        let bare = Reply { id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
+        let bare = Reply { id, term: 0, leader: None, load: 0, body };
         let reply =
             self.shared.published.load().as_ref().map_or(bare, |it| it.refusal(id, refusal));
         self.inbound.push(connection, &reply);
@@ -262,10 +260,6 @@ impl RequestHandler for ReadingThread {
             RequestBody::Read(_) | RequestBody::Mirror(_) => self.refuse(connection, &request),
             _ => self.answer(connection, request, frame_bytes),
         }
-    }
-
-    fn handle_old_router(&mut self, connection: ConnectionId) {
-        _ = self.shared.to_node.send(ToNode::OldRouter(connection));
     }
 
     fn handle_closed(&mut self, connection: ConnectionId) {

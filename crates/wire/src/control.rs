@@ -37,7 +37,7 @@ pub enum Control {
     /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
     /// upward.
     GetHints { list: HintList, from: KeyHash },
-    /// Asks a leader to start or extend the router's lease on copies. From 0.5 it answers only once it
+    /// Asks a leader to start or extend the router's lease on copies. It answers only once it
     /// has made sure that it still leads.
     RenewCopies { router: RouterId, asked_at: Time },
     /// Confirms that every revocation up to `stamp` has been carried out.
@@ -60,24 +60,24 @@ pub enum Control {
     /// Tells a host that `map` names to start a new coordinator from that map, in place of one that
     /// is lost. The answer is [`Notice::Ordered`].
     RebuildCoordinator { id: RequestId, map: Arc<Map> },
-    /// Asks a leader for the [`Notice::CopyHolders`] of an item. From 0.4.
+    /// Asks a leader for the [`Notice::CopyHolders`] of an item.
     GetCopyHolders { id: RequestId, item: KeyHash },
     /// Asks a leader for a [`Notice::Refilled`] of each key, once the change that revoked its copy
-    /// has been applied. From 0.4.
+    /// has been applied.
     Refill { router: RouterId, keys: Vec<Bytes> },
-    /// Asks a leader for the number of its [`Notice::Subscribers`]. From 0.4.
+    /// Asks a leader for the number of its [`Notice::Subscribers`].
     CountSubscribers,
-    /// Asks any server for [`Notice::Relayed`], for as long as the connection lasts. From 0.4.
+    /// Asks any server for [`Notice::Relayed`], for as long as the connection lasts.
     SubscribeToRelay,
-    /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same. From 0.4.
+    /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same.
     UsesRelay,
-    /// Asks any server for [`Notice::Newcomers`]. From 0.5.
+    /// Asks any server for [`Notice::Newcomers`].
     GetNewcomers,
-    /// Asks any server for its [`Notice::Waits`]. From 0.5.
+    /// Asks any server for its [`Notice::Waits`].
     GetWaits { id: RequestId },
-    /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost. From 0.5.
+    /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost.
     LeaderLosesPackets { leader: ServerId },
-    /// Asks any server for its [`Notice::History`]. From 0.5.
+    /// Asks any server for its [`Notice::History`].
     GetHistory { id: RequestId },
 }
 

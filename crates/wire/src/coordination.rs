@@ -25,7 +25,7 @@ pub struct Heartbeat {
     pub newest_version: FormatVersion,
     /// The groups in which it has caught up, each with the generation of the seats that it knows.
     pub ready: Vec<(Group, u64)>,
-    /// The groups of which it keeps a disk, whether or not it still has a seat there. From format 7 it
+    /// The groups of which it keeps a disk, whether or not it still has a seat there. It
     /// lists a second time each that it guards: see [`Self::guards_disk`].
     pub disks: Vec<Group>,
     /// Whether it has done as [`HeartbeatReply::vacate`] asked.
@@ -145,7 +145,7 @@ pub enum Order {
     /// Starts a new coordinator in place of one that is lost for good. The client library carries
     /// this out, since there is no coordinator to do so.
     RebuildCoordinator,
-    /// Lets the move budget follow the number of cells. From 0.4 on.
+    /// Lets the move budget follow the number of cells.
     SetAutomaticMoveBudget,
 }
 

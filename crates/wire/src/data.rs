@@ -7,11 +7,10 @@ pub use crate::Redirect;
 pub use crate::commit::shares::Writer;
 use crate::guard::{PlacedSwap, Swap, Version};
 use crate::item::{Operation, Projection, Value};
-use crate::keyspace::{List, Page, WholeList, WholePage};
+use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
-use crate::version::FormatVersion;
 use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 /// A router's request to one server.
@@ -33,17 +32,15 @@ pub enum RequestBody {
     Read(Read),
     /// Writes, applied in order. Only the leader takes them.
     Write(Vec<Write>),
-    /// A page of a scan, before 0.5.
-    WholeList(WholeList),
-    /// Keys of a query that the server may hold copies of, as a mirror. From 0.4.
+    /// Keys of a query that the server may hold copies of, as a mirror.
     Mirror(MirrorRead),
-    /// A page of a scan. Only the leader makes one. From 0.5.
+    /// A page of a scan. Only the leader makes one.
     List(List),
     /// Writes that can be fenced. If they were, or if the leader's term is later than this one, the
-    /// outcome of each is [`Outcome::Again`]. From 0.5.
+    /// outcome of each is [`Outcome::Again`].
     WriteInTerm(Writer, u64, Vec<Write>),
     /// None of this writer's writes up to this id may be applied after the reply, which has no
-    /// outcomes. Only the leader takes it. From 0.5.
+    /// outcomes. Only the leader takes it.
     Fence(Writer, RequestId),
 }
 
@@ -66,24 +63,28 @@ pub struct Read {
 }
 
 impl Read {
-    /// Asks only for a replica's [`Reply::quorum_stamp`].
-    pub fn witness(router: RouterId) -> Self {
+    /// Asks only whether the server can be heard.
+    pub fn sign_of_life(router: RouterId) -> Self {
         let (lookups, projections, summary) = Default::default();
-        Self { router, mode: ReadMode::Witness, wants_values: false, lookups, projections, summary }
+        Self {
+            router,
+            mode: ReadMode::SignOfLife,
+            wants_values: false,
+            lookups,
+            projections,
+            summary,
+        }
     }
 }
 
 /// What lets a server answer a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadMode {
-    /// That a peer has vouched for it since the read came. Up to 0.4, servers went by their lease.
+    /// That a peer has vouched for it since the read came.
     Checked,
-    /// That it believes it leads, and from 0.5 that a peer has vouched for it too. The answer counts
-    /// only if a witness reports the same stamp.
-    Quorum,
-    /// Nothing: as a *witness* to a leader's answer, it only reports its stamp.
-    Witness,
-    /// Its lease, for a router that trusts every clock. From 0.5.
+    /// Nothing: it looks up no key, and replies at once.
+    SignOfLife,
+    /// Its lease, for a router that trusts every clock.
     Lease,
 }
 
@@ -122,16 +123,16 @@ pub enum Edit {
     /// Runs these in order. One that fails doesn't stop the rest, as in Redis's `MULTI`.
     Run(Vec<Operation>),
     /// The same, unless an operation that writes passes one of Huddle's own limits. Redis would have
-    /// done it, so nothing changes, and every operation yields that error. From 0.4.
+    /// done it, so nothing changes, and every operation yields that error.
     Transaction(Vec<Operation>),
-    /// Changes nothing that can be read, and yields the key's [`Value::Version`]. From 0.4.
+    /// Changes nothing that can be read, and yields the key's [`Value::Version`].
     Watch,
-    /// A transaction whose condition is that the key still has this version. From 0.4.
+    /// A transaction whose condition is that the key still has this version.
     Watched(Version, Vec<Operation>),
     /// Its outcome is `Applied`. Or else the item differs, and it yields a [`Value::Snapshot`] of
-    /// that. From 0.4.
+    /// that. Stored logs hold it, but no gateway sends it.
     Swap(Box<Swap>),
-    /// The same, but it yields a [`Value::PlacedSnapshot`]. It must be alone in its request. From 0.5.
+    /// The same, but it yields a [`Value::PlacedSnapshot`]. It must be alone in its request.
     PlacedSwap(Box<PlacedSwap>),
 }
 
@@ -167,47 +168,6 @@ impl Edit {
             _ => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
         }
     }
-
-    /// Whether a cluster at this format version may be sent it, and log it.
-    pub fn suits(&self, version: FormatVersion) -> bool {
-        self.suits_leader(version)
-            && (version.is_at_least_0_4() || !matches!(self, Self::Transaction(_)))
-    }
-
-    /// The same for a leader of 0.5, which can make a transaction into an entry of 0.3.
-    pub fn suits_leader(&self, version: FormatVersion) -> bool {
-        let is_new = |operation: &Operation| {
-            operation.needs_0_4()
-                || matches!(operation, Operation::Read(it) if it.before_0_4().is_some())
-        };
-        if matches!(self, Self::PlacedSwap(_))
-            || self.operations().contains(&Operation::Read(Projection::PlacedSnapshot))
-        {
-            return version.is_at_least_0_5();
-        }
-        version.is_at_least_0_4()
-            || matches!(self, Self::Replace { .. } | Self::Run(_) | Self::Transaction(_))
-                && !self.operations().iter().any(is_new)
-    }
-
-    /// Has a run of several writes undone as a whole, if one of them passes a limit.
-    pub fn make_transaction(&mut self) {
-        if let Self::Run(operations) = self
-            && operations.iter().filter(|it| !it.only_reads()).count() > 1
-        {
-            *self = Self::Transaction(std::mem::take(operations));
-        }
-    }
-
-    /// Puts its operations in 0.3's words, where there are any.
-    pub fn rewrite_for_0_3(&mut self) {
-        let Self::Run(operations) = self else { return };
-        for operation in operations {
-            if let Operation::Read(projection) = operation {
-                projection.rewrite_for_0_3();
-            }
-        }
-    }
 }
 
 /// What must hold for a write to take effect.
@@ -236,9 +196,6 @@ pub struct Reply {
     pub id: RequestId,
     /// The highest Raft term that the server has seen; zero if it has no replica of that cell.
     pub term: u64,
-    /// A digest of its term and of the seats that it knows; none while it is rejoining. In a quorum
-    /// read, the leader's and the witness's must be equal.
-    pub quorum_stamp: Option<u64>,
     /// Whom the server takes to lead its cell.
     pub leader: Option<ServerId>,
     /// How busy this server has lately been, in thousandths.
@@ -259,15 +216,13 @@ pub enum ReplyBody {
     },
     /// One outcome for each write, in order.
     Write(Vec<Outcome>),
-    /// The page that was asked for as before 0.5, or where to ask for it.
-    WholeList(Result<WholePage, Redirect>),
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
     /// The writes entered the log, and this server can no longer tell what became of them.
     Unknown,
     /// What a mirror holds of the keys that it was asked for.
     Mirror(MirrorReply),
-    /// The page, or where to ask for it. From 0.5.
+    /// The page, or where to ask for it.
     List(Result<Page, Redirect>),
 }
 
@@ -310,8 +265,7 @@ pub enum Answer {
     /// The reply is full: ask again for this key.
     Again,
     /// This follower holds a change to the key, which only the leader knows to be in force or not.
-    /// Or the item's expiry has passed, and the leader has yet to delete it. Or a scan by a router of 0.3
-    /// has met a set, for which it never gets an answer.
+    /// Or the item's expiry has passed, and the leader has yet to delete it.
     AskLeader,
 }
 

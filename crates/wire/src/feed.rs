@@ -1,5 +1,5 @@
 //! News of moves, on its way from cells to a *relay*: a server that merges every cell's feed into
-//! one stream for some of the routers. All of it is from 0.4, and no answer depends on any of it.
+//! one stream for some of the routers. No answer depends on any of it.
 
 use serde::{Deserialize, Serialize};
 

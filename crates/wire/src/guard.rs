@@ -1,8 +1,8 @@
-//! Writes that take effect only if their item is still what their sender saw. From 0.4.
+//! Writes that take effect only if their item is still what their sender saw.
 //!
 //! A script runs in a gateway on a [`Snapshot`], and its result is written by a [`Swap`], which
 //! compares the bytes. That the item was something else in between doesn't matter, since the script
-//! would do the same again. That isn't so if it has used the time, so from 0.5 it sends a
+//! would do the same again. That isn't so if it has used the time, so it sends a
 //! [`PlacedSwap`]. `WATCH` must notice any change too, so it compares a [`Version`].
 
 use bytes::Bytes;
@@ -35,7 +35,7 @@ pub struct Swap {
     pub lifetime_millis: Option<i64>,
 }
 
-/// Where in the history of its key a snapshot was taken. From 0.5.
+/// Where in the history of its key a snapshot was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     /// The cell that answered.
@@ -44,7 +44,7 @@ pub struct Place {
     pub index: u64,
 }
 
-/// The end of a script that began from a snapshot with a [`Place`]. From 0.5.
+/// The end of a script that began from a snapshot with a [`Place`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlacedSwap {
     /// None for a script that has read the time and changed nothing. No script that saw an earlier

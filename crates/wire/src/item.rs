@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::Condition;
 use crate::guard::{Place, Snapshot, Version};
-use crate::version::FormatVersion;
 
 /// What each projection, operation, field or result counts toward a limit on bytes, beside its own
 /// bytes. Derived: no less than the tag and the length that encode it.
@@ -24,7 +23,7 @@ pub enum Kind {
     String,
     /// Fields, each with a value. It has at least one.
     Hash,
-    /// Distinct strings, its *members*. It has at least one. From 0.4.
+    /// Distinct strings, its *members*. It has at least one.
     Set,
 }
 
@@ -44,7 +43,7 @@ pub enum Contents {
     String(Bytes),
     /// A hash's fields and values, in the order in which the fields were added.
     Hash(Vec<(Bytes, Bytes)>),
-    /// A set's members, in the order in which they were added. From 0.4.
+    /// A set's members, in the order in which they were added.
     Set(Vec<Bytes>),
 }
 
@@ -56,8 +55,7 @@ pub enum Projection {
     String,
     /// `STRLEN`: the string's length, as [`Value::Integer`].
     Length,
-    /// [`Self::Kind`] as 0.3 asks it. It knows no sets, so one is of the wrong type. But a scan would
-    /// leave out a key that gave an error, so in a read that wants no values a set gets no answer.
+    /// [`Self::Kind`] in a log entry of format 5. A set is of the wrong type.
     KindBefore0_4,
     /// `PTTL`: the milliseconds left, as [`Value::Integer`], or -1 if it has no expiry.
     TimeToLive,
@@ -76,9 +74,9 @@ pub enum Projection {
     FieldValues,
     /// `HGETALL`: a [`Value::List`] in which each field is followed by its value.
     AllFields,
-    /// [`Self::Item`] as 0.3 asks it. A set is of the wrong type.
+    /// [`Self::Item`] in a log entry of format 5. A set is of the wrong type.
     ItemBefore0_4,
-    /// `TYPE` and `EXISTS`: [`Value::Kind`]. This and the rest are from 0.4.
+    /// `TYPE` and `EXISTS`: [`Value::Kind`].
     Kind,
     /// Everything, as [`Value::Item`].
     Item,
@@ -90,7 +88,7 @@ pub enum Projection {
     AreMembers(Vec<Bytes>),
     /// What a script starts from: [`Value::Snapshot`].
     Snapshot,
-    /// The same, as a [`Value::PlacedSnapshot`]. From 0.5.
+    /// The same, as a [`Value::PlacedSnapshot`].
     PlacedSnapshot,
 }
 
@@ -135,7 +133,7 @@ pub enum Operation {
     Put(Box<Item>),
     /// The same if the key doesn't exist. If it does, this yields 0.
     PutIfAbsent(Box<Item>),
-    /// `SADD`: yields how many of the members are new. This and the rest are from 0.4.
+    /// `SADD`: yields how many of the members are new.
     AddMembers(Vec<Bytes>),
     /// `SREM`: yields how many were members. Removing the last member deletes the item.
     RemoveMembers(Vec<Bytes>),
@@ -193,11 +191,11 @@ pub enum Value {
     Item(Box<Item>),
     /// It couldn't be done.
     Error(ItemError),
-    /// The item as it is stored. From 0.4.
+    /// The item as it is stored.
     Snapshot(Box<Snapshot>),
-    /// What a watch found. From 0.4.
+    /// What a watch found.
     Version(Version),
-    /// A snapshot, and where it was taken. From 0.5.
+    /// A snapshot, and where it was taken.
     PlacedSnapshot(Box<(Snapshot, Place)>),
 }
 
@@ -276,26 +274,9 @@ impl Operation {
     pub fn only_reads(&self) -> bool {
         matches!(self, Self::Read(_))
     }
-
-    /// Whether 0.3 has nothing that does the same.
-    pub fn needs_0_4(&self) -> bool {
-        match self {
-            Self::Read(projection) => projection.needs_0_4(),
-            Self::Put(item) | Self::PutIfAbsent(item) => matches!(item.contents, Contents::Set(_)),
-            Self::AddMembers(_) | Self::RemoveMembers(_) | Self::PopMembers { .. } => true,
-            _ => false,
-        }
-    }
 }
 
 impl Projection {
-    /// Whether 0.3 has nothing that asks the same.
-    #[inline]
-    pub fn needs_0_4(&self) -> bool {
-        matches!(self, Self::Members | Self::MemberCount | Self::AreMembers(_))
-            || self.is_snapshot()
-    }
-
     /// Whether its answer holds a time of day, or depends on one. Keys expire by their leader's clock,
     /// so only the leader answers it.
     #[inline]
@@ -307,28 +288,6 @@ impl Projection {
     #[inline]
     pub fn is_snapshot(&self) -> bool {
         matches!(self, Self::Snapshot | Self::PlacedSnapshot)
-    }
-
-    /// How a script asks for its snapshot in a cluster at this format version.
-    pub fn snapshot_in(version: FormatVersion) -> Self {
-        if version.is_at_least_0_5() { Self::PlacedSnapshot } else { Self::Snapshot }
-    }
-
-    /// How 0.3 asks the same, if it does so in other words.
-    pub fn before_0_4(&self) -> Option<Self> {
-        match self {
-            Self::Kind => Some(Self::KindBefore0_4),
-            Self::Item => Some(Self::ItemBefore0_4),
-            _ => None,
-        }
-    }
-
-    /// Puts it in 0.3's words, and says whether there are any.
-    pub fn rewrite_for_0_3(&mut self) -> bool {
-        if let Some(older) = self.before_0_4() {
-            *self = older;
-        }
-        !self.needs_0_4()
     }
 
     /// No less than its encoding takes.
@@ -354,18 +313,14 @@ impl Item {
 
 impl Value {
     /// A snapshot of either kind, and its place if it has one.
-    pub fn to_snapshot(&self) -> Option<(Snapshot, Option<Place>)> {
-        match self {
-            Self::Snapshot(snapshot) => Some((Snapshot::clone(snapshot), None)),
-            Self::PlacedSnapshot(placed) => Some((placed.0.clone(), Some(placed.1))),
-            _ => None,
-        }
+    pub fn to_snapshot(&self) -> Option<(Snapshot, Place)> {
+        if let Self::PlacedSnapshot(placed) = self { Some((**placed).clone()) } else { None }
     }
 
     /// Gives it a place, if it is a snapshot.
     pub fn place(&mut self, place: Place) {
-        if let Some((snapshot, _)) = self.to_snapshot() {
-            *self = Self::PlacedSnapshot((snapshot, place).into());
+        if let Self::Snapshot(snapshot) = self {
+            *self = Self::PlacedSnapshot((Snapshot::clone(snapshot), place).into());
         }
     }
 

@@ -10,16 +10,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::KeyHash;
-use crate::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX};
+use crate::limits::KEY_BYTES_MAX;
 
 /// How many databases there are, as in Redis.
 pub const DATABASES: usize = 16;
 /// The length of a qualified key's prefix, if it has one.
 pub const PREFIX_BYTES: usize = 2;
 const PREFIX_START: u8 = 0xFF;
-/// The most bytes of keys in a [`WholePage`], which must fit in a frame. Derived: it leaves a
-/// quarter of the frame for lengths and headers.
-pub const WHOLE_PAGE_BYTES_MAX: usize = FRAME_BYTES_MAX / 4 * 3;
 
 /// One of the separate spaces of keys that `SELECT` chooses between.
 #[derive(
@@ -133,23 +130,6 @@ pub struct Page {
     pub after: Option<Bytes>,
 }
 
-/// A [`List`] before 0.5, when a page had all the keys of each of its cursors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are those of a list")]
-pub struct WholeList {
-    pub from: Cursor,
-    pub database: Option<Database>,
-    pub count: u32,
-}
-
-/// The answer to a [`WholeList`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are those of a page")]
-pub struct WholePage {
-    pub keys: Vec<Bytes>,
-    pub next: Cursor,
-}
-
 impl List {
     /// The same question, from where `page` ends.
     #[must_use]
@@ -163,17 +143,6 @@ impl List {
             Some(last) => page.next == self.from && self.takes(last),
             None => page.next > self.from,
         }
-    }
-
-    /// The question for a cluster that is still being upgraded to 0.5.
-    pub fn whole(&self) -> WholeList {
-        WholeList { from: self.from, database: self.database, count: self.count }
-    }
-
-    /// The page that it asks for, from the answer to [`Self::whole`].
-    pub fn page_of(&self, WholePage { mut keys, next }: WholePage) -> Page {
-        keys.retain(|key| self.takes(key));
-        Page { keys, next, after: None }
     }
 
     fn takes(&self, key: &[u8]) -> bool {

@@ -29,7 +29,7 @@ pub struct Map {
     /// What operators may change while the cluster runs.
     pub settings: Settings,
     /// Rises each time that the capacity in `settings` changes, so that no cell goes back to an
-    /// earlier one. From 0.5 it also rises with any other setting or promise.
+    /// earlier one. It also rises with any other setting or promise.
     pub capacity_serial: u64,
     /// The limits that hold now. They are above those in `settings` while one is being lowered.
     pub promised: Promised,

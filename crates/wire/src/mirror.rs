@@ -15,7 +15,7 @@ use crate::{CellId, RouterId, ServerId};
 pub struct MirrorRead {
     /// Over how many mirrors the router spreads such reads.
     pub width: u16,
-    /// Whether a copy may answer on its lease alone. Only from 0.5 may it be set.
+    /// Whether a copy may answer on its lease alone.
     pub trusts_clocks: bool,
     /// Each key, after the cell that the router takes to own it.
     pub keys: Vec<(CellId, Bytes)>,

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 const AUTO_ITEMS_PER_SERVER: u64 = 7_500;
 /// The automatic budget of a small cluster.
 const AUTO_ITEMS_MIN: u64 = 60_000;
-/// How `Auto` is sent and stored. Before 0.4 every number was a budget, so a map holds this one only
-/// if all servers are of 0.4 or later.
+/// How `Auto` is sent and stored.
 const AUTO_CODE: u64 = u64::MAX;
 
 /// Items that the whole cluster may move in any 60 seconds. As text: `auto`, or a number.

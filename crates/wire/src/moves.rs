@@ -37,11 +37,11 @@ pub enum MoveMessage {
     HomesMoved { homes: Vec<(KeyHash, CellId)> },
     /// Not a step of a move: it is part of the recovery from a cell's loss.
     Recovery(RecoveryMessage),
-    /// Target to source: it holds the parts of the move's directory before this one. From 0.5.
+    /// Target to source: it holds the parts of the move's directory before this one.
     WantPart { number: u64, part: u32 },
-    /// Source to target: that part. From 0.5.
+    /// Source to target: that part.
     Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
-    /// Begins each frame of a cell that was overridden: how often its history was. From 0.5.
+    /// Begins each frame of a cell that was overridden: how often its history was.
     History { override_count: u64 },
 }
 
@@ -169,7 +169,7 @@ pub enum Decision {
     Items(Vec<u32>),
     /// The target is now home to these slots.
     Slots(Directory),
-    /// The same, for a directory that is too large for one frame. From 0.5.
+    /// The same, for a directory that is too large for one frame.
     SlotsInParts {
         /// It has no pointers.
         directory: Directory,

@@ -46,24 +46,24 @@ pub enum PeerMessage {
     /// The answer to that `nonce`: the sender knows of no write-off of `cell`. It also says whether
     /// the sender has passed its own roll call.
     RollCallAnswer { cell: CellId, nonce: u64, has_pass: bool },
-    /// Between a mirror and a cell. From 0.4.
+    /// Between a mirror and a cell.
     Mirror(MirrorMessage),
-    /// Between a relay and a cell. From 0.4.
+    /// Between a relay and a cell.
     Feed(FeedMessage),
     /// The answer to a roll call within one cell: what is left of the sender's pass, and whether its
     /// override stands in for one. From 0.5, in any format, to a server whose handshake shows that program.
     SharedPass { cell: CellId, nonce: u64, left: Duration, stands_in: bool },
-    /// To a rebuilt coordinator: also the permits that the cell was ever granted. From 0.5.
+    /// To a rebuilt coordinator: also the permits that the cell was ever granted.
     ReportWithGrants { report: Report, granted_total: u64 },
-    /// To the coordinator: `cell` was overridden, and needs a recovery. From 0.5.
+    /// To the coordinator: `cell` was overridden, and needs a recovery.
     Overridden { cell: CellId, news: Override },
-    /// What the sender knows of `group`. Whoever knows more replies. From 0.5.
+    /// What the sender knows of `group`. Whoever knows more replies.
     Milestone { group: Group, milestone: Milestone, is_reply: bool },
-    /// A greeting that asks which map the receiver has. From 0.5.
+    /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
-    /// The answer to that `nonce`. From 0.5.
+    /// The answer to that `nonce`.
     MapVersion { map_version: u64, nonce: u64 },
-    /// Is `cell`, in the history that has had so many overrides, still in the map? From 0.5.
+    /// Is `cell`, in the history that has had so many overrides, still in the map?
     AskCountersign { cell: CellId, overrides: u64, round: u64 },
     /// It is. From a server of the same cell, this says that other cells have said so. From 0.5,
     /// in any format, to a server whose handshake shows that program.
@@ -71,18 +71,17 @@ pub enum PeerMessage {
     /// To a server of a new cell: a program from before 0.5 keeps the format from being raised. It
     /// goes only to a server whose handshake shows 0.5 or later.
     EarlierReleaseRuns,
-    /// The sender's last start with the override. The receiver saves it, and answers. From 0.5.
+    /// The sender's last start with the override. The receiver saves it, and answers.
     TellOverrideStart(OverrideStart),
-    /// The receiver's last such start, as far as the sender knows. From 0.5.
+    /// The receiver's last such start, as far as the sender knows.
     KnownOverrideStart(OverrideStart),
-    /// A roll call that the receiver is to put to all cells, as their *collector*. From 0.5.
+    /// A roll call that the receiver is to put to all cells, as their *collector*.
     Collect { server: ServerEntry, caller: Caller, nonce: u64 },
-    /// From a collector: the roll calls that it had got when it drew `nonce`. From 0.5.
+    /// From a collector: the roll calls that it had got when it drew `nonce`.
     JointRollCall { server: ServerEntry, map_version: u64, callers: Vec<Caller>, nonce: u64 },
-    /// The answer to that `nonce`: the leader of `cell` vouches for all but the `refused`. From 0.5.
+    /// The answer to that `nonce`: the leader of `cell` vouches for all but the `refused`.
     JointAnswer { nonce: u64, map_version: u64, cell: CellId, has_pass: bool, refused: Vec<Caller> },
     /// The answer to [`PeerMessage::Collect`]: the leaders that have vouched for `cell` since.
-    /// From 0.5.
     Collected { cell: CellId, nonce: u64, vouchers: Vec<Voucher> },
     /// Answers a roll call as an earlier program would, from a follower whose leader runs one. From
     /// 0.5, in any format, to a server whose handshake shows that program.
@@ -141,19 +140,19 @@ pub enum CellMessage {
     Directive(Directive),
     /// From the coordinator, from 0.4 on: also how many items the cell would own with hashing.
     DirectiveWithShare { directive: Directive, share_items: u64 },
-    /// From the coordinator, in answer to [`PeerMessage::Overridden`]. From 0.5.
+    /// From the coordinator, in answer to [`PeerMessage::Overridden`].
     Reconcile(Reconciliation),
-    /// From a follower to its leader, for as long as its disk has no room for growth. From 0.5.
+    /// From a follower to its leader, for as long as its disk has no room for growth.
     ShortOfSpace,
-    /// From the coordinator: the disk of that override has forgotten no move away. From 0.5.
+    /// From the coordinator: the disk of that override has forgotten no move away.
     Clear { mark: u64 },
-    /// A follower passes on that a router's packets to the leader are lost. From 0.5.
+    /// A follower passes on that a router's packets to the leader are lost.
     LeaderLosesPackets,
-    /// From a leader to its followers: it gets only this share of a core. From 0.5.
+    /// From a leader to its followers: it gets only this share of a core.
     Starved { share_per_mille: u16 },
-    /// The answer of a follower that gets far more. From 0.5.
+    /// The answer of a follower that gets far more.
     OffersToLead,
-    /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own. From 0.5.
+    /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own.
     Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
 }
 

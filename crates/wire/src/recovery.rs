@@ -180,9 +180,9 @@ pub enum RecoveryMessage {
     Announce { serial: u32, keys: Vec<(Bytes, u64)> },
     /// Home to owner: the announcement that ended with this key is committed.
     Noted { serial: u32, last_key: Bytes },
-    /// Owner to home, after the `Rebuild`: does its directory point here for these keys? From 0.5.
+    /// Owner to home, after the `Rebuild`: does its directory point here for these keys?
     Verify { serial: u32, keys: Vec<(Bytes, u64)> },
-    /// Home to owner: it does for all but those that are `outdone`. From 0.5.
+    /// Home to owner: it does for all but those that are `outdone`.
     Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
 }
 

@@ -24,14 +24,7 @@ fn read_request() -> Request {
 }
 
 fn reply(body: ReplyBody) -> Reply {
-    Reply {
-        id: RequestId(7),
-        term: 3,
-        quorum_stamp: Some(4),
-        leader: Some(ServerId(5)),
-        load: 900,
-        body,
-    }
+    Reply { id: RequestId(7), term: 3, leader: Some(ServerId(5)), load: 900, body }
 }
 
 fn read_reply() -> Reply {

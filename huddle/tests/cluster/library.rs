@@ -107,7 +107,7 @@ fn every_way_of_reading_finds_what_another_client_moved() {
         runtime.block_on(mover.locate(keys.clone())).is_ok_and(|cells| cells.values == [target; 60])
     });
 
-    for (reads, fanout) in [(Reads::Leader, 1), (Reads::AnyReplica, 1), (Reads::Quorum, 2)] {
+    for (reads, fanout) in [(Reads::Leader, 1), (Reads::AnyReplica, 1)] {
         let options = RouterOptions { reads, copies: 0, ..RouterOptions::default() };
         let reader = connect(&cluster, &runtime, options);
         wait_until("the hints are in", || {

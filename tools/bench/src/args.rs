@@ -190,8 +190,6 @@ pub enum ReadsFrom {
     Leader,
     /// Any replica.
     Any,
-    /// The leader and a witness, with no lease.
-    Quorum,
 }
 
 fn between(least: usize, most: usize) -> RangedU64ValueParser<usize> {

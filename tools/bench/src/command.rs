@@ -164,7 +164,6 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
         None => options.router.reads,
         Some(ReadsFrom::Leader) => Reads::Leader,
         Some(ReadsFrom::Any) => Reads::AnyReplica,
-        Some(ReadsFrom::Quorum) => Reads::Quorum,
     };
     let server_count = gateway.status()?.servers.len();
     Ok(Target::Direct { gateway, seeds: cluster.seeds, options, server_count })

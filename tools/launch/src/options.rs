@@ -55,7 +55,7 @@ pub struct Options {
     /// One more word for every server's command line, such as --server-arg=--replace-after=30
     #[arg(long = "server-arg", value_name = "WORD", allow_hyphen_values = true)]
     pub server_args: Vec<String>,
-    /// One more word for every gateway's command line, such as --gateway-arg=--reads=quorum
+    /// One more word for every gateway's command line, such as --gateway-arg=--reads=leader
     #[arg(long = "gateway-arg", value_name = "WORD", allow_hyphen_values = true)]
     pub gateway_args: Vec<String>,
     #[command(flatten)]

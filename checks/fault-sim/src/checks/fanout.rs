@@ -29,7 +29,7 @@ impl Observer {
         let first_key = match &request.body {
             // It vouches for a page of a scan. If a query counted it, `ended` would find one too many.
             RequestBody::Read(read)
-                if read.mode == ReadMode::Witness && read.lookups.is_empty() =>
+                if read.mode == ReadMode::SignOfLife && read.lookups.is_empty() =>
             {
                 return Ok(());
             }

@@ -55,7 +55,7 @@ pub(super) struct TimedSaves {
 /// What a script runs on.
 struct Start {
     snapshot: Snapshot,
-    place: Option<Place>,
+    place: Place,
     received_at: u64,
 }
 
@@ -151,10 +151,7 @@ impl World {
         };
         let (key, name) = (*key, self.clients.keys[*key].clone());
         let question = match step {
-            Step::ReadSnapshot(_) => {
-                let version = self.give_router(router, |it, _| it.map().format_version);
-                Ok(version.map_or(Projection::Snapshot, Projection::snapshot_in))
-            }
+            Step::ReadSnapshot(_) => Ok(Projection::PlacedSnapshot),
             Step::ReadWatched(_) => Ok(Projection::String),
             Step::Watch => Err(Edit::Watch),
             Step::Swap(script, start) => match script.run(start, *reads_time) {

@@ -50,7 +50,7 @@ pub(super) struct Homing {
     items: Backoff,
     slots: Backoff,
     /// The last slot that was crowded. The next handover starts after it, since it may find no
-    /// room, and can't go at all before 0.5.
+    /// room.
     oversized: Option<Slot>,
     crowded: Option<CrowdedSlot>,
     /// The coordinator's latest instructions for this cell's drain, less the bytes sent since.
@@ -237,7 +237,7 @@ impl Leader {
         {
             return;
         }
-        let Some(handover) = self.plan_next_handover(now, context, wanted) else { return };
+        let Some(handover) = self.plan_next_handover(context, wanted) else { return };
         let (failures, reserve_bytes) = (self.homing.slots.failures, handover.reserve_bytes);
         // A draining cell can't wait for one target, so after a failure it tries another. The
         // coordinator later has that cell pass the slots on.
@@ -248,12 +248,7 @@ impl Leader {
         self.begin_handover(now, context, target, handover);
     }
 
-    fn plan_next_handover(
-        &mut self,
-        now: Time,
-        context: &Context,
-        wanted: SlotRange,
-    ) -> Option<Handover> {
+    fn plan_next_handover(&mut self, context: &Context, wanted: SlotRange) -> Option<Handover> {
         let (homing, state, table) = (&mut self.homing, &context.state, context.replica.table());
         homing.crowded.take_if(|it| !wanted.contains(it.slot) || !state.slots.is_home(it.slot));
         if let Some(crowded) = &mut homing.crowded {
@@ -264,10 +259,7 @@ impl Leader {
             Err(NoHandover::NotHeld) => (self.handover, homing.oversized) = (None, None),
             Err(NoHandover::Crowded(slot)) => {
                 homing.oversized = Some(slot);
-                match context.map.format_version.is_at_least_0_5() {
-                    true => homing.crowded = Some(CrowdedSlot::new(slot)),
-                    false => homing.slots.begin(now),
-                }
+                homing.crowded = Some(CrowdedSlot::new(slot));
             }
         }
         None

@@ -136,7 +136,6 @@ impl Leader {
         // Nor wait for the first step of one that has ended. No progress would mean "not begun yet".
         let map = &context.map;
         let is_asked_again = map.is_rebuilt()
-            && map.format_version.is_at_least_0_5()
             && (map.losses.serial(), map.losses.step) == (serial, Some(RecoveryStep::Stop));
         let ended = is_asked_again.then_some(Progress { serial, finished: RecoveryStep::Rebuild });
         Report {

@@ -30,7 +30,6 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
 use crate::context::Context;
 use crate::fences::Fences;
 use crate::overtaking::Overtaking;
-use crate::screening::Screening;
 use crate::state::Applied;
 use backpressure::Backpressure;
 use homing::Homing;
@@ -50,7 +49,6 @@ const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) struct Leader {
     pub term: u64,
     pub fences: Fences,
-    pub screening: Screening,
     pub overtaking: Overtaking,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
@@ -78,7 +76,6 @@ impl Leader {
         Self {
             term,
             fences: Fences::default(),
-            screening: Screening::default(),
             overtaking: Overtaking::new(context.state.id, context.replica.last_index()),
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::{Losses, Reconciliation, RecoveryMessage};
-use huddle_wire::{CellId, CellStage, Map, SlotRange};
+use huddle_wire::{CellId, CellStage, SlotRange};
 
 use crate::context::Context;
 use crate::state::{Header, ItemKey, ReconcileCommand, State, plan_rebuild};
@@ -19,29 +19,11 @@ impl Context {
         self.replica.override_count() > reconciling.override_count || reconciling.mark.is_some()
     }
 
-    /// Call it before `map` replaces the present one. Below format 7 no override of 0.5 acts among
-    /// several cells, so any that the term shows was an earlier release's.
-    pub fn note_inherited_overrides(&mut self, map: &Map) {
-        let is_raise =
-            map.format_version.is_at_least_0_5() && !self.map.format_version.is_at_least_0_5();
-        // A server that hears of the raise late may have joined a later history by then.
-        let is_untold =
-            self.state.reconciling.history.0 == 0 && map.losses.override_count(self.state.id) == 0;
-        // With a lone cell's map it does act, though that map may be far behind.
-        let had_others = self.map.live_cells().nth(1).is_some();
-        if is_raise && is_untold && had_others {
-            self.overrides_inherited = self.replica.override_count();
-        }
-    }
-
     /// Whether the cell may serve before the recovery for its latest override has ended. After an
     /// earlier release's it has served all along, so stopping would protect nothing.
     pub fn is_cleared(&self) -> bool {
         let (count, reconciling) = (self.replica.override_count(), self.state.reconciling);
-        match count > reconciling.override_count {
-            true => count == self.overrides_inherited,
-            false => reconciling.is_cleared,
-        }
+        count <= reconciling.override_count && reconciling.is_cleared
     }
 
     /// Whether the map counts an override that this history has told nobody of. That was another.
@@ -87,7 +69,7 @@ pub(super) fn opening(
 ) -> Option<ReconcileCommand> {
     let (reconciling, override_count) =
         (context.state.reconciling, context.replica.override_count());
-    if override_count > reconciling.history.0 && context.map.format_version.is_at_least_0_5() {
+    if override_count > reconciling.history.0 {
         let name = context.config.seed ^ override_count;
         return Some(ReconcileCommand::Name { override_count, name });
     }
@@ -100,7 +82,7 @@ pub(super) fn opening(
         // Two histories with one number would both serve.
         let is_free =
             context.overrides_compared == override_count && !context.is_override_number_taken();
-        return (is_free && context.map.format_version.is_at_least_0_5()).then_some(mark);
+        return is_free.then_some(mark);
     }
     if let Some(mark) = cleared.filter(|_| cleared == reconciling.mark && !reconciling.is_cleared) {
         return Some(ReconcileCommand::Clear { mark });

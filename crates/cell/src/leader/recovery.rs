@@ -166,8 +166,8 @@ impl Recovering {
             return Some(RecoveryCommand::Stop { lost: losses.cells.clone() });
         }
         // It may have forgotten announcements, so it waits for a recovery that began after its
-        // override. None can before 0.5.
-        if context.is_marked() && context.map.format_version.is_at_least_0_5() {
+        // override.
+        if context.is_marked() {
             return None;
         }
         let finished = recovery.progress?.finished;
@@ -194,9 +194,10 @@ impl Recovering {
                     let handover_count = losses.handover_count;
                     let dropping =
                         reconciling::dropping(context, slots).map(RecoveryCommand::Reconcile);
-                    dropping.or(Some(match context.map.format_version.is_at_least_0_5() {
-                        true => RecoveryCommand::RebuildPart { serial, slots, handover_count },
-                        false => RecoveryCommand::Rebuild { serial, slots, handover_count },
+                    dropping.or(Some(RecoveryCommand::RebuildPart {
+                        serial,
+                        slots,
+                        handover_count,
                     }))
                 }
                 None if !self.outdone.is_empty() => {

@@ -19,17 +19,15 @@ pub(super) struct ReadAuthority {
     lease_until: Option<Time>,
     pub leads: bool,
     joined: bool,
-    pub needs_witness_check: bool,
 }
 
 impl ReadAuthority {
     pub fn of(replica: &Replica) -> Self {
         let lease_until = replica.may_read_until();
-        let needs_witness_check = replica.needs_witness_check();
-        Self { lease_until, leads: replica.leads(), joined: replica.joined(), needs_witness_check }
+        Self { lease_until, leads: replica.leads(), joined: replica.joined() }
     }
 
-    /// A read that is [`ReadMode::Checked`] or [`ReadMode::Quorum`] needs its check as well.
+    /// A read that is [`ReadMode::Checked`] needs its check as well.
     pub fn admit(self, now: Time, read: &Read) -> Result<(), Refusal> {
         if !is_within_limits(read) {
             return Err(Refusal::Invalid);
@@ -40,10 +38,8 @@ impl ReadAuthority {
             {
                 Ok(())
             }
-            ReadMode::Quorum if self.leads => Ok(()),
-            ReadMode::Witness if self.joined => Ok(()),
-            ReadMode::Quorum => Err(Refusal::NotLeader),
-            ReadMode::Lease | ReadMode::Checked | ReadMode::Witness => Err(Refusal::NotReady),
+            ReadMode::SignOfLife if self.joined => Ok(()),
+            ReadMode::Lease | ReadMode::Checked | ReadMode::SignOfLife => Err(Refusal::NotReady),
         }
     }
 }
@@ -80,7 +76,7 @@ impl ReadTime {
 
 /// What to fetch first, if [`look_up`] would wait for the disk.
 pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
-    if read.mode == ReadMode::Witness || !is_within_limits(read) {
+    if read.mode == ReadMode::SignOfLife || !is_within_limits(read) {
         return None;
     }
     let keys = read.lookups.iter().map(|lookup| &lookup.key[..]);

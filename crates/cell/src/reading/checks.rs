@@ -10,13 +10,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
-use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck, Replica};
+use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
 use huddle_wire::control::Notice;
-use huddle_wire::data::{Answer, Read, Refusal, ReplyBody};
+use huddle_wire::data::{Answer, Read, Refusal};
 use huddle_wire::item::Projection;
-use huddle_wire::keyspace::{List, WholeList};
+use huddle_wire::keyspace::List;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::{ConnectionId, RouterId};
 
@@ -40,16 +40,9 @@ const EXTRA_RENEWALS_MAX: usize = 1024;
 #[derive(Debug)]
 pub(crate) enum Question {
     Read(Requester, Read),
-    /// Beside a leader that may make no check itself. It has checks of its own kind.
-    Witness(Requester),
     List(Requester, List),
-    WholeList(Requester, WholeList),
     CountKeys(Requester),
-    RenewCopies {
-        connection: ConnectionId,
-        router: RouterId,
-        asked_at: Time,
-    },
+    RenewCopies { connection: ConnectionId, router: RouterId, asked_at: Time },
 }
 
 /// Oldest first, and so in the order of their checks.
@@ -74,13 +67,6 @@ struct Waiting {
 }
 
 impl Question {
-    fn request_check(&self, now: Time, replica: &mut Replica) -> Option<ReadCheck> {
-        match self {
-            Self::Witness(_) => Some(replica.request_witness_check()),
-            _ => replica.request_read_check(now),
-        }
-    }
-
     fn size_bytes(&self) -> usize {
         if let Self::Read(_, read) = self { read_bytes(read) } else { 0 }
     }
@@ -138,8 +124,8 @@ impl Reading<'_> {
         if !self.unchecked.has_room_for(&question) {
             return self.give_up(question, Refusal::Overloaded);
         }
-        match (question.request_check(now, &mut self.context.replica), question) {
-            (Some(check), question) => {
+        match self.context.replica.request_read_check(now) {
+            Some(check) => {
                 let (bytes, since, until) = (question.size_bytes(), now, now + READ_CHECK_TIMEOUT);
                 self.unchecked.bytes += bytes;
                 self.unchecked.questions.push_back(Waiting {
@@ -151,12 +137,7 @@ impl Reading<'_> {
                     until,
                 });
             }
-            (None, Question::Read(requester, read)) if self.context.replica.may_read(now) => {
-                probe::hit("cell: beside 0.3, a follower left a read to the leader");
-                let answers = vec![Answer::AskLeader; read.lookups.len()];
-                self.context.reply(requester, ReplyBody::Read { answers, grant: None });
-            }
-            (None, question) => self.give_up(question, Refusal::NotReady),
+            None => self.give_up(question, Refusal::NotReady),
         }
     }
 
@@ -167,13 +148,8 @@ impl Reading<'_> {
             let is_turn_over = self.unchecked.is_turn_over();
             let Some(waiting) = self.unchecked.questions.front_mut() else { return };
             let replica = &mut self.context.replica;
-            let has_passed = match waiting.question {
-                Question::Witness(_) => replica.has_passed_witness_check(waiting.check),
-                _ => {
-                    replica.has_passed(waiting.check)
-                        && self.context.countersigns.has(waiting.round)
-                }
-            };
+            let has_passed =
+                replica.has_passed(waiting.check) && self.context.countersigns.has(waiting.round);
             let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
             if has_passed && is_turn_over {
                 waiting.until = now;
@@ -184,7 +160,7 @@ impl Reading<'_> {
             }
             if !has_passed && replica.may_read(now) && now - waiting.since < WAIT_MAX {
                 // The question or its answers may have been lost, and a later check does as well.
-                waiting.question.request_check(now, replica);
+                replica.request_read_check(now);
                 waiting.until = now + READ_CHECK_TIMEOUT;
                 return;
             }
@@ -205,12 +181,8 @@ impl Reading<'_> {
                     false => self.read_after_pending(now, requester, read),
                 }
             }
-            Question::Witness(requester) => self.witness(requester),
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
             Question::List(requester, list) => listing::list(self.context, requester, &list),
-            Question::WholeList(requester, list) => {
-                listing::list_whole(self.context, requester, list)
-            }
             Question::CountKeys(Requester { connection, id, .. }) => {
                 let counts = Box::new(self.context.state.totals.key_counts);
                 self.context.notify(connection, Notice::KeyCounts { id, counts });
@@ -224,10 +196,7 @@ impl Reading<'_> {
 
     fn give_up(&mut self, question: Question, refusal: Refusal) {
         match question {
-            Question::Read(requester, _)
-            | Question::Witness(requester)
-            | Question::List(requester, _)
-            | Question::WholeList(requester, _) => {
+            Question::Read(requester, _) | Question::List(requester, _) => {
                 self.context.refuse(requester, refusal);
             }
             Question::CountKeys(Requester { connection, id, .. }) => {

@@ -133,26 +133,19 @@ impl Reading<'_> {
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         match (authority.admit(now, &read), read.mode) {
-            // A witness may be a process that a stand-in has superseded. No check counts such a one.
-            (Ok(()), ReadMode::Checked | ReadMode::Quorum)
+            (Ok(()), ReadMode::Checked)
             | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
                 self.answer_after_check(now, Question::Read(requester, read))
             }
             (Err(refusal), _) => self.context.refuse(requester, refusal),
-            (Ok(()), ReadMode::Witness) if authority.needs_witness_check => {
-                self.answer_after_check(now, Question::Witness(requester))
+            (Ok(()), ReadMode::SignOfLife) => {
+                self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None })
             }
-            (Ok(()), ReadMode::Witness) => self.witness(requester),
             (Ok(()), _) if authority.leads => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
             }
             (Ok(()), _) => self.read_after_pending(now, requester, read),
         }
-    }
-
-    /// The reply's stamp is all that counts.
-    fn witness(&mut self, requester: Requester) {
-        self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None });
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {

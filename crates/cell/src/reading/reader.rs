@@ -11,7 +11,7 @@
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a copy or for a snapshot of 0.4, or finds an expired item there. So is one that needs a staged item, or must
+//! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
 //! wait: for a pending write, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
@@ -20,7 +20,6 @@ use std::sync::Arc;
 use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
-use huddle_wire::item::Projection;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
@@ -50,7 +49,6 @@ pub struct Reader {
     advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
     term: u64,
-    quorum_stamp: Option<u64>,
     leader: Option<ServerId>,
     load: u32,
 }
@@ -94,7 +92,6 @@ impl Cell {
             advised: self.traffic.advised.items.clone(),
             wall_clock: self.wall_clock,
             term: replica.term(),
-            quorum_stamp: replica.quorum_stamp(),
             leader: replica.leader(),
             load: self.context.load,
         }
@@ -131,20 +128,15 @@ impl Reader {
     pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
         match self.authority.admit(now, read) {
             Ok(()) | Err(Refusal::NotReady) if read.mode == ReadMode::Checked => return None,
-            Ok(()) if read.mode == ReadMode::Quorum => return None,
             Ok(()) => {}
             Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
             Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),
         }
         let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
-        if read.mode == ReadMode::Witness {
-            let needs_check = self.authority.needs_witness_check;
-            return (!needs_check).then(|| (reply(Vec::new()), Served::default()));
+        if read.mode == ReadMode::SignOfLife {
+            return Some((reply(Vec::new()), Served::default()));
         }
-        if self.authority.leads
-            && (read.lookups.iter().any(|lookup| lookup.wants_copy)
-                || read.projections.iter().any(|asked| asked.contains(&Projection::Snapshot)))
-        {
+        if self.authority.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
             return None;
         }
         let pending = self.pending.as_ref()?;
@@ -184,8 +176,8 @@ impl Reader {
     }
 
     fn reply(&self, id: RequestId, body: ReplyBody) -> Reply {
-        let &Self { term, quorum_stamp, leader, load, .. } = self;
-        Reply { id, term, quorum_stamp, leader, load, body }
+        let &Self { term, leader, load, .. } = self;
+        Reply { id, term, leader, load, body }
     }
 
     fn advise(&self, read: &Read, answers: &mut [Answer]) {

@@ -45,9 +45,9 @@ pub(crate) enum Step {
     Repoint { source: CellId, pointers: Vec<(Bytes, Pointer)> },
     /// At the source: forgets moves that the target and the homes have confirmed.
     Close(Vec<MoveId>),
-    /// At the target: installs the next part of a directory. From 0.5.
+    /// At the target: installs the next part of a directory.
     KeepPart { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
-    /// At the source: gives up the next part of a directory. From 0.5.
+    /// At the source: gives up the next part of a directory.
     ReleasePart { id: MoveId, part: u32 },
 }
 

@@ -32,7 +32,7 @@ const HANDOVER_SLACK_BYTES: u64 = 256;
 /// keys count for more than this is *crowded*. Derived: the frame has room for the reserve's slack,
 /// and for pointers that encode to nearly twice their charge.
 const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
-/// A handover that reserves more than this goes in parts. No release before 0.5 offers one.
+/// A handover that reserves more than this goes in parts.
 pub(super) const WHOLE_RESERVE_BYTES_MAX: u64 =
     reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);
 /// A leader measures this many keys of a crowded slot in one turn. Guessed: a few milliseconds.

@@ -34,14 +34,14 @@ pub(crate) enum Section {
     Expiries = 10,
     /// During a recovery, what other cells have said that they own.
     Announced = 16,
-    /// From 0.5, in a cell that was ever overridden.
+    /// In a cell that was ever overridden.
     Reconciling = 17,
-    /// From 0.5: the parts of directories that this cell has released, and its borders in the
+    /// The parts of directories that this cell has released, and its borders in the
     /// directories that it is given and gives.
     OutgoingParts = 18,
     Arriving = 19,
     Leaving = 20,
-    /// From 0.5: its borders in the directories that it sweeps, and in the one that it rebuilds.
+    /// Its borders in the directories that it sweeps, and in the one that it rebuilds.
     Sweeps = 21,
     Rebuilding = 22,
 }

@@ -53,7 +53,7 @@ use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
 use target::Incoming;
 pub(crate) use target::{Staged, offered_bytes};
-pub(crate) use write::{limit_passed, reads_value};
+pub(crate) use write::reads_value;
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]

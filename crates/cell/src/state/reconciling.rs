@@ -45,7 +45,7 @@ impl Reconciling {
     }
 }
 
-/// A log entry. From 0.5.
+/// A log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReconcileCommand {
     /// Begins what follows an override.

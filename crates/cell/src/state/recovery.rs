@@ -65,11 +65,11 @@ pub(crate) enum RecoveryCommand {
     Rebuild { serial: u32, slots: SlotRange, handover_count: u32 },
     /// Lets moves go on.
     Resume { serial: u32 },
-    /// What a recovery also needs after an override. From 0.5.
+    /// What a recovery also needs after an override.
     Reconcile(ReconcileCommand),
-    /// A `Rebuild` that takes only the next part of a crowded slot. From 0.5.
+    /// A `Rebuild` that takes only the next part of a crowded slot.
     RebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
-    /// Takes the next part of a directory that the cell has given up. From 0.5.
+    /// Takes the next part of a directory that the cell has given up.
     Sweep,
 }
 

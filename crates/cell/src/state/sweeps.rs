@@ -3,7 +3,7 @@
 //! That happens when a recovery takes slots from it, or cuts a handover or a rebuild short. A
 //! *sweep* then drops its pointers there, and lists its items as displaced. Meanwhile a pointer
 //! costs a reader a detour at worst, since only a home says "absent". All sweeps end before the cell
-//! announces its items. From 0.5.
+//! announces its items.
 
 use huddle_wire::SlotRange;
 

@@ -67,8 +67,6 @@ pub struct ChunkHistory {
     is_backlog: bool,
     /// Whether it has sent a write since then.
     has_written: bool,
-    /// Whether the cluster may still refuse what 0.4 added.
-    is_upgrading: bool,
     /// Follows `is_backlog`, but only once `dropped_steps` is zero, so that those keep their numbers.
     splits_multi_gets: bool,
     /// How many of the oldest steps have been sent in a chunk that was dropped.
@@ -159,7 +157,6 @@ impl Chunk<'_> {
         if history.dropped_steps == 0 {
             history.splits_multi_gets = history.is_backlog;
         }
-        history.is_upgrading = !self.worker.gateway.upgrade.is_known_complete(self.worker);
         let (mut has_waited, mut began) = (false, Instant::now() - self.waited);
         loop {
             let mut plan = Plan::new(queue.iter().take(self.steps_max), history);
@@ -207,10 +204,6 @@ impl Chunk<'_> {
             return results;
         }
         let mut client = client_of(self.worker, plan.database).await;
-        if let Some(client) = client.as_ref().ok().filter(|_| plan.needs_0_4) {
-            // If it isn't, the router refuses, and says why.
-            self.worker.gateway.upgrade.is_complete(client).await;
-        }
         let database = plan.database.unwrap_or_default();
         let parts = |phase: &Phase| phase.queries.len() + usize::from(!phase.runs.is_empty());
         let has_parts = plan.phases.iter().map(parts).sum::<usize>() > 1;
@@ -238,7 +231,7 @@ impl Chunk<'_> {
             let reads = join_all(queries.into_iter().map(read));
             let write = async {
                 let (mut writes, mut outcomes) =
-                    write::prepare(self, &client, database, runs, plan.write_steps > 1).await;
+                    write::prepare(self.setbacks, database, runs, plan.write_steps > 1);
                 writes.send(self, &client, &mut outcomes, spent, value_bytes).await;
                 (writes, outcomes)
             };

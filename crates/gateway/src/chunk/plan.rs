@@ -44,7 +44,6 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub read_keys: usize,
     pub has_writes: bool,
-    pub needs_0_4: bool,
     /// What [`ChunkHistory::query_number`] becomes.
     pub query_number: u64,
     pub write_steps: usize,
@@ -170,9 +169,8 @@ impl<'a> Planner<'a> {
         steps: &(impl Iterator<Item = &'a Step> + Clone),
     ) -> bool {
         let is_first = self.key_count == 0;
-        let (mut read_keys, mut writes, mut needs_0_4) = (self.plan.read_keys, false, false);
+        let (mut read_keys, mut writes) = (self.plan.read_keys, false);
         for access in accesses {
-            needs_0_4 |= access.needs_0_4();
             self.key_count += access.key_count();
             self.projection_bytes += access.projection_bytes();
             match access {
@@ -189,8 +187,6 @@ impl<'a> Planner<'a> {
         // size is unknown.
         let unknown_keys_max = if has_writes { 2 * SAFE_READ_KEYS } else { KEYS_MAX };
         let fits = self.plan.database == Some(database)
-            // The router would refuse the whole batch for one command.
-            && (!self.history.is_upgrading || needs_0_4 == self.plan.needs_0_4)
             && self.key_count <= KEYS_MAX
             && read_keys <= self.history.read_keys_max.unwrap_or(unknown_keys_max)
             && self.projection_bytes <= ARGUMENTS_BYTES_MAX
@@ -201,7 +197,6 @@ impl<'a> Planner<'a> {
         if has_writes && !self.plan.has_writes {
             self.note_earlier_reads(steps.clone().take(self.plan.step_count));
         }
-        self.plan.needs_0_4 |= needs_0_4;
         self.plan.write_steps += usize::from(writes);
         self.plan.read_steps += usize::from(read_keys > self.plan.read_keys);
         (self.plan.database, self.plan.read_keys, self.plan.has_writes) =
@@ -387,26 +382,7 @@ impl<'a> Planner<'a> {
     }
 }
 
-impl Run {
-    /// Whether one of its writes could pass a limit of Huddle's own, and another would then have to be undone.
-    pub fn may_need_undoing(&self) -> bool {
-        use Operation::{Delete, DeleteFields, Expire, Increment, Persist, RemoveMembers, Set};
-        let writes = self.operations.iter().filter(|it| !it.only_reads());
-        let always_fits = |operation: &Operation| {
-            matches!(
-                operation,
-                Set { get: false, .. }
-                    | Delete
-                    | Expire { .. }
-                    | Persist
-                    | Increment(_)
-                    | DeleteFields(_)
-                    | RemoveMembers(_)
-            )
-        };
-        self.is_transaction && writes.clone().count() > 1 && !writes.clone().all(always_fits)
-    }
-}
+impl Run {}
 
 impl RunSize {
     fn of(operations: &[Operation]) -> Self {
@@ -451,13 +427,11 @@ impl Query {
 
 /// How many times the largest item its result may count as.
 fn yielded_items_max(operation: &Operation) -> usize {
-    use Projection::{
-        AllFields, AreMembers, FieldNames, FieldValues, Fields, Item, ItemBefore0_4, Members,
-    };
+    use Projection::{AllFields, AreMembers, FieldNames, FieldValues, Fields, Item, Members};
     match operation {
         // Each may name the same field.
         Operation::Read(Fields(names) | AreMembers(names)) => names.len(),
-        Operation::Read(AllFields | FieldNames | FieldValues | Members | Item | ItemBefore0_4)
+        Operation::Read(AllFields | FieldNames | FieldValues | Members | Item)
         | Operation::PopMembers { count: 2.., .. } => YIELDED_ITEMS_PER_LIST,
         other => usize::from(yields_string(other)),
     }

@@ -179,33 +179,3 @@ fn multi_gets_that_piled_up_are_counted_apart_and_the_parts_of_one_pipeline_toge
     counts("MGET a b", &mut history, &[1]);
     assert_eq!(counts("GET c, HUDDLE.LAST", &mut history, &[2]), [1]);
 }
-
-#[test]
-fn during_an_upgrade_a_transaction_that_could_be_applied_in_part_is_not_sent() {
-    // The positions of the runs that are sent, key by key.
-    let sent = |pipeline: &str, can_undo| {
-        let mut plan = Plan::new(queue_of(pipeline).iter(), &ChunkHistory::default());
-        let runs = &mut plan.phases[0].runs;
-        let firsts = super::write::first_runs(runs, can_undo);
-        let chain = |first| std::iter::successors(Some(first), |&at: &usize| runs[at].successor);
-        Vec::from_iter(firsts.into_iter().flat_map(chain))
-    };
-    let replace = "MULTI, DEL h, HSET h a 1, EXEC";
-    let pipeline = format!("{replace}, HSET h b 1, HSET h c 1, {replace}, {replace}, DEL h, DEL k");
-    assert_eq!(sent(&pipeline, true), [0, 1, 2, 3, 4, 5, 6]);
-    assert_eq!(sent(&pipeline, false), [1, 2, 5, 6]);
-    for unsafe_pair in ["APPEND k x, EXPIRE k 9", "SET k 1, GETDEL k", "DEL k, INCRBYFLOAT k 1"] {
-        assert!(sent(&format!("MULTI, {unsafe_pair}, EXEC"), false).is_empty(), "{unsafe_pair}");
-    }
-    for safe_pair in ["INCR k, EXPIRE k 9", "DEL k, SET k 1", "HSET k a 1, HGETALL k"] {
-        assert_eq!(sent(&format!("MULTI, {safe_pair}, EXEC"), false), [0], "{safe_pair}");
-    }
-}
-
-#[test]
-fn during_an_upgrade_a_command_that_may_be_refused_shares_no_chunk_with_older_kinds() {
-    let history = ChunkHistory { is_upgrading: true, ..ChunkHistory::default() };
-    assert_eq!(first_chunk("SET a 1, SADD b x, GET c", &history), "a*1 +2");
-    assert_eq!(first_chunk("SADD b x, SCARD d, GET c", &history), "?d b*1 +1");
-    check("SET a 1, SADD b x, GET c", "?c a*1 b*1 +0");
-}

@@ -16,8 +16,7 @@ use std::time::{Duration, Instant};
 
 use huddle_base::{SeededMap, SeededSet};
 use huddle_client::{
-    Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Rejected,
-    Value, Written,
+    Change, Client, Condition, Database, Edit, Error, Expiry, ItemError, Operation, Value, Written,
 };
 
 use super::Chunk;
@@ -58,41 +57,28 @@ pub struct Writes {
     runs: Vec<Run>,
     /// The next batch, the oldest first.
     groups: Vec<Group>,
-    can_undo: bool,
     are_several_commands: bool,
     is_late: bool,
 }
 
 /// Sends nothing yet.
-pub async fn prepare(
-    &Chunk { worker, setbacks, .. }: &Chunk<'_>,
-    client: &Result<Client, Error>,
+pub fn prepare(
+    setbacks: &Setbacks,
     database: Database,
-    mut runs: Vec<Run>,
+    runs: Vec<Run>,
     are_several_commands: bool,
 ) -> (Writes, Outcomes) {
-    // Until an upgrade from 0.3 is complete, cells can't undo a transaction.
-    let can_undo = match client {
-        Ok(client) if runs.iter().any(|run| run.is_transaction) => {
-            worker.gateway.upgrade.is_complete(client).await
-        }
-        _ => false,
-    };
     let unsent = vec![Err(Failure::Unavailable); runs.len()];
     let mut outcomes = Outcomes { runs: unsent, ..Outcomes::default() };
     if setbacks.has_doubts() {
         let is_in_doubt = |&at: &usize| setbacks.is_in_doubt(database, &runs[at].key);
         outcomes.in_doubt = (0..runs.len()).filter(is_in_doubt).collect();
     }
-    if !can_undo && runs.iter().any(Run::may_need_undoing) {
-        outcomes.error =
-            Some(client.as_ref().err().cloned().unwrap_or(Rejected::NeedsUpgrade.into()));
-    }
-    let firsts = first_runs(&mut runs, can_undo).into_iter();
+    let firsts = (0..runs.len()).filter(|&at| !runs[at].has_predecessor);
     let firsts = firsts.filter(|at| !outcomes.in_doubt.contains(at));
     let mut groups: Vec<_> = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
     groups.sort_unstable_by_key(|group| group.first);
-    (Writes { database, runs, groups, can_undo, are_several_commands, is_late: false }, outcomes)
+    (Writes { database, runs, groups, are_several_commands, is_late: false }, outcomes)
 }
 
 impl Writes {
@@ -111,12 +97,12 @@ impl Writes {
         spent: Duration,
         chunk_bytes: &AtomicUsize,
     ) {
-        let &mut Self { ref mut runs, can_undo, are_several_commands, .. } = self;
+        let &mut Self { ref mut runs, are_several_commands, .. } = self;
         let groups = std::mem::take(&mut self.groups);
         if groups.is_empty() {
             return;
         }
-        let change = |group: &Group| group.change(runs, can_undo, are_several_commands);
+        let change = |group: &Group| group.change(runs, are_several_commands);
         let changes: Vec<_> = groups.iter().map(change).collect();
         let forms: Vec<_> = changes.iter().map(|change| Form::of(&change.edit)).collect();
         let started = Instant::now();
@@ -178,20 +164,6 @@ fn keep_yields(written: &mut [Written]) -> usize {
     bytes
 }
 
-/// The first run to send on each key. A transaction that might have to be undone, and can't be, is never
-/// sent: it is taken out of its key's chain.
-pub fn first_runs(runs: &mut [Run], can_undo: bool) -> Vec<usize> {
-    let first_to_send = |runs: &[Run], position: usize| match &runs[position] {
-        refused if !can_undo && refused.may_need_undoing() => refused.successor,
-        _ => Some(position),
-    };
-    for position in (0..runs.len()).rev() {
-        runs[position].successor = runs[position].successor.and_then(|it| first_to_send(runs, it));
-    }
-    let firsts = (0..runs.len()).filter(|&position| !runs[position].has_predecessor);
-    firsts.filter_map(|position| first_to_send(runs, position)).collect()
-}
-
 /// Sets `failure` if the batch fails as a whole.
 async fn write_batch(
     client: &Result<Client, Error>,
@@ -222,8 +194,8 @@ impl Group {
     }
 
     /// A run that goes alone gives up its operations, unless it may be sent again.
-    fn change(self, runs: &mut [Run], can_undo: bool, may_resend: bool) -> Change {
-        let is_transaction = can_undo && self.positions(runs).any(|at| runs[at].is_transaction);
+    fn change(self, runs: &mut [Run], may_resend: bool) -> Change {
+        let is_transaction = self.positions(runs).any(|at| runs[at].is_transaction);
         let operations = match self.count {
             1 if !may_resend => std::mem::take(&mut runs[self.first].operations),
             _ => self.positions(runs).flat_map(|at| &runs[at].operations).cloned().collect(),
@@ -377,9 +349,9 @@ mod tests {
         let groups = firsts.map(|first| Group::starting_at(first, true, &runs)).collect();
         let mut outcomes =
             Outcomes { runs: vec![Err(Failure::Unknown); ended], ..Outcomes::default() };
-        let (database, can_undo, are_several_commands, is_late) = Default::default();
+        let (database, are_several_commands, is_late) = Default::default();
         let setbacks = Setbacks::default();
-        Writes { database, runs, groups, can_undo, are_several_commands, is_late }.give_up_for(
+        Writes { database, runs, groups, are_several_commands, is_late }.give_up_for(
             step,
             &setbacks,
             &mut outcomes,

@@ -10,12 +10,10 @@ use std::future::poll_fn;
 use std::io;
 use std::time::Duration;
 
-use huddle_net::clock;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout};
 
 use super::Connection;
-use crate::queue::Queue;
 use crate::resp::{Limits, Parser};
 
 /// A client has sent everything once nothing has come for this long. Guessed: several round trips.
@@ -31,18 +29,9 @@ const WAIT_MAX: Duration = Duration::from_millis(250);
 const HELD_BACK_MAX: Duration = Duration::from_secs(60);
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
-    /// Ends the setbacks whose horizon has been reached. If a write in doubt can't be fenced, that ends
-    /// the session too: any later command may have been sent before the error, and be overtaken.
+    /// Ends the setbacks whose horizon has been reached.
     pub(super) fn pass_setbacks(&mut self) {
-        if self.setbacks.pass(self.queue.front_position())
-            && let Some(client) = self.worker.gateway.clients[self.worker.index].get()
-            && client.unfenced_write_at().is_some_and(|at| at >= self.doubtless_at)
-        {
-            self.session.end();
-            self.queue = Queue::default();
-        } else if !self.setbacks.has_doubts() {
-            self.doubtless_at = clock::now();
-        }
+        self.setbacks.pass(self.queue.front_position());
     }
 
     /// Closes the open setbacks, unless the input fills up first, or is still held back.

@@ -23,7 +23,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Buf;
-use huddle_base::Time;
 use huddle_net::Stranger;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -129,8 +128,6 @@ struct Connection<'a, S> {
     setbacks: Arc<Setbacks>,
     /// Since when a doubt has been left open, because the network was holding the input back.
     held_back_since: Option<Instant>,
-    /// When it last had no doubts.
-    doubtless_at: Time,
     reservation: Reservation<'a>,
     login: Login,
 }
@@ -161,7 +158,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, S> {
             login,
             setbacks: Arc::default(),
             held_back_since: None,
-            doubtless_at: Time::ZERO,
         }
     }
 

@@ -10,7 +10,6 @@ mod countersigning;
 mod countersigning_beside_0_3;
 mod milestones;
 mod mirroring;
-mod old_routers;
 mod override_starts;
 mod peers;
 mod relaying;
@@ -19,7 +18,7 @@ mod status;
 mod vouching;
 mod waiting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use huddle_base::{Time, WallClock};
@@ -31,7 +30,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{ConnectionId, Map, RouterId, ServerId};
+use huddle_wire::{Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -62,8 +61,6 @@ pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
     last_writes: LastWrites,
-    /// The open data connections of routers of 0.3.
-    old_routers: BTreeSet<ConnectionId>,
     replicas: Replicas,
     roll_call: RollCall,
     unanswered_calls: UnansweredCalls,
@@ -112,7 +109,6 @@ impl Node {
             membership,
             duplicates,
             last_writes: LastWrites::default(),
-            old_routers: BTreeSet::new(),
             replicas,
             roll_call,
             unanswered_calls: UnansweredCalls::default(),
@@ -364,8 +360,7 @@ impl Node {
                     },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
-                Some(Output::Reply(to, mut reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
-                    self.adapt_reply(to, &mut reply);
+                Some(Output::Reply(to, reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
                     self.send_outcome(to, reply);
                 }
                 output => self.outputs.extend(output),

@@ -16,8 +16,7 @@ use std::sync::Arc;
 
 impl Node {
     /// Takes a request from the data port.
-    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, mut request: Request) {
-        self.adapt_request(connection, &mut request);
+    pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let is_write = matches!(request.body, RequestBody::Write(_) | RequestBody::WriteInTerm(..));
         if is_write && !self.last_writes.is_new(connection, request.id) {
             // Even a refusal would be wrong: the first copy may have been applied.
@@ -43,8 +42,7 @@ impl Node {
         let is_elsewhere = knows_cell && (self.cell().is_none() || self.may_serve(now));
         let refusal = if is_elsewhere { Refusal::WrongCell } else { Refusal::NotReady };
         let body = ReplyBody::Refused(refusal);
-        let reply =
-            Reply { id: request.id, term: 0, quorum_stamp: None, leader: None, load: 0, body };
+        let reply = Reply { id: request.id, term: 0, leader: None, load: 0, body };
         self.outputs.push_back(Output::Reply(connection, reply));
     }
 
@@ -168,7 +166,6 @@ impl Node {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.last_writes.forget(connection);
-        self.old_routers.remove(&connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);

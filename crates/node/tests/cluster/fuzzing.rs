@@ -62,7 +62,7 @@ fn fuzz_what_servers_send_each_other() {
 /// Returns the cluster, and the number of mutants that decoded.
 fn run_with_mutants(random: &mut SmallRng, is_target: fn(&Packet) -> bool) -> (Shop, u64) {
     let mut shop = Shop::open_with(9, 6, Settings::default());
-    let reads = *[Reads::Leader, Reads::AnyReplica, Reads::Quorum].choose(random).unwrap();
+    let reads = *[Reads::Leader, Reads::AnyReplica].choose(random).unwrap();
     shop.restart_router(Options { reads, copies: 4, ..Options::default() });
     // The latest of each kind, so that rare kinds are tried as often as common ones.
     let mut latest = BTreeMap::new();

@@ -161,7 +161,7 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     begin(&mut shop, Change::set("key", "value"));
     let ends = shop.now + Duration::from_millis(2900);
     while shop.now < ends {
-        let (now, body) = (shop.now, RequestBody::Read(Read::witness(RouterId(0))));
+        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
         let other_routers = Request { id: RequestId(1), cell: CellId(0), body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         shop.step();

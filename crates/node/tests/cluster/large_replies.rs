@@ -46,7 +46,7 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     }
     let lookup = |key: &'static str| Lookup { key: key.into(), proof: None, wants_copy: false };
     let (lookups, mode) = (vec![lookup("hot"), lookup("large")], ReadMode::Lease);
-    let read = Read { lookups, mode, wants_values: true, ..Read::witness(RouterId(0)) };
+    let read = Read { lookups, mode, wants_values: true, ..Read::sign_of_life(RouterId(0)) };
     request(&mut shop, follower, &RequestBody::Read(read));
 
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));

@@ -13,7 +13,7 @@ use huddle_wire::data::{
 use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId};
 
 use crate::harness::{Cluster, Packet};
 use crate::moves::{SETTLE, carries};
@@ -331,50 +331,14 @@ fn reads_go_on_while_a_dead_leader_is_replaced() {
 }
 
 #[test]
-fn nobody_witnesses_for_a_leader_that_has_been_deposed() {
+fn a_router_that_reads_at_leaders_passes_over_one_that_has_been_deposed() {
     let mut shop = Shop::open(6, 6);
     let (old, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
-    let claim = ask_in_mode_and_wait(&mut shop, old, item, ReadMode::Quorum).quorum_stamp.unwrap();
-    let stamps = |shop: &mut Shop| {
-        let witnesses = (3..6).filter(|&server| server != old);
-        Vec::from_iter(
-            witnesses.map(|it| ask(shop, it, item, ReadMode::Witness).unwrap().quorum_stamp),
-        )
-    };
-    assert_eq!(stamps(&mut shop), [Some(claim); 2]);
-
     isolate(&mut shop, old);
     shop.run(seconds(2));
     shop.write(item..item + 1);
-    assert!(!stamps(&mut shop).contains(&Some(claim)));
-    shop.restart_router(Options { reads: Reads::Quorum, ..Options::default() });
+    shop.restart_router(Options { reads: Reads::Leader, ..Options::default() });
     shop.read(ITEMS);
-}
-
-#[test]
-fn a_server_that_has_lost_its_seat_unawares_is_no_witness() {
-    let mut shop = Shop::open(7, 6);
-    let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
-    let unseated = (3..6).find(|&server| server != leader).unwrap();
-    isolate(&mut shop, unseated);
-    // It keeps its pass, without which it would answer nothing at all.
-    let is_isolated = std::mem::replace(&mut shop.loses, Box::new(|_| false));
-    shop.loses = Box::new(move |packet| match packet {
-        Packet::Peer {
-            message: PeerMessage::RollCall { .. } | PeerMessage::SharedPass { .. },
-            ..
-        } => false,
-        _ => is_isolated(packet),
-    });
-    shop.run(seconds(10));
-    shop.order(Order::Replace(ServerId(unseated))).unwrap();
-    shop.run(seconds(2));
-
-    let claim = ask_in_mode_and_wait(&mut shop, leader, item, ReadMode::Quorum);
-    let witness = ask(&mut shop, unseated, item, ReadMode::Witness).unwrap();
-    assert!(matches!(witness.body, ReplyBody::Read { .. }), "it still takes itself to be seated");
-    assert_eq!(claim.term, witness.term);
-    assert_ne!(claim.quorum_stamp, witness.quorum_stamp);
 }
 
 #[test]

@@ -15,18 +15,15 @@ use crate::shop::{Shop, hashed, key};
 const LOCK: u32 = 1000;
 static TAKE: Operation = Operation::Increment(1);
 
-type Start = (Snapshot, Option<Place>);
+type Start = (Snapshot, Place);
 
-fn read_as(shop: &mut Shop, projection: Projection) -> Start {
+fn read(shop: &mut Shop) -> Start {
+    let projection = Projection::PlacedSnapshot;
     let now = shop.now;
     let ticket = shop.router().project(now, vec![(key(LOCK), projection)], Want::Presence).unwrap();
     let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
     let [Found::Projected(value)] = &answered.found[..] else { panic!("{answered:?}") };
     value.to_snapshot().unwrap()
-}
-
-fn read(shop: &mut Shop) -> Start {
-    read_as(shop, Projection::PlacedSnapshot)
 }
 
 /// Runs a script as a gateway does. If its swap fails, gives what it would start again from.
@@ -75,89 +72,6 @@ fn a_script_that_read_the_time_runs_again_if_its_key_has_come_and_gone() {
     let start = read(&mut shop);
     take_and_free(&mut shop);
     assert_overtaken(&mut shop, &start, take_with_time);
-}
-
-/// Its swap doesn't say when it read, or that it used the time.
-#[test]
-fn so_does_one_on_a_gateway_of_0_4() {
-    let mut shop = Shop::open(3, 3);
-    let start = read_as(&mut shop, Projection::Snapshot);
-    take_and_free(&mut shop);
-    assert_overtaken(&mut shop, &start, take_with_time);
-}
-
-#[test]
-fn in_the_formats_of_0_4_a_script_runs_again_only_if_its_key_has_changed() {
-    let mut shop = Shop::open(3, 3);
-    let add = |by| vec![Change::run(key(LOCK), vec![Operation::Increment(by)])];
-    for _absent_and_then_present in 0..2 {
-        let start = read_as(&mut shop, Projection::Snapshot);
-        assert_eq!(run(&mut shop, &start, take_with_time), None);
-    }
-    let start = read_as(&mut shop, Projection::Snapshot);
-    let edit = Edit::Replace { value: Some("1".into()), condition: Condition::Absent };
-    shop.try_change(vec![Change { key: key(LOCK), edit }]);
-    assert_eq!(run(&mut shop, &start, take_with_time), None);
-
-    let start = read_as(&mut shop, Projection::Snapshot);
-    shop.try_change(add(1));
-    shop.try_change(add(-1));
-    // Such as a repeat of the read, whose answer comes second.
-    read_as(&mut shop, Projection::Snapshot);
-    assert_overtaken(&mut shop, &start, take_with_time);
-}
-
-/// Runs a script of 0.4 whose swap arrives before `edits` of its key have been applied.
-fn is_saved_right_behind(shop: &mut Shop, edits: Vec<Edit>) -> bool {
-    let start = read_as(shop, Projection::Snapshot);
-    for edit in edits {
-        let now = shop.now;
-        shop.router().write(now, vec![Change { key: key(LOCK), edit }]).unwrap();
-    }
-    run(shop, &start, take_with_time).is_none()
-}
-
-#[test]
-fn clients_that_poll_its_key_fail_no_swap_of_0_4() {
-    let mut shop = Shop::open(3, 3);
-    let delete = Edit::Replace { value: None, condition: Condition::Always };
-    assert!(is_saved_right_behind(&mut shop, vec![delete]));
-    let set_if_absent = Edit::Replace { value: Some("1".into()), condition: Condition::Absent };
-    assert!(is_saved_right_behind(&mut shop, vec![set_if_absent]));
-    let there_and_back = [1, -1].map(|by| Edit::Run(vec![Operation::Increment(by)]));
-    assert!(!is_saved_right_behind(&mut shop, there_and_back.into()));
-}
-
-#[test]
-fn a_new_leader_takes_no_swap_of_0_4_whose_snapshot_it_did_not_give() {
-    let mut shop = Shop::open(3, 3);
-    let start = read_as(&mut shop, Projection::Snapshot);
-    take_and_free(&mut shop);
-    let leader = shop.leader_of(CellId(0)).unwrap();
-    shop.kill(leader);
-    shop.run(Duration::from_secs(5));
-    assert_overtaken(&mut shop, &start, take_with_time);
-}
-
-#[test]
-fn a_swap_of_0_4_does_not_follow_a_script_that_read_a_later_time() {
-    for projection in [Projection::PlacedSnapshot, Projection::Snapshot] {
-        let mut shop = Shop::open(3, 3);
-        let writer = read_as(&mut shop, Projection::Snapshot);
-        let reader = read_as(&mut shop, projection);
-        assert_eq!(run(&mut shop, &reader, look_at_time), None);
-        assert_overtaken(&mut shop, &writer, take_with_time);
-    }
-}
-
-// Expected to fail: bug 143. A gateway of 0.4 ends a script that changes nothing with its read.
-#[test]
-#[should_panic(expected = "had been overtaken")]
-fn nor_if_that_one_ran_on_a_gateway_of_0_4() {
-    let mut shop = Shop::open(3, 3);
-    let writer = read(&mut shop);
-    read_as(&mut shop, Projection::Snapshot);
-    assert_overtaken(&mut shop, &writer, take_with_time);
 }
 
 #[test]
@@ -247,7 +161,7 @@ fn a_key_that_changes_and_changes_back_in_another_cell_is_noticed() {
         let add = |by| vec![Change::run(key(LOCK), vec![Operation::Increment(by)])];
         shop.try_change(add(1));
         let start = read(&mut shop);
-        let home = start.1.unwrap().cell;
+        let home = start.1.cell;
         assert_eq!(shop.gather(LOCK..LOCK + 1, CellId(1 - home.0)), 1);
         shop.try_change(add(1));
         shop.try_change(add(-1));

@@ -99,7 +99,8 @@ fn lose_one_routers_replies(large_writes_a_second: usize) {
     let large = RequestBody::Write(vec![Write { key: large, proof: None, edit }]);
     let (mut ids, mut burst_at) = ((1..).map(RequestId), began);
     while shop.leader_of(CellId(0)).is_none_or(|it| it == leader) {
-        let (now, mut bodies) = (shop.now, vec![RequestBody::Read(Read::witness(RouterId(0)))]);
+        let (now, mut bodies) =
+            (shop.now, vec![RequestBody::Read(Read::sign_of_life(RouterId(0)))]);
         if now >= burst_at {
             burst_at = now + seconds(1);
             bodies.extend(vec![large.clone(); large_writes_a_second]);
@@ -121,7 +122,7 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
     let (began, write) = (shop.now, vec![Change::set(key, "write 1")]);
     shop.router().write(began, write).unwrap();
     while shop.leader_of(CELL).is_none_or(|it| it == leader) {
-        let (now, body) = (shop.now, RequestBody::Read(Read::witness(RouterId(0))));
+        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
         let other_routers = Request { id: RequestId(1), cell: CELL, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         if does_router_see_it {

@@ -124,9 +124,8 @@ impl Background {
                 let known_version = cluster.map().version;
                 subscriptions.send(cell, Control::GetMap { known_version }, cluster);
                 subscriptions.send(cell, Control::GetClusterPrices, cluster);
-                if cluster.map().format_version.is_at_least_0_4() {
-                    subscriptions.send(cell, Control::CountSubscribers, cluster);
-                }
+
+                subscriptions.send(cell, Control::CountSubscribers, cluster);
             }
         }
         if cluster.map_is_old && self.map_at <= now {

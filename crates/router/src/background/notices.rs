@@ -108,7 +108,7 @@ fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Sh
             shared.counters.copies_revoked += revoked.count;
             confirm_revocations(from, stamp, shared);
             let keys = revoked.to_refill;
-            if !keys.is_empty() && shared.cluster.map().format_version.is_at_least_0_4() {
+            if !keys.is_empty() {
                 shared.common.copies().await_refills(now, cell, &keys);
                 let refill = Control::Refill { router: shared.id, keys };
                 shared.cluster.outputs.push_back(Output::Control(from, refill));

@@ -63,8 +63,6 @@ pub(crate) struct Batch {
     longest_refusal: Duration,
     /// Until then, only a reply or its turn in a window gives it anything to do.
     idle_until: Time,
-    /// Whether its cells know of fences.
-    can_be_fenced: bool,
 }
 
 impl Batch {
@@ -99,7 +97,6 @@ impl Batch {
             longest_entry: Duration::ZERO,
             longest_refusal: Duration::ZERO,
             idle_until: Time::ZERO,
-            can_be_fenced: shared.format_version().is_at_least_0_5(),
         }
     }
 
@@ -162,10 +159,7 @@ impl Batch {
                 let writes = positions.iter().map(|&position| self.write(position)).collect();
                 let part = SubRequest { cell, server, positions };
                 let term = shared.cluster.term_for_writes(cell);
-                let body = match self.can_be_fenced {
-                    true => RequestBody::WriteInTerm(shared.writer, term, writes),
-                    false => RequestBody::Write(writes),
-                };
+                let body = RequestBody::WriteInTerm(shared.writer, term, writes);
                 let id = self.search.send(now, part, Purpose::Write, body, shared);
                 if is_large {
                     shared.write_windows.note_sent(cell, id, bytes);
@@ -306,12 +300,7 @@ impl Batch {
     fn doubt(&self, now: Time, position: usize, shared: &mut Shared) {
         let KeySearch { stage, cell, hash, .. } = self.search.per_key[position];
         let Stage::Sent(id) = stage else { return };
-        if self.can_be_fenced {
-            return shared.doubt(now, cell, id, hash);
-        }
-        // A sibling's `now` may be later.
-        let doubts = &mut *shared.common.doubts.write();
-        doubts.unfenced_at = doubts.unfenced_at.max(Some(now));
+        shared.doubt(now, cell, id, hash);
     }
 
     /// Ends a change that its cell hasn't judged, and so the later ones to its key too.

@@ -1,12 +1,11 @@
 //! One page of a scan: it is asked of the leader of the cursor's home, wherever that has gone.
 //!
-//! Listing changes nothing, so it is asked again after any failure, until the deadline. A leader
-//! lists under its lease. So for quorum reads, which rely on no clock, a witness must vouch for it.
+//! Listing changes nothing, so it is asked again after any failure, until the deadline.
 
-use huddle_base::{Time, probe};
-use huddle_wire::data::{Read, Reply, ReplyBody, RequestBody};
+use huddle_base::Time;
+use huddle_wire::data::{Reply, ReplyBody, RequestBody};
 use huddle_wire::keyspace::{Cursor, List, Page};
-use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
+use huddle_wire::{KeyHash, RequestId};
 
 use super::key_search::{KeySearch, Stage};
 use super::search::{Search, SubRequest};
@@ -14,7 +13,7 @@ use crate::in_flight::{Purpose, SentRequest};
 use crate::outages::Service;
 use crate::server::Need;
 use crate::shared::Shared;
-use crate::{Output, Reads, Ticket};
+use crate::{Output, Ticket};
 
 pub(crate) struct Listing {
     /// It searches for one hash, to find the home.
@@ -23,15 +22,6 @@ pub(crate) struct Listing {
     page: Option<Page>,
     /// It waits until the writes that had ended by then are fenced, whatever their keys.
     follows: Option<Time>,
-    unconfirmed: Option<UnconfirmedPage>,
-}
-
-/// What a server listed, believing that it led.
-struct UnconfirmedPage {
-    cell: CellId,
-    leader: ServerId,
-    stamp: Option<u64>,
-    page: Page,
 }
 
 impl Listing {
@@ -52,7 +42,6 @@ impl Listing {
             list,
             page,
             follows,
-            unconfirmed: None,
         }
     }
 
@@ -72,20 +61,15 @@ impl Listing {
             return;
         }
         for (cell, position) in self.search.ready(now, shared) {
-            self.unconfirmed.take_if(|it| it.cell != cell);
-            let leader = self.unconfirmed.as_ref().map(|it| it.leader);
-            let (need, purpose, body) = match leader {
-                None if shared.format_version().is_at_least_0_5() => {
-                    (Need::Leader, Purpose::List, RequestBody::List(self.list.clone()))
-                }
-                None => (Need::Leader, Purpose::List, RequestBody::WholeList(self.list.whole())),
-                Some(_) => {
-                    (Need::Any, Purpose::PageWitness, RequestBody::Read(Read::witness(shared.id)))
-                }
-            };
-            let Some(server) = shared.cluster.pick(now, cell, need, leader) else { continue };
+            let Some(server) = shared.cluster.pick(now, cell, Need::Leader, None) else { continue };
             let part = SubRequest { cell, server, positions: vec![position] };
-            self.search.send(now, part, purpose, body, shared);
+            self.search.send(
+                now,
+                part,
+                Purpose::List,
+                RequestBody::List(self.list.clone()),
+                shared,
+            );
         }
     }
 
@@ -93,46 +77,16 @@ impl Listing {
         &mut self,
         now: Time,
         sent: SentRequest,
-        mut reply: Reply,
+        reply: Reply,
         shared: &mut Shared,
     ) {
-        if let ReplyBody::WholeList(answer) = reply.body {
-            reply.body = ReplyBody::List(answer.map(|page| self.list.page_of(page)));
-        }
         let key_search = &mut self.search.per_key[0];
         match reply.body {
-            ReplyBody::Read { .. } if matches!(sent.purpose, Purpose::PageWitness) => {
-                self.take_witness(now, &sent, &reply, shared);
-            }
-            ReplyBody::List(Ok(page)) if self.list.is_advanced_by(&page) => {
-                if shared.options.reads != Reads::Quorum {
-                    self.page = Some(page);
-                } else if self.unconfirmed.is_none() && key_search.cell == sent.cell {
-                    let (cell, leader, stamp) = (sent.cell, sent.server, reply.quorum_stamp);
-                    self.unconfirmed = Some(UnconfirmedPage { cell, leader, stamp, page });
-                    key_search.stage = Stage::NOW;
-                } else {
-                    self.handle_failure(now, reply.id, &sent);
-                }
-            }
+            ReplyBody::List(Ok(page)) if self.list.is_advanced_by(&page) => self.page = Some(page),
             ReplyBody::List(Err(redirect)) if key_search.stage == Stage::Sent(reply.id) => {
                 key_search.follow(now, redirect, shared);
             }
             _ => self.handle_failure(now, reply.id, &sent),
-        }
-    }
-
-    fn take_witness(&mut self, now: Time, sent: &SentRequest, reply: &Reply, shared: &mut Shared) {
-        let is_about = |it: &mut UnconfirmedPage| it.cell == sent.cell && it.leader != sent.server;
-        match self.unconfirmed.take_if(is_about) {
-            Some(it) if it.stamp.is_some() && it.stamp == reply.quorum_stamp => {
-                self.page = Some(it.page);
-            }
-            _ => {
-                probe::hit("router: a page didn't count");
-                shared.cluster.server(sent.server).fail(now);
-                self.handle_failure(now, reply.id, sent);
-            }
         }
     }
 

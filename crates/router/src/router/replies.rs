@@ -69,9 +69,7 @@ impl Router {
 
     /// The data connection to `server` has lost one packet several times over.
     pub fn handle_lost_packets(&mut self, now: Time, server: ServerId) {
-        if self.shared.format_version().is_at_least_0_5() {
-            self.shared.cluster.silences.blame_network(now, server);
-        }
+        self.shared.cluster.silences.blame_network(now, server);
     }
 
     /// A reply has come.

@@ -28,7 +28,7 @@ impl Router {
     pub fn project(
         &mut self,
         now: Time,
-        mut asked: Vec<(Bytes, Projection)>,
+        asked: Vec<(Bytes, Projection)>,
         want: Want,
     ) -> Result<Ticket, Rejected> {
         if want == Want::Values && asked.iter().all(|(_, it)| *it == Projection::String) {
@@ -36,11 +36,6 @@ impl Router {
         }
         if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
             return Err(Rejected::ValueTooLong);
-        }
-        if !self.shared.format_version().is_at_least_0_4()
-            && !asked.iter_mut().all(|(_, projection)| projection.rewrite_for_0_3())
-        {
-            return Err(Rejected::NeedsUpgrade);
         }
         let (keys, projections) = asked.into_iter().unzip();
         self.query(now, keys, want, Some(projections))
@@ -85,8 +80,8 @@ impl Router {
     }
 
     /// Operations that are begun from now on aren't overtaken by a write that had ended as unknown
-    /// by `ended_by`, here or in a sibling: they hold its keys back until it is fenced. That can't be done for a
-    /// write from before an upgrade to 0.5 was complete. With none, operations don't wait.
+    /// by `ended_by`, here or in a sibling: they hold its keys back until it is fenced.
+    /// With none, operations don't wait.
     pub fn follow_writes(&mut self, ended_by: Option<Time>) {
         self.follows = ended_by;
     }
@@ -156,14 +151,7 @@ impl Router {
     }
 
     /// Begins a write. It isn't atomic, but changes to one key are applied in order.
-    pub fn write(&mut self, now: Time, mut changes: Vec<Change>) -> Result<Ticket, Rejected> {
-        let version = self.shared.format_version();
-        if !version.is_at_least_0_4() {
-            changes.iter_mut().for_each(|change| change.edit.rewrite_for_0_3());
-        }
-        if !changes.iter().all(|change| change.edit.suits(version)) {
-            return Err(Rejected::NeedsUpgrade);
-        }
+    pub fn write(&mut self, now: Time, changes: Vec<Change>) -> Result<Ticket, Rejected> {
         if !changes.iter().all(|change| change.edit.is_within_limits()) {
             return Err(Rejected::ValueTooLong);
         }

@@ -87,7 +87,7 @@ impl Router {
                 if is_in_doubt && cluster.server(server).begin_asking() {
                     // A write may wait long at a leader that is well. This is answered at once, so the
                     // silence goes on only if the leader can't be heard.
-                    let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::witness(*router)));
+                    let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::sign_of_life(*router)));
                     cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
                 }
             } else if leader.is_some_and(|leader| leader != server)

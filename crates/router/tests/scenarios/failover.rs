@@ -66,7 +66,7 @@ fn a_dead_follower_costs_no_fanout() {
 
 #[test]
 fn a_read_ends_soon_after_the_election_that_replaces_a_dead_or_paused_leader() {
-    for reads in [Reads::Leader, Reads::AnyReplica, Reads::Quorum] {
+    for reads in [Reads::Leader, Reads::AnyReplica] {
         for paused in [false, true] {
             let (mut cluster, set) = busy(reads);
             let (leader, began) = (cluster.leader(CELL), cluster.now);
@@ -116,15 +116,6 @@ fn a_request_that_never_reached_a_socket_doesnt_count() {
     let (mut cluster, set) = busy(Reads::AnyReplica);
     cluster.clogged.insert(ServerId(0));
     assert_eq!(shares(&mut cluster, &set, 100).iter().sum::<usize>(), 100);
-}
-
-#[test]
-fn a_quorum_read_touches_two_servers_and_ignores_a_deposed_leader() {
-    let (mut cluster, set) = busy(Reads::Quorum);
-    assert_eq!(cluster.read(&set).fanout, 2);
-    cluster.deposed.insert(cluster.leader(CELL), 1);
-    cluster.elect(CELL, Some(ServerId(0)));
-    assert_whole(&cluster.read(&set));
 }
 
 #[test]
@@ -196,7 +187,7 @@ fn a_question_for_a_sign_of_life_is_still_wanted_after_it_has_waited_for_its_con
     cluster.delays.extend(seats(CELL).map(|server| (server, millis(1500))));
     cluster.write(vec![Change::set("a", "1")]);
     let is_question =
-        |it: &RequestBody| matches!(it, RequestBody::Read(it) if it.mode == ReadMode::Witness);
+        |it: &RequestBody| matches!(it, RequestBody::Read(it) if it.mode == ReadMode::SignOfLife);
     let id = cluster.requests.iter().find(|it| is_question(&it.1.body)).expect("it asks").1.id;
     cluster.router.handle_held(id);
     assert!(cluster.router.release(cluster.now, id), "it is asked only once");

@@ -3,7 +3,7 @@
 //! ```text
 //! request  2, or 3 if it trusts clocks, postcard(id, cell, width), count: u32,
 //!          then for each key: postcard(its owner), length: u32, the key's bytes
-//! reply    2, postcard(id, term, quorum_stamp, leader, load, width_max), count: u32,
+//! reply    2, postcard(id, term, leader, load, width_max), count: u32,
 //!          then for each answer: a value's length or one of two larger numbers: u32,
 //!          then all the values, end to end
 //! ```
@@ -50,10 +50,10 @@ pub(super) fn take_request(frame: &Bytes) -> Result<Request, Malformed> {
 }
 
 pub(super) fn put_reply(head: &mut BytesMut, reply: &Reply, body: &MirrorReply) {
-    let &Reply { id, term, quorum_stamp, leader, load, .. } = reply;
+    let &Reply { id, term, leader, load, .. } = reply;
     head.reserve(64 + 4 * body.answers.len());
     head.put_u8(MIRROR_READ);
-    put_postcard(head, &(id, term, quorum_stamp, leader, load, body.width_max));
+    put_postcard(head, &(id, term, leader, load, body.width_max));
     head.put_u32_le(body.answers.len() as u32);
     for answer in &body.answers {
         head.put_u32_le(match answer {
@@ -76,7 +76,7 @@ pub(super) fn values(body: &ReplyBody) -> impl Iterator<Item = &Bytes> {
 /// The frame's first byte must be [`MIRROR_READ`].
 pub(super) fn take_reply(frame: &Bytes) -> Result<Reply, Malformed> {
     let mut cursor = Cursor(&frame[1..]);
-    let (id, term, quorum_stamp, leader, load, width_max) = cursor.postcard()?;
+    let (id, term, leader, load, width_max) = cursor.postcard()?;
     let count = cursor.count()?;
     let mut lengths = Cursor(cursor.take(4 * count)?);
     let mut answers = Vec::with_capacity(count);
@@ -89,5 +89,5 @@ pub(super) fn take_reply(frame: &Bytes) -> Result<Reply, Malformed> {
     }
     cursor.finish()?;
     let body = ReplyBody::Mirror(MirrorReply { width_max, answers });
-    Ok(Reply { id, term, quorum_stamp, leader, load, body })
+    Ok(Reply { id, term, leader, load, body })
 }

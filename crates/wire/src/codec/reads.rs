@@ -3,7 +3,7 @@
 //! ```text
 //! request  1, postcard(id, cell, router, mode, wants_values, summary, projections), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
-//! reply    1, postcard(id, term, quorum_stamp, leader, load, grant),
+//! reply    1, postcard(id, term, leader, load, grant),
 //!          count: u32, bytes of all values: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then all the values, end to end
@@ -98,7 +98,7 @@ impl Message for Reply {
         };
         head.reserve(128 + 5 * answers.len());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.quorum_stamp, self.leader, self.load, grant));
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, grant));
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
         answers.iter().for_each(|answer| put_answer(head, answer));
@@ -124,7 +124,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, quorum_stamp, leader, load, grant) = cursor.postcard()?;
+        let (id, term, leader, load, grant) = cursor.postcard()?;
         let count = cursor.count()?;
         let value_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
@@ -135,7 +135,7 @@ impl Message for Reply {
         }
         head.finish()?;
         cursor.finish()?;
-        Ok(Self { id, term, quorum_stamp, leader, load, body: ReplyBody::Read { answers, grant } })
+        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, grant } })
     }
 }
 

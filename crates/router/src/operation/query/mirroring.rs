@@ -79,7 +79,7 @@ impl Query {
             |&at: &u32| (self.search.per_key[at as usize].cell, self.keys[at as usize].clone());
         let keys = positions.iter().map(key).collect();
         let read =
-            MirrorRead { width: width as u16, trusts_clocks: shared.asks_for_leases(), keys };
+            MirrorRead { width: width as u16, trusts_clocks: shared.options.trusts_clocks, keys };
         let part = SubRequest { cell, server, positions };
         self.search.send(now, part, Purpose::Mirror, RequestBody::Mirror(read), shared);
     }

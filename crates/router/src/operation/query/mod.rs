@@ -25,7 +25,6 @@ use huddle_wire::{CellId, ServerId};
 
 use self::mirroring::Mirroring;
 use crate::copies::Mark;
-use crate::in_flight::UnconfirmedRead;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::projections::Projections;
 use crate::operation::redirects::Redirects;
@@ -75,8 +74,6 @@ pub(crate) struct Query {
     summarized_to: Vec<CellId>,
     /// Servers that have been slow over this query. A hedge goes elsewhere.
     slow: Vec<(CellId, ServerId)>,
-    /// Answers to quorum reads, for which a witness is still to be asked.
-    unwitnessed: Vec<(CellId, Vec<u32>, UnconfirmedRead)>,
 }
 
 impl Query {
@@ -99,7 +96,7 @@ impl Query {
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
         search.follow_writes(follows, shared);
-        let (summarized_to, slow, unwitnessed) = Default::default();
+        let (summarized_to, slow) = Default::default();
         let mut query = Self {
             search,
             keys,
@@ -124,7 +121,6 @@ impl Query {
             waits: WaitRecord::default(),
             summarized_to,
             slow,
-            unwitnessed,
         };
         query.read_copies(now, shared);
         let is_open = |it: &&KeySearch| it.is_under_way() || it.stage == Stage::InDoubt;

@@ -8,11 +8,11 @@ use huddle_wire::item::{Value, unshare};
 use huddle_wire::{CellId, RequestId};
 
 use super::{Query, mirroring, projections_of};
-use crate::in_flight::{Purpose, SentRequest, UnconfirmedRead};
+use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
-use crate::{Found, Reads, Want};
+use crate::{Found, Want};
 
 impl Query {
     pub fn handle_reply(
@@ -33,20 +33,9 @@ impl Query {
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
         match sent.purpose {
-            Purpose::Witness(unconfirmed)
-                if unconfirmed.stamp.is_some() && unconfirmed.stamp == reply.quorum_stamp =>
-            {
-                self.take_answers(now, sent.cell, &sent.positions, unconfirmed.answers, shared);
-            }
             Purpose::Read { .. } if answers.len() == sent.positions.len() => {
-                if shared.options.reads == Reads::Quorum {
-                    let unconfirmed =
-                        UnconfirmedRead { leader: sent.server, stamp: reply.quorum_stamp, answers };
-                    self.unwitnessed.push((sent.cell, sent.positions, unconfirmed));
-                } else {
-                    self.take_offers(now, &sent, &answers, grant, shared);
-                    self.take_answers(now, sent.cell, &sent.positions, answers, shared);
-                }
+                self.take_offers(now, &sent, &answers, grant, shared);
+                self.take_answers(now, sent.cell, &sent.positions, answers, shared);
             }
             _ => {
                 probe::hit("router: an answer didn't count");

@@ -42,7 +42,6 @@ impl Query {
         }
         self.redirects.advance(now, &mut self.search.per_key);
         self.given_up += self.search.give_up(now, Service::Reads, shared).len();
-        self.ask_witnesses(now, shared);
         let mut summary = None;
         let ready = self.search.ready(now, shared);
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
@@ -81,23 +80,20 @@ impl Query {
             self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
         lookups.iter_mut().for_each(|lookup| lookup.wants_copy &= may_copy);
         drop(copies);
-        // Beside 0.3, no peer can vouch for a follower.
-        let needs_leader = !shared.cluster.map().format_version.is_at_least_0_4()
-            || lookups.iter().any(|lookup| lookup.wants_copy)
+        let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
             || self.has_key_for_leader(&positions, shared)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
-        let mode = if shared.asks_for_leases() { ReadMode::Lease } else { ReadMode::Checked };
-        let (need, mode, except) = match shared.options.reads {
-            Reads::Quorum => (Need::Leader, ReadMode::Quorum, None),
-            Reads::AnyReplica if !needs_leader && spares_leader => (Need::Follower, mode, slow),
-            Reads::AnyReplica if !needs_leader => (Need::Any, mode, slow),
-            Reads::AnyReplica | Reads::Leader => (Need::Leader, mode, slow),
+        let mode = if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
+        let need = match shared.options.reads {
+            Reads::AnyReplica if !needs_leader && spares_leader => Need::Follower,
+            Reads::AnyReplica if !needs_leader => Need::Any,
+            Reads::AnyReplica | Reads::Leader => Need::Leader,
         };
-        let Some(server) = shared.cluster.pick(now, cell, need, except) else { return };
+        let Some(server) = shared.cluster.pick(now, cell, need, slow) else { return };
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }
-        shared.counters.hedges += u64::from(except.is_some());
+        shared.counters.hedges += u64::from(slow.is_some());
         self.slow.retain(|slow| slow.0 != cell);
 
         let summary = if self.should_send_summary(cell, &positions, shared) {
@@ -112,7 +108,7 @@ impl Query {
         });
         let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
         let mut part = SubRequest { cell, server, positions };
-        if need != Need::Leader && except.is_none() {
+        if need != Need::Leader && slow.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
         }
         self.send_read(now, part, read, shared);
@@ -145,7 +141,6 @@ impl Query {
         mut copies: Option<&mut Copies>,
         shared: &Shared,
     ) -> Vec<Lookup> {
-        let has_fills = shared.cluster.map().format_version.is_at_least_0_4();
         self.lookups(positions, |position, key_search| {
             key_search.reason != Reason::Guess
                 && projections_of(&self.projections, position).is_empty()
@@ -153,7 +148,7 @@ impl Query {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted =
                         key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted && !(has_fills && copies.fill_later(now, cell, hash, key))
+                    is_wanted && !copies.fill_later(now, cell, hash, key)
                 })
         })
     }
@@ -226,28 +221,5 @@ impl Query {
                 .map(|key_search| (key_search.hash, key_search.cell)),
         );
         shared.planner.summarize(&items)
-    }
-
-    /// In a quorum read, a second replica (the *witness*) confirms that the leader still leads. It
-    /// is asked only after the leader has answered, so that it confirms that moment.
-    fn ask_witnesses(&mut self, now: Time, shared: &mut Shared) {
-        for (cell, positions, unconfirmed) in std::mem::take(&mut self.unwitnessed) {
-            let Some(server) = shared.cluster.pick(now, cell, Need::Any, Some(unconfirmed.leader))
-            else {
-                self.unwitnessed.push((cell, positions, unconfirmed));
-                continue;
-            };
-            // The witness ignores the keys. They tell a packet capture which query this is for.
-            let lookups = self.lookups(&positions, |_, _| false);
-            let read = Read { lookups, ..Read::witness(shared.id) };
-            let part = SubRequest { cell, server, positions };
-            self.search.send(
-                now,
-                part,
-                Purpose::Witness(unconfirmed),
-                RequestBody::Read(read),
-                shared,
-            );
-        }
     }
 }

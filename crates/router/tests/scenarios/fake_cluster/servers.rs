@@ -33,20 +33,17 @@ impl FakeCluster {
         let body = match request.body {
             RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
-                ReadMode::Witness => ReplyBody::Read { answers: Vec::new(), grant: None },
+                ReadMode::SignOfLife => ReplyBody::Read { answers: Vec::new(), grant: None },
                 ReadMode::Lease | ReadMode::Checked if !has_lease => {
                     ReplyBody::Refused(Refusal::NotReady)
                 }
-                ReadMode::Quorum if !leads => ReplyBody::Refused(Refusal::NotLeader),
-                ReadMode::Lease | ReadMode::Checked | ReadMode::Quorum => {
+                ReadMode::Lease | ReadMode::Checked => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
                     ReplyBody::Read { answers, grant: self.stamp }
                 }
             },
-            RequestBody::List(_) | RequestBody::WholeList(_) => {
-                ReplyBody::Refused(Refusal::Invalid)
-            }
+            RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             _ if !leads => ReplyBody::Refused(Refusal::NotLeader),
             _ if self.busy.contains(&server) => ReplyBody::Refused(Refusal::Overloaded),
             RequestBody::Fence(..) => ReplyBody::Write(Vec::new()),
@@ -59,7 +56,7 @@ impl FakeCluster {
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
-        Reply { id: request.id, term, quorum_stamp: Some(term), leader, load, body }
+        Reply { id: request.id, term, leader, load, body }
     }
 
     fn look_up(&self, server: ServerId, lookup: &Lookup, wants_value: bool) -> Answer {
