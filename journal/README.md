@@ -30,6 +30,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |
 | [loud-onset](loud-onset.md) | Why did reads fail in a loud set's first seconds, and stall when a gateway died? |
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
+| [query-logs](query-logs.md) | How is a user's log read without guessing? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
 | [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |
 

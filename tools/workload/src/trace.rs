@@ -24,12 +24,17 @@ pub struct Catalogue {
 impl Catalogue {
     /// The keys `0` to `count - 1`, in decimal.
     pub fn numbered(count: u32) -> Self {
-        let mut catalogue = Self::default();
-        let mut digits = itoa::Buffer::new();
+        Self::try_numbered(count).expect("the catalogue fits in memory")
+    }
+
+    pub(crate) fn try_numbered(count: u32) -> Result<Self, std::collections::TryReserveError> {
+        let (mut catalogue, mut digits) = (Self::default(), itoa::Buffer::new());
+        catalogue.ends.try_reserve_exact(count as usize)?;
+        catalogue.bytes.try_reserve_exact(count as usize * digits.format(count).len())?;
         for item in 0..count {
             catalogue.push(digits.format(item).as_bytes());
         }
-        catalogue
+        Ok(catalogue)
     }
 
     pub(crate) fn push(&mut self, key: &[u8]) {

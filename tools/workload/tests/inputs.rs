@@ -113,3 +113,90 @@ fn other_files_are_refused() {
         assert!(error.contains(reason), "{error}");
     }
 }
+
+/// Twelve queries, each of three keys, with a row of this form for each key.
+fn rows(form: &str) -> String {
+    let row = |at: usize| form.replace("QUERY", &(at / 3).to_string()).replace("KEY", &key(at));
+    (0..36).map(row).collect()
+}
+
+fn key(at: usize) -> String {
+    format!("item:{}", at % 7)
+}
+
+fn queries(between_keys: &str, between_queries: &str) -> String {
+    let query = |number: usize| [0, 1, 2].map(|at| key(3 * number + at)).join(between_keys);
+    Vec::from_iter((0..12).map(query)).join(between_queries)
+}
+
+#[test]
+fn a_log_gives_the_same_queries_however_it_was_saved() {
+    let (pairs, expected) = (rows("QUERY,KEY\n"), Ok(queries(" ", " | ")));
+    for text in [
+        format!("request_id;key;millis\n{}", rows("QUERY;KEY;0,5\n")),
+        format!("request_id|key\r{}", rows("QUERY|KEY\r")),
+        format!("request_id key\n{}", rows("QUERY KEY\n")),
+        format!("#,request_id,key\n{}", rows("#QUERY.KEY,QUERY,KEY\n")),
+        format!("Items of each order\nMade on,1.2.2026\n,\nrequest_id,key\n{pairs}  \n,\n"),
+        format!("sep=;\r\n\"Order No\";\"SKU\";\r\n{}", rows("\"QUERY\"; KEY ;\r\n")),
+        format!("request_id,key,note\n{}", rows("QUERY,KEY,\"two\nlines\"\n")),
+        format!("request_id,key\n{pairs}request_id,key\n"),
+        format!("who,what\n{pairs}"),
+        queries(" ", "\r"),
+        queries("|", "\r\n"),
+    ] {
+        assert_eq!(read(&text), expected, "{text}");
+        let wide = Vec::from_iter("\u{feff}".encode_utf16().chain(text.encode_utf16()));
+        let wide = Vec::from_iter(wide.into_iter().flat_map(u16::to_le_bytes));
+        assert_eq!(read_with(&wide, &InputOptions::default()), expected, "{text}");
+    }
+}
+
+#[test]
+fn a_log_that_is_damaged_or_ambiguous_is_refused_with_the_cause() {
+    let with_notes = format!("request_id,key,note\n{}", rows("QUERY,KEY,fine\n"));
+    for (text, cause) in [
+        (with_notes.replacen("fine", "\"5 inch", 1), "line 2: a quote"),
+        (with_notes.replacen("fine", "0,5", 1), "line 2: the row has 4 fields"),
+        (with_notes.replacen("\n5,", "\n,", 1), "line 17: the query's id"),
+        (with_notes.replacen("\n5,", "\n1.23457E+11,", 1), "rounded"),
+        (format!("{with_notes}Total,36,\n"), "`Total`"),
+        (format!("request_id,keys\n1,{}", queries(",", "\n2,")), "4 fields"),
+        (rows("KEY,21-07-2026,QUERY\n"), "--columns"),
+        ("1,a,b\n2,b\n3,a,c,d\n4,c\n".into(), "--columns"),
+        ("request_id,key\n".into(), "no queries"),
+        (rows("KEY,QUERY\n"), "--columns"),
+        (rows("QUERY;KEY;0,5\n"), "--separator"),
+        (rows("QUERY\tKEY\n"), "a table's row"),
+        (rows("QUERY KEY\n"), "a table's row"),
+        (rows("KEY,en other:QUERY\n"), "between spaces"),
+        (format!("My queries\n{}", queries(" ", "\n")), "a title"),
+        ("a b\nc #rust d\n".into(), "`#rust` may be a key"),
+    ] {
+        let error = read(&text).expect_err(&text);
+        assert!(error.contains(cause), "{text}\n{error}");
+    }
+}
+
+#[test]
+fn the_user_settles_what_is_ambiguous() {
+    let given = |separator, columns: &str| InputOptions {
+        separator: Some(separator),
+        columns: Some(columns.into()),
+        ..Default::default()
+    };
+    let read = |text: &str, options| read_with(text.as_bytes(), &options).unwrap();
+    assert_eq!(read(&rows("QUERY;KEY;0,5\n"), given(b';', "1,2")), queries(" ", " | "));
+    assert_eq!(read(&rows("KEY\tQUERY\n"), given(b'\t', "2,1")), queries(" ", " | "));
+    assert_eq!(
+        read("whole milk,#tea\n#tea,jam\n", given(b',', "all")),
+        "whole milk #tea | #tea jam"
+    );
+}
+
+#[test]
+fn an_endless_line_is_refused() {
+    let endless = std::io::BufReader::new(std::io::repeat(b'a'));
+    let error = Input::read(endless, &InputOptions::default()).unwrap_err();
+    assert!(error.to_string().contains("256 MiB"), "{error}");
+}

@@ -1,6 +1,8 @@
 //! Tells the formats apart, and recognises common files that are none of them.
 
-use super::{Format, TraceError, monitor, table};
+use super::layout::{self, Layout};
+use super::shapes::{self, Row, is_time};
+use super::{Format, InputOptions, TraceError, monitor, printable};
 
 /// The first bytes of other compressed formats, and what to call them.
 const ARCHIVES: [(&[u8], &str); 3] = [
@@ -33,32 +35,57 @@ pub fn format(sample: &[u8]) -> Result<Format, TraceError> {
         Err(TraceError::Unsupported("HTML or XML"))
     } else if lines.len() > 1 && lines[0].starts_with(b"*") && lines[1].starts_with(b"$") {
         Err(TraceError::Unsupported("the Redis protocol, as in an append-only file"))
-    } else if delimiter(sample).is_some() {
+    } else if Layout::by_header(sample, &InputOptions::default()).is_some() {
         Ok(Format::Csv)
+    } else if let Some(separator) = separator(sample, &lines) {
+        table_or_trace(sample, separator)
     } else if most(|line| words(line).take(5).any(is_time)) {
         Err(TraceError::Unsupported("a log of some other kind: its lines hold dates or times"))
     } else if most(starts_with_a_redis_command) {
         Err(TraceError::Unsupported("a list of Redis commands, without MONITOR's times"))
     } else {
-        Ok(Format::Trace)
+        check_trace(&lines).map(|()| Format::Trace)
     }
 }
 
-/// What separates the columns, if the sample is a table.
-pub fn delimiter(sample: &[u8]) -> Option<u8> {
-    let lines = content_lines(sample);
-    let separates = |delimiter: u8| {
-        // Baskets of one item have no delimiter, so it need not be on every line.
-        let with_it = lines.iter().filter(|line| line.contains(&delimiter)).count();
-        3 * with_it > lines.len() && !is_part_of_keys(&lines, delimiter)
-    };
-    // Tabs also separate the keys of a trace, so they mean a table only under a header.
-    let has_tabbed_header = lines.first().is_some_and(|line| {
-        line.contains(&b'\t') && line.split(|&byte| byte == b'\t').any(table::is_column_name)
-    });
-    has_tabbed_header
-        .then_some(b'\t')
-        .or_else(|| (*b",;").into_iter().find(|&byte| separates(byte)))
+/// A separator of fields, other than a tab, that the lines have outside their keys.
+fn separator(sample: &[u8], lines: &[&[u8]]) -> Option<u8> {
+    let mut found = layout::separators(sample);
+    if lines.iter().all(|line| words(line).count() == 1) {
+        found
+            .extend(b",;".iter().filter(|separator| lines.iter().any(|it| it.contains(separator))));
+    }
+    found.into_iter().find(|&separator| separator != b'\t' && !is_part_of_keys(lines, separator))
+}
+
+/// Either spaces are part of the keys, or the separator is. Only quotes would tell.
+fn table_or_trace(sample: &[u8], separator: u8) -> Result<Format, TraceError> {
+    let unquoted = sample.split(|&byte| byte == b'\n').filter(|line| !line.contains(&b'"'));
+    let mut fields = unquoted.flat_map(|line| line.split(move |&byte| byte == separator));
+    match fields.find(|field| words(field).count() > 1 && !is_time(field.trim_ascii())) {
+        None => Ok(Format::Csv),
+        Some(field) => Err(TraceError::Ambiguous(format!(
+            "`{}` may be one key between two {:?}, or several keys between spaces",
+            printable(field),
+            char::from(separator)
+        ))),
+    }
+}
+
+/// Any text can be split into words, so this looks for signs that they aren't all keys.
+fn check_trace(lines: &[&[u8]]) -> Result<(), TraceError> {
+    let rows: Vec<Row> = lines.iter().map(|line| words(line).collect()).collect();
+    let has_tabs = lines.iter().any(|line| line.contains(&b'\t'));
+    let first_line = || printable(lines[0]);
+    if shapes::begin_with_a_heading(&rows) {
+        Err(TraceError::Ambiguous(format!("`{}` may be a title, a header or keys", first_line())))
+    } else if shapes::have_columns(&rows) && shapes::begin_with_ids(&rows)
+        || has_tabs && layout::are_mostly_a_table(&rows)
+    {
+        Err(TraceError::Ambiguous(format!("`{}` may be a table's row, or keys", first_line())))
+    } else {
+        Ok(())
+    }
 }
 
 /// Whether the lines are like `tile:1,2 tile:1,3`: several words, all with as many delimiters.
@@ -66,18 +93,7 @@ fn is_part_of_keys(lines: &[&[u8]], delimiter: u8) -> bool {
     let all_words = || lines.iter().flat_map(|line| words(line));
     let mut counts = all_words().map(|word| word.iter().filter(|&&byte| byte == delimiter).count());
     let first = counts.next();
-    all_words().count() > lines.len() && counts.all(|count| Some(count) == first)
-}
-
-/// Whether a word holds a date (`2024-05-17`), a time of day, or Unix time with a fraction, outside
-/// a key such as `sales:2024-05-17`.
-pub fn is_time(word: &[u8]) -> bool {
-    let shape = word.iter().map(|&byte| if byte.is_ascii_digit() { b'0' } else { byte });
-    let shape: Vec<u8> = shape.skip_while(|&byte| byte == b'[').take(24).collect();
-    let starts: [&[u8]; 5] =
-        [b"0000-00-00", b"0000/00/00", b"00/00/0000", b"00:00:00", b"0000000000.0"];
-    let is_web_log = shape.starts_with(b"00/") && shape.get(6..12) == Some(b"/0000:");
-    is_web_log || starts.iter().any(|start| shape.starts_with(start))
+    all_words().count() > lines.len() && first > Some(0) && counts.all(|count| Some(count) == first)
 }
 
 fn is_json(line: &[u8]) -> bool {

@@ -29,9 +29,19 @@ pub enum TraceError {
     /// The input is a table, and which columns to read is not clear.
     #[error(
         "{0}. Say which columns hold the query's id and the key, by name or by number from 1, as \
-         in `--columns order,product`; or give one column that lists each query's keys"
+         in `--columns order,product`; or give one column that lists each query's keys, or `all` if \
+         every field is a key"
     )]
     Columns(String),
+    /// The input is a table, and either character may separate its fields.
+    #[error("both {0:?} and {1:?} may separate the fields. Say which with --separator")]
+    Separator(char, char),
+    /// The input can be read in more than one way.
+    #[error(
+        "{0}. Give `--format trace` if every word is a key, and `--format csv` or `--separator` for \
+         a table. A line that begins with `# ` is left out"
+    )]
+    Ambiguous(String),
     /// One of several inputs is refused.
     #[error("{0}: {1}")]
     InOneOf(String, Box<TraceError>),
@@ -71,4 +81,20 @@ pub enum LineError {
     NotMonitor(String),
     #[error("the row has no column {0}")]
     ShortRow(usize),
+    #[error(
+        "the row has {fields} fields, and the first has {width}; quote a field that holds the separator"
+    )]
+    LongRow { fields: usize, width: usize },
+    #[error("a quote isn't closed, so that a field holds the rows that follow")]
+    UnclosedQuote,
+    #[error("the query's id `{0}` is missing or unlike the others; remove any note or total")]
+    OddId(String),
+    #[error("`{0}` is an id that a spreadsheet has rounded; export that column as text")]
+    Rounded(String),
+    #[error(
+        "`{0}` may be a key or a comment; `--format trace` takes it for a comment, and CSV for a key"
+    )]
+    HashWord(String),
+    #[error("there isn't enough memory for {0} items")]
+    TooManyItems(u32),
 }

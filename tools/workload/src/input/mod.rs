@@ -1,12 +1,15 @@
 //! Reads a user's log of queries: finds its compression and format, and says how it was understood.
 //!
-//! The format is chosen from the first lines. Input that is clearly none of the three formats is
+//! The format is chosen from the first lines. Input that is clearly none of the three formats, or may be two, is
 //! refused, because any text can be split into words and would give figures that mean nothing.
 
 mod builder;
 mod detect;
 mod error;
+mod layout;
+mod lines;
 mod monitor;
+mod shapes;
 mod table;
 mod text;
 
@@ -14,19 +17,20 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
 use liblzma::bufread::XzDecoder;
 
 use crate::{Trace, Workload};
 use builder::Builder;
 pub use error::{LineError, TraceError};
+use layout::Layout;
+use lines::Lines;
 pub use monitor::Capture;
 use monitor::Recording;
 
 const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
-/// Spreadsheets put this at the start of the CSV that they export.
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// How much of the input decides its format.
 const SAMPLE_BYTES: usize = 256 << 10;
 
@@ -48,13 +52,24 @@ pub struct InputOptions {
     #[arg(long, value_enum)]
     pub format: Option<Format>,
     /// In CSV, the columns of the query's id and of the key, by name or by number from 1; or one
-    /// column that lists a query's keys [default: detected].
+    /// column that lists a query's keys; or `all` [default: detected].
     #[arg(long, value_name = "QUERY,KEY")]
     pub columns: Option<String>,
+    /// In CSV, the character between fields, or `tab` [default: detected].
+    #[arg(long, value_name = "CHARACTER", value_parser = separator)]
+    pub separator: Option<u8>,
     /// In a MONITOR capture, a connection's reads are one query while they are at most this many
     /// microseconds apart [default: found for each client host, from 30 to 2000].
     #[arg(long, value_name = "MICROS")]
     pub pipeline_gap: Option<u32>,
+}
+
+fn separator(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err("expected one ASCII character, or `tab`"),
+    }
 }
 
 /// A trace, and how the input was understood.
@@ -155,32 +170,38 @@ impl<'a> Reader<'a> {
         let magic = read_up_to(&mut input, XZ_MAGIC.len())?;
         let input = magic.as_slice().chain(input);
         if magic.starts_with(XZ_MAGIC) {
-            self.read_plain(BufReader::new(XzDecoder::new_multi_decoder(input)))
+            self.read_plain(XzDecoder::new_multi_decoder(input))
         } else if magic.starts_with(GZIP_MAGIC) {
-            self.read_plain(BufReader::new(MultiGzDecoder::new(input)))
+            self.read_plain(MultiGzDecoder::new(input))
         } else {
             self.read_plain(input)
         }
     }
 
-    fn read_plain(&mut self, mut input: impl BufRead) -> Result<(), TraceError> {
+    fn read_plain(&mut self, input: impl Read) -> Result<(), TraceError> {
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+        let mut input = BufReader::with_capacity(SAMPLE_BYTES, Lines::new(text));
         let mut sample = read_up_to(&mut input, SAMPLE_BYTES)?;
         detect::refuse_binary(&sample)?;
         input.read_until(b'\n', &mut sample)?;
-        let sample = sample.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&sample);
+        let sample = sample.as_slice();
         // This is the capture of a node that nobody asked, such as an idle replica.
         if sample.trim_ascii() == b"OK" {
             return Ok(());
         }
-        let InputOptions { format, columns, .. } = self.options;
-        let given = format.or(columns.as_ref().map(|_| Format::Csv));
+        let options @ InputOptions { format, columns, separator, .. } = self.options;
+        let given = format.or((columns.is_some() || separator.is_some()).then_some(Format::Csv));
         let whole = sample.chain(input);
         self.others.push(match given.map_or_else(|| detect::format(sample), Ok)? {
             Format::Monitor => return self.captures.add_node(whole),
-            Format::Csv => table::read(whole, sample, columns.as_deref())?,
-            Format::Trace => {
-                Input::new(text::read(whole)?, "a trace, with the keys of one query on each line")
-            }
+            Format::Csv => match Layout::by_header(sample, options) {
+                Some(layout) => table::read(whole, &layout)?,
+                None => table::read(whole, &Layout::by_values(sample, options)?)?,
+            },
+            Format::Trace => Input::new(
+                text::read(whole, given.is_some())?,
+                "a trace, with the keys of one query on each line",
+            ),
         });
         Ok(())
     }

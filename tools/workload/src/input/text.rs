@@ -18,19 +18,21 @@ const BLOCKS_AT_ONCE: usize = 32;
 /// Bounds the memory that a header alone can demand.
 pub const ITEMS_MAX: u32 = 500_000_000;
 
-pub fn read(mut input: impl BufRead) -> Result<Trace, TraceError> {
+/// Unless `is_certain`, a word such as `#tag` is refused: it may be a key, and not a comment.
+pub fn read(mut input: impl BufRead, is_certain: bool) -> Result<Trace, TraceError> {
     let mut texts = read_blocks(&mut input)?;
     let declared = header(texts.first().map_or(&[], Vec::as_slice))
         .map_err(|problem| TraceError::Line { line: 1, problem })?;
     let mut whole = Joined::default();
     while !texts.is_empty() {
-        let blocks: Vec<_> = texts.par_iter().map(|text| Block::parse(text, declared)).collect();
+        let blocks: Vec<_> =
+            texts.par_iter().map(|text| Block::parse(text, declared, is_certain)).collect();
         for block in blocks {
             whole.append(block)?;
         }
         texts = read_blocks(&mut input)?;
     }
-    Ok(whole.finish(declared))
+    whole.finish(declared).map_err(|problem| TraceError::Line { line: 1, problem })
 }
 
 fn read_blocks(input: &mut impl BufRead) -> io::Result<Vec<Vec<u8>>> {
@@ -72,11 +74,12 @@ struct Block<'a> {
     /// Lines parsed, up to and including the one with a problem.
     lines: usize,
     problem: Option<LineError>,
+    is_certain: bool,
 }
 
 impl<'a> Block<'a> {
-    fn parse(text: &'a [u8], declared: Option<u32>) -> Self {
-        let mut block = Self::default();
+    fn parse(text: &'a [u8], declared: Option<u32>, is_certain: bool) -> Self {
+        let mut block = Self { is_certain: is_certain || declared.is_some(), ..Self::default() };
         let (mut query, mut seen) = (Vec::new(), FxHashSet::default());
         for line in text.split_inclusive(|&byte| byte == b'\n') {
             block.lines += 1;
@@ -98,6 +101,14 @@ impl<'a> Block<'a> {
         seen: &mut FxHashSet<Item>,
     ) -> Result<(), LineError> {
         let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+        if !self.is_certain
+            && line.contains(&b'#')
+            && let Some((place, word)) = words.clone().enumerate().find(|(_, word)| word[0] == b'#')
+            && word.get(1).is_some_and(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())
+            && (place > 0 || !self.operations.is_empty())
+        {
+            return Err(LineError::HashWord(printable(word)));
+        }
         let mut words = words.take_while(|word| word[0] != b'#').peekable();
         if let Some(directive) = words.next_if(|word| word[0] == b'!') {
             if directive != b"!set" {
@@ -159,11 +170,14 @@ impl Joined {
         self.keys.get_index_of(key).unwrap_or_else(|| self.keys.insert_full(key.into()).0) as Item
     }
 
-    fn finish(mut self, declared: Option<u32>) -> Trace {
+    fn finish(mut self, declared: Option<u32>) -> Result<Trace, LineError> {
         match declared {
-            Some(count) => self.trace.catalogue = Catalogue::numbered(count),
+            Some(count) => {
+                self.trace.catalogue =
+                    Catalogue::try_numbered(count).map_err(|_| LineError::TooManyItems(count))?;
+            }
             None => self.keys.iter().for_each(|key| self.trace.catalogue.push(key)),
         }
-        self.trace
+        Ok(self.trace)
     }
 }
