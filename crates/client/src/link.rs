@@ -231,7 +231,13 @@ mod tests {
         let (address, listener) =
             (socket.local_addr().unwrap().to_string(), socket.listen(1).unwrap());
         let (server, versions) = (ServerId(0), Versions::of_this_build());
-        let welcome = Welcome { cluster: "test".into(), cluster_id: None, server, versions };
+        let welcome = Welcome {
+            generation: Default::default(),
+            cluster: "test".into(),
+            cluster_id: None,
+            server,
+            versions,
+        };
         let accept = async {
             let (socket, _) = listener.accept().await.unwrap();
             let call = Call {

@@ -240,6 +240,7 @@ mod tests {
             capacity_serial: 0,
             promised: Promised::at_founding(&Settings::default(), cell_count.into()),
             losses: Default::default(),
+            ancestry: Default::default(),
         }
     }
 

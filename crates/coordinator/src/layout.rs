@@ -16,8 +16,8 @@ use huddle_wire::coordination::Report;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::Supported;
 use huddle_wire::{
-    CellEntry, CellId, CellStage, Group, Homes, Map, Promised, SeatChange, Seats, ServerEntry,
-    ServerId, Settings, SlotRange,
+    CellEntry, CellId, CellStage, EarlierMap, Group, Homes, Map, Promised, SeatChange, Seats,
+    ServerEntry, ServerId, Settings, SlotRange,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,8 @@ use crate::{draining, seat_assignment};
 const UNREPORTED_HANDOVERS_MAX: u32 = 100;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Layout {
-    pub map: Arc<Map>,
+pub(crate) struct Layout<M = Map> {
+    pub map: Arc<M>,
     /// Where the slots should be.
     pub goal: Homes,
     /// The same, but draining cells still have their slots. A cancelled drain gets those back,
@@ -43,6 +43,20 @@ pub(crate) struct Layout {
     /// The most bytes that any removed cell ever held. An old disk may still have them.
     pub removed_peak_bytes: u64,
     handover_counts: HandoverCounts,
+}
+
+impl From<Layout<EarlierMap>> for Layout {
+    fn from(layout: Layout<EarlierMap>) -> Self {
+        Self {
+            map: Arc::new(Arc::unwrap_or_clone(layout.map).into()),
+            goal: layout.goal,
+            goal_without_drains: layout.goal_without_drains,
+            final_drains: layout.final_drains,
+            replaced: layout.replaced,
+            removed_peak_bytes: layout.removed_peak_bytes,
+            handover_counts: layout.handover_counts,
+        }
+    }
 }
 
 /// A cycle's layout: the committed one until something changes it.
@@ -78,6 +92,7 @@ impl Layout {
             capacity_serial: 0,
             losses: Default::default(),
             promised,
+            ancestry: Default::default(),
         };
         Self {
             map: Arc::new(map),

@@ -216,8 +216,7 @@ impl Coordinator {
         let decisions = leader.advance(&mut context);
         self.unconfirmed.hold(now, &mut self.replica, &mut self.outputs, first);
         if let Some(decisions) = decisions {
-            let position =
-                self.replica.propose(decisions.encode(self.state.format_version()).into());
+            let position = self.replica.propose(decisions.encode().into());
             if let Some(leader) = &mut self.leader {
                 leader.proposed(position.ok(), &mut self.outputs);
             }

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use huddle_store::Table;
-use huddle_wire::Map;
 use huddle_wire::recovery::OVERRIDE_TERM_GAP;
-use huddle_wire::version::{FormatVersion, Supported, decode_stored, encode_stored};
+use huddle_wire::version::{FormatVersion, Supported, decode_reshaped, encode_stored};
+use huddle_wire::{EarlierMap, Map};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -30,31 +30,43 @@ pub(crate) struct State {
 
 /// One log entry: all that one cycle decided.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Decisions {
+pub(crate) struct Decisions<M = Map> {
     pub update: PermitUpdate,
     /// The new layout, if it changed.
-    pub layout: Option<Layout>,
+    pub layout: Option<Layout<M>>,
+}
+
+impl From<Decisions<EarlierMap>> for Decisions {
+    fn from(Decisions { update, layout }: Decisions<EarlierMap>) -> Self {
+        Self { update, layout: layout.map(Layout::from) }
+    }
 }
 
 impl Decisions {
-    pub fn encode(&self, version: FormatVersion) -> Vec<u8> {
-        encode_stored(version, self)
+    pub fn encode(&self) -> Vec<u8> {
+        encode_stored(self)
     }
 }
 
 impl State {
     pub fn load(table: &dyn Table) -> Self {
         Self {
-            layout: table.get(LAYOUT_KEY).as_deref().map(decode_own),
-            permits: table.get(PERMITS_KEY).as_deref().map(decode_own).unwrap_or_default(),
-            marked_history: table.get(MARKED_HISTORY_KEY).as_deref().map_or(0, decode_own),
+            layout: table.get(LAYOUT_KEY).as_deref().map(decode_own::<Layout<EarlierMap>, _>),
+            permits: table
+                .get(PERMITS_KEY)
+                .as_deref()
+                .map(decode_own::<Permits, _>)
+                .unwrap_or_default(),
+            marked_history: table
+                .get(MARKED_HISTORY_KEY)
+                .as_deref()
+                .map_or(0, decode_own::<u64, _>),
         }
     }
 
     pub fn save(&self, table: &mut dyn Table) {
-        let version = self.format_version();
-        table.put(PERMITS_KEY, encode_stored(version, &self.permits));
-        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode_stored(version, layout)));
+        table.put(PERMITS_KEY, encode_stored(&self.permits));
+        self.layout.iter().for_each(|layout| table.put(LAYOUT_KEY, encode_stored(layout)));
     }
 
     pub fn map(&self) -> Option<&Arc<Map>> {
@@ -90,20 +102,21 @@ impl State {
         }
         // The entry that raises the version is itself stored in the older one, since the folder's
         // version is raised only after it is applied.
-        let (decisions, version): (Decisions, _) = (decode_own(command), self.format_version());
+        let (decisions, version): (Decisions, _) =
+            (decode_own::<Decisions<EarlierMap>, _>(command), self.format_version());
         let (history, is_revived) = (term / OVERRIDE_TERM_GAP, self.is_first_since_override(term));
         if version.is_at_least_0_5() && history != self.marked_history {
             self.marked_history = history;
-            table.put(MARKED_HISTORY_KEY, encode_stored(version, &history));
+            table.put(MARKED_HISTORY_KEY, encode_stored(&history));
         }
         self.permits.apply(&decisions.update);
         // The trusted disk may lack the last minute's grants.
         if let Some(layout) = self.layout.as_ref().filter(|_| is_revived) {
             self.permits.presume_spent(layout.map.promised.move_budget);
         }
-        table.put(PERMITS_KEY, encode_stored(version, &self.permits));
+        table.put(PERMITS_KEY, encode_stored(&self.permits));
         if let Some(layout) = decisions.layout {
-            table.put(LAYOUT_KEY, encode_stored(version, &layout));
+            table.put(LAYOUT_KEY, encode_stored(&layout));
             self.layout = Some(layout);
         }
     }
@@ -111,6 +124,7 @@ impl State {
 
 /// Starting afresh would forget the permits in use, and skipping an entry would make replicas
 /// differ. So whatever can't be read stops the process.
-fn decode_own<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    decode_stored(bytes).expect("the log and the table hold only what this build can read")
+fn decode_own<Earlier: DeserializeOwned + Into<T>, T: DeserializeOwned>(bytes: &[u8]) -> T {
+    decode_reshaped::<Earlier, T>(bytes)
+        .expect("the log and the table hold only what this build can read")
 }

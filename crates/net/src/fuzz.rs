@@ -60,6 +60,7 @@ fn connection(input: &[u8]) -> Connection {
 #[test]
 fn fuzz_hello_and_frames() {
     let me = Welcome {
+        generation: Default::default(),
         cluster: "shop".into(),
         cluster_id: Some(ClusterId(7)),
         server: ServerId(3),
@@ -68,6 +69,7 @@ fn fuzz_hello_and_frames() {
     let hello = |caller, port| {
         let (cluster, server) = (Some(me.cluster.clone()), Some(me.server));
         framed(&Greeting(Hello {
+            generation: None,
             cluster,
             cluster_id: me.cluster_id,
             caller,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 use huddle_wire::codec::{Malformed, Message, put_postcard};
 use huddle_wire::founding::ClusterId;
+use huddle_wire::generation::Generation;
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::version::{FormatVersion, Supported, Versions};
 use huddle_wire::{Port, ServerId};
@@ -61,6 +62,8 @@ pub struct Hello {
     pub versions: Versions,
     /// A hash of a calling server's peer address. A router gives zero.
     pub address_hash: u64,
+    /// The caller's generation. A router that is starting has none, nor has an operator's tool.
+    pub generation: Option<Generation>,
 }
 
 impl Hello {
@@ -74,6 +77,7 @@ impl Hello {
             server: None,
             versions: Versions::of_this_build(),
             address_hash: 0,
+            generation: None,
         }
     }
 }
@@ -99,6 +103,8 @@ pub struct Welcome {
     pub server: ServerId,
     /// Its formats.
     pub versions: Versions,
+    /// Its folder's generation.
+    pub generation: Generation,
 }
 
 /// Calls `HOST:PORT`, and waits a bounded time to be welcomed.
@@ -154,7 +160,7 @@ pub async fn accept(
 }
 
 pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), String> {
-    let Welcome { cluster, cluster_id, server, versions } = me;
+    let Welcome { cluster, cluster_id, server, versions, .. } = me;
     if let Some(wanted) = hello.cluster.as_ref().filter(|&wanted| wanted != cluster) {
         return Err(format!("this server belongs to the cluster {cluster:?}, not {wanted:?}"));
     }

@@ -25,7 +25,13 @@ async fn shake_hands(hello: Hello, cluster_id: Option<ClusterId>) -> Result<(), 
     let listener = huddle_net::listen("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let versions = Versions { active: Some(WIRE_VERSION), ..Versions::of_this_build() };
-    let me = Welcome { cluster: "shop".into(), cluster_id, server: ServerId(4), versions };
+    let me = Welcome {
+        generation: Default::default(),
+        cluster: "shop".into(),
+        cluster_id,
+        server: ServerId(4),
+        versions,
+    };
     let answer = async {
         let limits = StrangerLimits { count_max: 1, bytes_max: 0, timeout: HANDSHAKE_TIMEOUT };
         let call = Listener::new(listener, None, limits).unwrap().accept().await;

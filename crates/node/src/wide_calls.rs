@@ -114,6 +114,7 @@ mod tests {
             settings: Settings::default(),
             capacity_serial: 0,
             losses: Default::default(),
+            ancestry: Default::default(),
             promised: Promised::at_founding(&Settings::default(), 0),
         }
     }

@@ -259,9 +259,15 @@ impl RequestHandler for Server {
 }
 
 fn sender_of(hello: &Hello) -> Option<Sender> {
-    let &Hello { caller, cluster_id, versions, address_hash, .. } = hello;
+    let &Hello { caller, cluster_id, versions, address_hash, generation, .. } = hello;
     match caller {
-        Caller::Server(server) => Some(Sender { server, cluster_id, versions, address_hash }),
+        Caller::Server(server) => Some(Sender {
+            server,
+            cluster_id,
+            versions,
+            address_hash,
+            generation: generation.unwrap_or_default(),
+        }),
         Caller::Router => None,
     }
 }

@@ -29,9 +29,10 @@ use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::{
-    FormatVersion, OLDEST_STORED_VERSION, WIRE_VERSION, decode_stored, encode_stored,
+    FormatVersion, OLDEST_STORED_VERSION, WIRE_VERSION, decode_reshaped, decode_stored,
+    encode_stored,
 };
-use huddle_wire::{CellId, Map, ServerId};
+use huddle_wire::{CellId, EarlierMap, Map, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -152,7 +153,7 @@ impl Folder {
         for name in [SYNCED_MAP_FILE, MAP_FILE] {
             let contents = self.read(name)?.unwrap_or_default();
             if let Some((map, mark)) = contents.split_last_chunk()
-                && let Ok(map) = decode_stored::<Map>(map)
+                && let Ok(map) = decode_reshaped::<EarlierMap, Map>(map)
             {
                 found.push((ClusterId(u64::from_le_bytes(*mark)), map.format_version));
             }
@@ -239,24 +240,24 @@ impl Folder {
     /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or
     /// of another version.
     pub fn load_map(&self) -> Option<Map> {
-        let load = |name| self.load::<Map>(name);
+        let load = |name| decode_reshaped::<EarlierMap, Map>(&self.read_marked(name)?).ok();
         [SYNCED_MAP_FILE, MAP_FILE].into_iter().filter_map(load).max_by_key(|map| map.version)
     }
 
     /// Saves the map, without waiting for a sync.
     pub fn save_map(&self, map: &Map) -> anyhow::Result<()> {
-        Ok(self.write(MAP_FILE, &self.encode_map(map))?)
+        Ok(self.write(MAP_FILE, &self.encode(map))?)
     }
 
     /// Saves it with a sync, in a file that no unsynced map replaces.
     pub fn sync_map(&self, map: &Map, on_failure: fn(io::Error) -> !) {
-        self.synced_map.want(self.encode_map(map));
+        self.synced_map.want(self.encode(map));
         self.synced_map.write(&self.path, SYNCED_MAP_FILE, |it| on_failure(it));
     }
 
     /// The same, on another thread. At most one writes and one waits, however slow the disk is.
     pub fn sync_map_soon(&self, map: &Map, on_failure: fn(io::Error) -> !) {
-        if self.synced_map.want(self.encode_map(map)) {
+        if self.synced_map.want(self.encode(map)) {
             let (synced_map, path) = (self.synced_map.clone(), self.path.clone());
             let write = move || synced_map.write(&path, SYNCED_MAP_FILE, |it| on_failure(it));
             let thread = std::thread::Builder::new().name("sync-map".into());
@@ -313,16 +314,15 @@ impl Folder {
 
     /// None if the file is missing, damaged, another cluster's or of another version.
     fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        decode_stored(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?).ok()
+        decode_stored(&self.read_marked(name)?).ok()
+    }
+
+    fn read_marked(&self, name: &str) -> Option<Vec<u8>> {
+        Some(self.read(name).ok()??.strip_suffix(&self.cluster_mark())?.to_vec())
     }
 
     fn encode(&self, value: &impl Serialize) -> Vec<u8> {
-        let version = self.format_version().unwrap_or(WIRE_VERSION);
-        [&encode_stored(version, value)[..], &self.cluster_mark()].concat()
-    }
-
-    fn encode_map(&self, map: &Map) -> Vec<u8> {
-        [&encode_stored(map.format_version, map)[..], &self.cluster_mark()].concat()
+        [&encode_stored(value)[..], &self.cluster_mark()].concat()
     }
 
     /// Makes a folder of no known cluster ours. Disks in it could be anybody's, so none is used.
@@ -506,14 +506,16 @@ mod tests {
             settings: Settings::default(),
             capacity_serial: 0,
             losses: Default::default(),
+            ancestry: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
-        let map = encode_stored(WIRE_VERSION, &map);
+        let map = encode_stored(&map);
         let examples = [serde_json::to_vec(&me).unwrap(), map];
         huddle_fuzz::fuzz("identity and map files", &examples, |bytes| {
             assert_eq!(unseal(bytes.to_vec()), None);
             let contents = unseal([bytes, checksum(bytes).as_bytes()].concat()).unwrap();
-            check_identity(&contents, &me).is_ok() || decode_stored::<Map>(&contents).is_ok()
+            check_identity(&contents, &me).is_ok()
+                || decode_reshaped::<EarlierMap, Map>(&contents).is_ok()
         });
     }
 }

@@ -70,8 +70,9 @@ impl AcceptConfig {
     }
 
     fn welcome(&self, server: &Shared) -> Welcome {
-        let Sender { server, cluster_id, versions, .. } = server.borrow().node.as_sender();
-        Welcome { cluster: self.cluster.clone(), cluster_id, server, versions }
+        let Sender { server, cluster_id, versions, generation, .. } =
+            server.borrow().node.as_sender();
+        Welcome { cluster: self.cluster.clone(), cluster_id, server, versions, generation }
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerId;
+use crate::generation::Generation;
 use crate::version::Versions;
 
 /// Drawn at random when a cluster is founded. It tells apart clusters that have the same name.
@@ -62,6 +63,8 @@ pub struct Sender {
     pub versions: Versions,
     /// A hash of its peer address, which tells apart two machines that were given one id.
     pub address_hash: u64,
+    /// Its folder's generation.
+    pub generation: Generation,
 }
 
 /// A server that hosts the coordinator.

@@ -15,8 +15,10 @@ pub mod control;
 pub mod coordination;
 pub mod data;
 pub mod dump;
+mod earlier_map;
 pub mod feed;
 pub mod founding;
+pub mod generation;
 pub mod guard;
 mod ids;
 pub mod item;
@@ -40,6 +42,7 @@ pub mod step;
 pub mod usage;
 pub mod version;
 
+pub use earlier_map::EarlierMap;
 pub use ids::*;
 pub use map::*;
 pub use move_budget::MoveBudget;

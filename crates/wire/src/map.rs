@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::generation::{Ancestry, Generation};
 use crate::recovery::Losses;
 use crate::replica::Position;
 use crate::version::FormatVersion;
@@ -35,9 +36,16 @@ pub struct Map {
     pub promised: Promised,
     /// The cells that were lost for good.
     pub losses: Losses,
+    /// Its generation, and those before it.
+    pub ancestry: Ancestry,
 }
 
 impl Map {
+    /// The generation that it describes. Versions are compared only within one.
+    pub fn generation(&self) -> Generation {
+        self.ancestry.generation
+    }
+
     /// Looks a server up.
     pub fn server(&self, id: ServerId) -> Option<&ServerEntry> {
         let position = self.servers.binary_search_by_key(&id, |server| server.id).ok()?;

@@ -27,6 +27,12 @@ pub fn vouchers_needed(cell_count: usize) -> usize {
     cell_count.saturating_sub(1) / 2
 }
 
+/// How many of `cell_count` cells must answer a router before it believes any. So fewer than that can
+/// be given up while they run, and serve nobody. Guessed: half of up to eight.
+pub fn guard_cells(cell_count: usize) -> usize {
+    cell_count.div_ceil(2).min(4)
+}
+
 /// The most cells that countersign an answer. Guessed: half of up to eight. If half of a large
 /// cluster signed, it would stop when short of CPU (`journal/frozen-clocks.md`).
 const SIGNERS_MAX: usize = 3;

@@ -118,9 +118,9 @@ impl fmt::Display for Versions {
     }
 }
 
-/// Encodes something to be stored, behind the number of its format.
-pub fn encode_stored(version: FormatVersion, value: &impl Serialize) -> Vec<u8> {
-    let bytes = version.0.to_le_bytes().to_vec();
+/// Encodes something to be stored, behind the number of this build's format.
+pub fn encode_stored(value: &impl Serialize) -> Vec<u8> {
+    let bytes = WIRE_VERSION.0.to_le_bytes().to_vec();
     postcard::to_extend(value, bytes).expect("plain data always encodes")
 }
 
@@ -131,5 +131,17 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> 
         from_postcard(body)
     } else {
         Err(Malformed)
+    }
+}
+
+/// The same for a type that had the shape of `Earlier` before format 8.
+pub fn decode_reshaped<Earlier, T>(bytes: &[u8]) -> Result<T, Malformed>
+where
+    Earlier: DeserializeOwned + Into<T>,
+    T: DeserializeOwned,
+{
+    match bytes.first_chunk().is_some_and(|&version| u16::from_le_bytes(version) < 8) {
+        true => decode_stored::<Earlier>(bytes).map(Into::into),
+        false => decode_stored(bytes),
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use huddle_base::Time;
 use huddle_wire::control::ServerStatus;
 use huddle_wire::founding::{Affiliation, FoundingStatus, Sender};
+use huddle_wire::generation::Generation;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Map, ServerId};
 
@@ -38,12 +39,19 @@ impl Node {
         self.membership.identity.affiliation()
     }
 
+    /// Its folder's generation. When that changes, the shell must close every connection of a router or
+    /// a server.
+    pub fn generation(&self) -> Generation {
+        self.map().map_or(Generation::FIRST, |map| map.generation())
+    }
+
     /// What its handshakes must say of it. This changes when it gets an id or a format version.
     pub fn as_sender(&self) -> Sender {
         Sender {
             server: self.id(),
             cluster_id: self.affiliation().cluster_id(),
             versions: self.membership.identity.versions(),
+            generation: self.generation(),
             address_hash: duplicates::address_hash(self.membership.me()),
         }
     }

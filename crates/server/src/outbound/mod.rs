@@ -189,6 +189,7 @@ impl Outbound {
             server: Some(to),
             versions: self.me.versions,
             address_hash: self.me.address_hash,
+            generation: Some(self.me.generation),
         };
         let (security, deliver) = (self.security.clone(), self.deliver.clone());
         let call = Call { address: address.to_owned(), security, hello, deliver };

@@ -121,6 +121,7 @@ impl FakeCluster {
             settings: Settings::default(),
             capacity_serial: 0,
             losses: Default::default(),
+            ancestry: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let now = Time::ZERO + Duration::from_secs(100);

@@ -1,0 +1,41 @@
+//! Decodes the maps that formats 5 to 7 stored. All of them are of the first generation.
+
+use serde::Deserialize;
+
+use crate::generation::Ancestry;
+use crate::recovery::Losses;
+use crate::version::FormatVersion;
+use crate::{CellEntry, Homes, Map, Promised, Seats, ServerEntry, Settings};
+
+/// A [`Map`] without its ancestry.
+#[derive(Clone, Deserialize)]
+pub struct EarlierMap {
+    version: u64,
+    format_version: FormatVersion,
+    servers: Vec<ServerEntry>,
+    cells: Vec<CellEntry>,
+    coordinator: Seats,
+    homes: Homes,
+    settings: Settings,
+    capacity_serial: u64,
+    promised: Promised,
+    losses: Losses,
+}
+
+impl From<EarlierMap> for Map {
+    fn from(map: EarlierMap) -> Self {
+        Self {
+            version: map.version,
+            format_version: map.format_version,
+            servers: map.servers,
+            cells: map.cells,
+            coordinator: map.coordinator,
+            homes: map.homes,
+            settings: map.settings,
+            capacity_serial: map.capacity_serial,
+            promised: map.promised,
+            losses: map.losses,
+            ancestry: Ancestry::default(),
+        }
+    }
+}
