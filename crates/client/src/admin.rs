@@ -136,7 +136,7 @@ impl Client {
     /// Asks every server and the coordinator. It takes a second or two if any is silent. Its map is
     /// the newest that any of them has, so it shows an order that has just been confirmed.
     pub async fn status(&self) -> ClusterStatus {
-        let mut map = self.map();
+        let (mut map, began) = (self.map(), Instant::now());
         let (overview, mut answers) =
             tokio::join!(self.overview(), self.ask_servers(map.servers.clone()));
         if let Some(newer) = self.newer_map(&map, &answers).await {
@@ -150,7 +150,8 @@ impl Client {
         let state = |&ServerEntry { id, .. }: &ServerEntry| {
             let answer = answers.remove(&id).flatten();
             let (cell, up) = (map.cell_of(id), answer.is_some());
-            let waits = waits.remove(&id).unwrap_or_default();
+            let mut waits = waits.remove(&id).unwrap_or_default();
+            waits.extend(self.inner.admin.dialer.refusal(id, began).filter(|_| !up));
             let (replica, history) =
                 (answer.and_then(|it| it.cell), histories.remove(&id).flatten());
             ServerState { id, cell, up, replica, waits, history }

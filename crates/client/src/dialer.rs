@@ -1,5 +1,6 @@
 //! Opening connections to one cluster, and getting its map for the first time.
 
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use huddle_net::{CONTESTED, Connection, Hello, Port, Security, Welcome};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::ClusterId;
-use huddle_wire::{Map, ServerEntry};
+use huddle_wire::{Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,13 +30,22 @@ pub(crate) struct Dialer {
     pub cluster_id: ClusterId,
     seeds: Arc<[String]>,
     next_warning: Arc<Mutex<Instant>>,
+    /// When and why each server last refused a call.
+    refusals: Arc<Mutex<BTreeMap<ServerId, (Instant, String)>>>,
+}
+
+/// Why a seed gave no map.
+struct Problem {
+    text: String,
+    is_refusal: bool,
 }
 
 impl Dialer {
     /// Asks the seeds in turn, over and over, until one has a map, one is contested, or the time is up.
     pub async fn discover(seeds: &[String], options: &Options) -> Result<(Self, Arc<Map>), Error> {
         let deadline = Instant::now() + options.connect_timeout;
-        let mut problem = format!("no answer from {}", seeds.join(", "));
+        let mut problem =
+            Problem { text: format!("no answer from {}", seeds.join(", ")), is_refusal: false };
         let no_map = |reason| Error::Unavailable(format!("couldn't get the cluster map: {reason}"));
         let mut attempts = JoinSet::new();
         for seed in seeds.iter().cycle() {
@@ -46,8 +56,10 @@ impl Dialer {
                     Some(Ok(attempt)) = attempts.join_next() => match attempt {
                         Ok((dialer, map)) => return Ok((Self { seeds: seeds.into(), ..dialer }, map)),
                         // Another seed may belong to the other cluster, and know of no doubt.
-                        Err(reason) if reason.contains(CONTESTED) => return Err(no_map(reason)),
-                        Err(reason) => problem = reason,
+                        Err(it) if it.text.contains(CONTESTED) => return Err(no_map(it.text)),
+                        // A seed that is down must not hide what the others say.
+                        Err(it) if it.is_refusal || !problem.is_refusal => problem = it,
+                        Err(_) => {}
                     },
                     () = &mut pause => break,
                 }
@@ -56,7 +68,7 @@ impl Dialer {
                 break;
             }
         }
-        Err(no_map(problem))
+        Err(no_map(problem.text))
     }
 
     #[cfg(test)]
@@ -67,6 +79,7 @@ impl Dialer {
             cluster_id: ClusterId(1),
             seeds: Arc::default(),
             next_warning: Arc::new(Mutex::new(Instant::now())),
+            refusals: Arc::default(),
         }
     }
 
@@ -82,6 +95,11 @@ impl Dialer {
             self.seeds.iter().map(|seed| ask_seed(seed.clone(), options.clone())).collect();
         let maps = attempts.join_all().await.into_iter().flatten().map(|(_, map)| map);
         maps.max_by_key(|map| map.version)
+    }
+
+    /// Why a server refused a call, if it did so at `since` or later.
+    pub fn refusal(&self, server: ServerId, since: Instant) -> Option<String> {
+        lock(&self.refusals).get(&server).filter(|it| it.0 >= since).map(|it| it.1.clone())
     }
 
     pub async fn dial(
@@ -105,10 +123,14 @@ impl Dialer {
     ) -> Result<(Connection, Welcome), huddle_net::Error> {
         let address = if port == Port::Data { &server.address } else { &server.peer_address };
         let cluster = Some(self.cluster.to_string());
-        let (cluster_id, server) = (Some(self.cluster_id), Some(server.id));
+        let id = server.id;
+        let (cluster_id, server) = (Some(self.cluster_id), Some(id));
         let hello = Hello { cluster, cluster_id, server, ..Hello::from_router(port) };
         let connected = huddle_net::connect(address, &self.security, &hello).await;
-        if let Err(error @ huddle_net::Error::Refused(_)) = &connected {
+        if let Err(error) = &connected
+            && error.is_refusal()
+        {
+            lock(&self.refusals).insert(id, (Instant::now(), error.to_string()));
             let mut next_warning = lock(&self.next_warning);
             if Instant::now() >= *next_warning {
                 *next_warning = Instant::now() + WARNING_INTERVAL;
@@ -129,7 +151,7 @@ impl Dialer {
     }
 }
 
-async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), String> {
+async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), Problem> {
     let Options { security, cluster, cluster_id, .. } = options;
     let asking = async {
         let hello = Hello { cluster, cluster_id, ..Hello::from_router(Port::Peer) };
@@ -140,8 +162,8 @@ async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), 
             )
         })?;
         let next_warning = Arc::new(Mutex::new(Instant::now()));
-        let (cluster, seeds) = (welcome.cluster.into(), Arc::default());
-        let dialer = Dialer { security, cluster, cluster_id, seeds, next_warning };
+        let (cluster, seeds, refusals) = (welcome.cluster.into(), Arc::default(), Arc::default());
+        let dialer = Dialer { security, cluster, cluster_id, seeds, next_warning, refusals };
         connection.writer.send(&Control::GetMap { known_version: 0 }).await?;
         loop {
             if let Notice::Map(map) = connection.reader.receive().await? {
@@ -150,7 +172,13 @@ async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), 
         }
     };
     match timeout(SEED_TIMEOUT, asking).await {
-        Ok(result) => result.map_err(|error| format!("{seed}: {error}")),
-        Err(_) => Err(format!("{seed} is silent, or out of touch with its cluster")),
+        Ok(result) => result.map_err(|error| Problem {
+            text: format!("{seed}: {error}"),
+            is_refusal: error.is_refusal(),
+        }),
+        Err(_) => Err(Problem {
+            text: format!("{seed} is silent, or out of touch with its cluster"),
+            is_refusal: false,
+        }),
     }
 }

@@ -151,6 +151,11 @@ pub async fn accept(
         let verdict = match receive_greeting(&mut connection.reader).await {
             Ok(hello) => screen(&hello).and_then(|()| admit(&hello, me, port)).map(|()| hello),
             Err(Error::Refused(reason)) => Err(reason),
+            Err(error @ Error::NotHuddle) => Err(error.to_string()),
+            Err(Error::EarlierRelease(theirs)) => {
+                connection.writer.send(&RefusalOfEarlier(theirs)).await?;
+                return Err(Error::EarlierRelease(theirs));
+            }
             Err(error) => return Err(error),
         };
         connection.writer.send(&Greeting(verdict.clone().map(|_| me.clone()))).await?;
@@ -197,17 +202,17 @@ pub(crate) fn admit(hello: &Hello, me: &Welcome, port: Port) -> Result<(), Strin
 pub(crate) async fn receive_greeting<T: DeserializeOwned>(
     reader: &mut FrameReader,
 ) -> Result<T, Error> {
-    let foreign = || {
-        Error::Refused("the other end isn't a Huddle server or router, or only one uses TLS".into())
-    };
     reader.limit_frames(GREETING_BYTES_MAX);
     let frame = match poll_fn(|context| reader.poll_frame(context)).await {
-        Err(Error::TooLong(_)) => return Err(foreign()),
+        Err(Error::TooLong(_)) => return Err(Error::NotHuddle),
         frame => frame?,
     };
     reader.limit_frames(FRAME_BYTES_MAX);
     let ((theirs, body), ours) =
-        (split_range(&frame).ok_or_else(foreign)?, Supported::by_this_build());
+        (split_range(&frame).ok_or(Error::NotHuddle)?, Supported::by_this_build());
+    if theirs.newest < ours.oldest {
+        return Err(Error::EarlierRelease(theirs));
+    }
     if !ours.overlaps(theirs) {
         return Err(Error::Refused(format!("one end supports {theirs}, and the other {ours}")));
     }
@@ -235,14 +240,36 @@ pub(crate) struct Greeting<T>(pub T);
 
 impl<T: Serialize + DeserializeOwned> Message for Greeting<T> {
     fn encode_head(&self, head: &mut BytesMut) {
-        head.put_slice(MAGIC);
-        let Supported { oldest, newest } = Supported::by_this_build();
-        head.put_u16_le(oldest.0);
-        head.put_u16_le(newest.0);
-        put_postcard(head, &self.0);
+        put_greeting(head, Supported::by_this_build(), &self.0);
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
         read_known_fields(split_range(&frame).ok_or(Malformed)?.1).map(Self)
     }
+}
+
+/// Goes under the caller's own range, since it reads no further than one that it doesn't speak.
+struct RefusalOfEarlier(Supported);
+
+impl Message for RefusalOfEarlier {
+    fn encode_head(&self, head: &mut BytesMut) {
+        let reason = format!(
+            "this server runs a later release ({}), which can't talk to the caller's ({}): stop all \
+             gateways and servers, and then start them all on the later release",
+            Supported::by_this_build(),
+            self.0
+        );
+        put_greeting(head, self.0, &Err::<(), _>(reason));
+    }
+
+    fn decode(frame: Bytes) -> Result<Self, Malformed> {
+        Ok(Self(split_range(&frame).ok_or(Malformed)?.0))
+    }
+}
+
+fn put_greeting(head: &mut BytesMut, range: Supported, body: &impl Serialize) {
+    head.put_slice(MAGIC);
+    head.put_u16_le(range.oldest.0);
+    head.put_u16_le(range.newest.0);
+    put_postcard(head, body);
 }

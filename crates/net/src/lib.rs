@@ -68,4 +68,20 @@ pub enum Error {
     /// The two ends don't belong together, for the reason given.
     #[error("refused: {0}")]
     Refused(String),
+    /// The other end speaks only these versions, which are all older than this build's.
+    #[error(
+        "it runs an earlier release ({0}), which this one can't talk to: stop all gateways and \
+         servers, and then start them all on this release"
+    )]
+    EarlierRelease(huddle_wire::version::Supported),
+    /// What the other end sent first is no handshake.
+    #[error("the other end isn't a Huddle server or router, or only one uses TLS")]
+    NotHuddle,
+}
+
+impl Error {
+    /// Whether the other end answered, and calling it again won't help.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refused(_) | Self::EarlierRelease(_) | Self::NotHuddle)
+    }
 }

@@ -29,7 +29,7 @@ use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::recovery::OverrideStart;
 use huddle_wire::replica::Milestone;
 use huddle_wire::version::{
-    FormatVersion, OLDEST_STORED_VERSION, WIRE_VERSION, decode_reshaped, decode_stored,
+    FormatVersion, OLDEST_STORED_VERSION, Supported, WIRE_VERSION, decode_reshaped, decode_stored,
     encode_stored,
 };
 use huddle_wire::{CellId, EarlierMap, Map, ServerId};
@@ -105,15 +105,18 @@ impl SyncedFile {
     }
 }
 
-impl Folder {
+/// A folder that is locked and is this server's, and in which nothing has been written yet.
+pub struct Found(Folder);
+
+impl Found {
     /// Opens or creates the folder of `server` in `cluster`.
-    pub fn claim(path: &Path, cluster: &str, server: ServerId) -> anyhow::Result<Self> {
-        let claim = || {
+    pub fn lock(path: &Path, cluster: &str, server: ServerId) -> anyhow::Result<Self> {
+        let lock = || {
             fs::create_dir_all(path)?;
             let (cluster, affiliation) = (cluster.to_owned(), Affiliation::Empty);
             let identity =
                 Identity { format: FORMAT, cluster, server, affiliation, format_version: None };
-            let mut folder = Self {
+            let mut folder = Folder {
                 path: path.to_owned(),
                 lock: File::open(path)?,
                 identity,
@@ -128,17 +131,51 @@ impl Folder {
             if let Some(found) = folder.read(IDENTITY_FILE)? {
                 folder.identity = check_identity(&found, &folder.identity)?;
             }
-            crate::privacy::make_private(path, is_own_name)?;
-            crate::found_files::sync(path, is_own_name)?;
+            Ok(Self(folder))
+        };
+        lock().with_context(|| unusable(path))
+    }
+
+    /// Whether its format is one that this build only reads.
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.0.format_version().is_some_and(|it| it < Supported::by_this_build().oldest)
+    }
+
+    /// Its saved map.
+    pub fn map(&self) -> Option<Map> {
+        self.0.load_map()
+    }
+
+    /// Makes it ready for use. An earlier release refuses it from the first write on.
+    pub fn claim(self) -> anyhow::Result<Folder> {
+        let (is_earlier, Self(mut folder)) = (self.is_from_earlier_release(), self);
+        let path = folder.path.clone();
+        let claim = || {
+            if is_earlier {
+                folder.save_format_version(Supported::by_this_build().oldest)?;
+            }
+            crate::privacy::make_private(&path, is_own_name)?;
+            crate::found_files::sync(&path, is_own_name)?;
             // The folder may be new, or the previous process may have crashed before it synced its
             // identity.
-            huddle_store::sync_names(path)?;
+            huddle_store::sync_names(&path)?;
             if folder.affiliation() == Affiliation::Empty {
                 folder.adopt()?;
             }
-            Ok(folder)
+            anyhow::Ok(folder)
         };
-        claim().with_context(|| format!("can't use the data folder {}", path.display()))
+        claim().with_context(|| unusable(&path))
+    }
+}
+
+fn unusable(path: &Path) -> String {
+    format!("can't use the data folder {}", path.display())
+}
+
+impl Folder {
+    #[cfg(test)]
+    pub fn claim(path: &Path, cluster: &str, server: ServerId) -> anyhow::Result<Self> {
+        Found::lock(path, cluster, server)?.claim()
     }
 
     /// The cluster that the folder belongs to.

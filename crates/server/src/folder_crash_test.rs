@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use huddle_crash::{Fate, Files, note_syncs, record, run_unrecorded};
 use huddle_wire::ServerId;
 use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::version::FormatVersion;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::folder::Folder;
+use crate::folder::{Folder, Found};
 
 /// What the folder is told to save, in order.
 const SAVES: [Affiliation; 3] =
@@ -106,4 +107,20 @@ fn the_name_of_a_link_to_the_folder_is_synced_too() {
     let (claimed, synced) = note_syncs(|| Folder::claim(&links.join("data"), "shop", ServerId(1)));
     claimed.unwrap();
     assert!(synced.contains(&real) && synced.contains(&links), "{synced:?}");
+}
+
+#[test]
+fn the_new_format_outlasts_a_power_cut_once_an_old_folder_is_claimed() {
+    let save_as_0_5 = |root: &Path| {
+        let mut folder = claim(root).unwrap();
+        folder.save_affiliation(SAVES[1]).unwrap();
+        folder.save_format_version(FormatVersion(7)).unwrap();
+    };
+    let earlier = record(&Files::default(), save_as_0_5, |_, _| Fate::Perform).files;
+    let upgraded = record(&earlier, |root| drop(claim(root).unwrap()), |_, _| Fate::Perform).files;
+    let is_earlier = |files: &Files| {
+        let lock = |root: &Path| Found::lock(&root.join("new/parent/data"), "shop", ServerId(1));
+        run_unrecorded(files, |root| lock(root).unwrap().is_from_earlier_release()).unwrap()
+    };
+    assert!(is_earlier(&earlier) && !is_earlier(&upgraded.only_synced()));
 }

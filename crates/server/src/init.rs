@@ -206,7 +206,7 @@ impl Init {
                     ensure!(*expected == name, "{address} has --cluster {name}, not {expected}");
                     answers.by_server.insert(status.server, (address, status));
                 }
-                Err(error @ Error::Refused(_)) => bail!("{address}: {error}"),
+                Err(error) if error.is_refusal() => bail!("{address}: {error}"),
                 Err(error) => answers.problem = Some(format!("{address}: {error}")),
             }
         }

@@ -27,6 +27,7 @@ mod restart;
 mod rivals;
 mod status_log;
 mod unsent;
+mod upgrading;
 mod waits;
 
 use std::io::{self, ErrorKind};
@@ -38,7 +39,7 @@ use anyhow::Context;
 pub use args::{Args, SettingsArgs, default_threads, parse_bytes};
 use huddle_net::{Password, Security, clock, http};
 use huddle_node::Node;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
@@ -46,9 +47,10 @@ use tokio::time::{Instant, sleep};
 use crate::cpu::{CpuMeter, CpuScope};
 use crate::disks::Disks;
 use crate::event_loop::{Server, Shared};
-use crate::folder::{Folder, Locked};
+use crate::folder::{Found, Locked};
 use crate::ports::AcceptConfig;
 use crate::readers::{Published, Readers};
+use crate::upgrading::{Ports, wait_for_earlier_release};
 
 /// How long a process that is stopping may still hold its ports and its folder. Derived: a graceful
 /// stop takes at most five seconds and [`FLUSH_WAIT`].
@@ -96,9 +98,29 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         Ok(args.http.as_deref().map(|it| http::listen(it, None)).transpose()?)
     })
     .await?;
-    let mut folder =
-        retry_while_held(|| Folder::claim(&args.dir, &args.cluster, config.server.id)).await?;
+    let found =
+        retry_while_held(|| Found::lock(&args.dir, &args.cluster, config.server.id)).await?;
     tracing::info!(server = args.id, cluster = args.cluster, listen = args.listen, "starting");
+
+    let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
+    let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
+    let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };
+    let (mut data_port, mut peer_port) =
+        (accept_config.listener(data_port)?, accept_config.listener(peer_port)?);
+    let mut http_requests = metrics::take_requests(http_port);
+    // Not sooner than need be, so that a signal can end a process whose disks hang as they open.
+    let mut signals = None;
+    if found.is_from_earlier_release() {
+        let (terminate, interrupt) = signals.insert(stop_signals()?);
+        let ports = Ports { data: &mut data_port, peer: &mut peer_port, http: &mut http_requests };
+        tokio::select! {
+            () = wait_for_earlier_release(found.map(), &config, &accept_config, ports) => {}
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+        }
+    }
+
+    let mut folder = found.claim()?;
     config.trust_own_disk = overriding::acts(&folder, args.trust_own_disk)
         .context("can't note the use of --trust-own-disk in the data folder")?;
     if config.trust_own_disk {
@@ -111,9 +133,6 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Node::new(config, Box::new(disks), clock::now());
     // Only now, so that a fault in opening the disks ends the process instead of repeating.
     restart::on_memory_fault()?;
-    let open_files_max = usize::try_from(huddle_net::raise_open_file_limit()).unwrap_or(usize::MAX);
-    let (cluster, threads, totals) = (args.cluster.clone(), args.threads(), Arc::default());
-    let accept_config = AcceptConfig { cluster, security, open_files_max, threads, totals };
     let server = Server::new(node, &accept_config, wake.clone());
     if threads > 1 {
         let (readers, from_threads) = Readers::new(threads, accept_config.clone(), wake, published);
@@ -121,15 +140,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         spawn_local(event_loop::serve_readers(server.clone(), from_threads));
     }
 
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let (data_port, peer_port) =
-        (accept_config.listener(data_port)?, accept_config.listener(peer_port)?);
+    let (mut terminate, mut interrupt) = signals.map_or_else(stop_signals, Ok)?;
     spawn_local(ports::serve_data(accept_config.clone(), server.clone(), data_port));
     spawn_local(ports::serve_peers(accept_config, server.clone(), peer_port));
-    if let Some(http_port) = http_port {
-        spawn_local(metrics::serve(server.clone(), http_port, password));
-    }
+    spawn_local(metrics::serve(server.clone(), http_requests, password));
     spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope)));
 
     let stop_gracefully = async {
@@ -141,6 +155,11 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         _ = interrupt.recv() => {}
     }
     Ok(())
+}
+
+/// SIGTERM and SIGINT.
+fn stop_signals() -> io::Result<(Signal, Signal)> {
+    Ok((signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?))
 }
 
 /// Gives up leadership, answers what was taken on, and sends the last messages.

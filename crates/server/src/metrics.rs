@@ -18,9 +18,13 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::event_loop::{Server, Shared};
 
-/// Answers requests for ever. Only `/metrics` needs the password, if there is one.
-pub async fn serve(server: Shared, listener: huddle_net::Listener, password: Option<Password>) {
-    let (ask, mut asked) = mpsc::channel(http::CONNECTIONS_MAX);
+/// Each request, with the way to its answer.
+pub type HttpRequests = mpsc::Receiver<(Request, oneshot::Sender<Response>)>;
+
+/// Takes the requests of the HTTP port. If there is none, they end at once.
+pub fn take_requests(listener: Option<huddle_net::Listener>) -> HttpRequests {
+    let (ask, asked) = mpsc::channel(http::CONNECTIONS_MAX);
+    let Some(listener) = listener else { return asked };
     tokio::spawn(http::serve(listener, move |request| {
         let ask = ask.clone();
         async move {
@@ -29,6 +33,11 @@ pub async fn serve(server: Shared, listener: huddle_net::Listener, password: Opt
             response.await.unwrap_or_else(|_| Response::text(503, "stopping"))
         }
     }));
+    asked
+}
+
+/// Answers them. Only `/metrics` needs the password, if there is one.
+pub async fn serve(server: Shared, mut asked: HttpRequests, password: Option<Password>) {
     while let Some((request, reply)) = asked.recv().await {
         let _ = reply.send(answer(&server.borrow(), &request, password.as_ref()));
     }

@@ -78,7 +78,7 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
             Err(error) => {
                 // A server that is merely down is logged only if that lasts. A refusal is logged at
                 // once.
-                let is_refusal = matches!(error, Error::Refused(_));
+                let is_refusal = error.is_refusal();
                 let lasting = retry == RETRY_MAX || is_refusal;
                 if lasting && last_logged.replace(is_refusal) != Some(is_refusal) {
                     tracing::warn!(address, %error, "can't reach a server");
