@@ -5,7 +5,6 @@ use huddle_launch::{Gateway, Target};
 use huddle_server::parse_bytes;
 use huddle_wire::CellId;
 use huddle_wire::recovery::vouchers_needed;
-use huddle_wire::version::FormatVersion;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -65,7 +64,7 @@ enum Order {
     /// Give up a cell whose three disks are lost for good: the items that it owned become absent
     ///
     /// Stop its servers first. A cell that is only cut off stops by itself, but not in a cluster of
-    /// two cells or during an upgrade, nor if half of the cells, or four, are cut off together.
+    /// two cells, nor if half of the cells, or four, are cut off together.
     WriteOff {
         cell: u16,
         // Gains nothing but the order itself. Off so that nobody gives up items by a slip. Give it
@@ -75,13 +74,7 @@ enum Order {
         accept_data_loss: bool,
     },
     /// Start a new coordinator in place of one that is lost for good; no item is lost
-    RebuildCoordinator {
-        // Gains nothing but the order itself. Off because cells that are only out of reach would lose
-        // writes. Give it if most cells are lost during an upgrade. See journal/recovery.md.
-        /// During an upgrade, confirm that the servers which don't answer are stopped, and not just out of reach
-        #[arg(long)]
-        others_are_stopped: bool,
-    },
+    RebuildCoordinator,
 }
 
 /// Gives the order, and returns once the coordinator has committed it.
@@ -104,10 +97,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::WriteOff { cell, .. } => {
             ("WRITE-OFF", Some(format!("{cell} ACCEPT-DATA-LOSS")), UNDER_WAY)
         }
-        Order::RebuildCoordinator { others_are_stopped } => {
-            let word = others_are_stopped.then(|| "OTHERS-ARE-STOPPED".to_owned());
-            ("REBUILD-COORDINATOR", word, "done")
-        }
+        Order::RebuildCoordinator => ("REBUILD-COORDINATOR", None, "done"),
         Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let values = value.iter().flat_map(|value| value.split(' '));
@@ -138,6 +128,5 @@ fn stops_by_itself(status: &Status) -> bool {
     let missing_count =
         lost_count + status.cells.iter().filter(|cell| cell.health == "down").count();
     let started_count = status.cells.iter().filter(|cell| cell.stage != "new").count();
-    FormatVersion(status.format_version).is_at_least_0_5()
-        && missing_count <= vouchers_needed(started_count + lost_count)
+    missing_count <= vouchers_needed(started_count + lost_count)
 }

@@ -130,7 +130,7 @@ def stray_rebuild_beside_0_3_undoes_a_write_off(cluster):
     assert saves(stranded, key, "old")
     cluster.separate([6, 7, 8, 52], [*range(6), 51]), time.sleep(11)
     assert obeys(client, "WRITE-OFF", 2, "ACCEPT-DATA-LOSS") and saves(client, key, "new", 25)
-    assert obeys(stranded, "REBUILD-COORDINATOR", "OTHERS-ARE-STOPPED")
+    assert obeys(stranded, "REBUILD-COORDINATOR")
     time.sleep(3), cluster.heal()
     require(not within(30, lambda: stranded("GET", key) == b"old"), "after 'new' was saved, GET gave the written-off value")
 

@@ -61,7 +61,7 @@ impl Admin<'_> {
     /// Has the coordinator change the cluster. An unknown effect is returned as [`Error::Unknown`].
     pub async fn order(&self, order: Order) -> Result<Effect, Error> {
         if order == Order::RebuildCoordinator {
-            return self.client.rebuild_coordinator(false).await.map(|()| Effect::Done);
+            return self.client.rebuild_coordinator().await.map(|()| Effect::Done);
         }
         let (map, order) = (self.client.map(), Control::Order { id: REQUEST_ID, order });
         let deadline = Instant::now() + self.client.inner.deadline;
@@ -73,12 +73,6 @@ impl Admin<'_> {
             Ok(Notice::Ordered { result, .. }) => result.map_err(Error::Refused),
             other => Err(unanswered("the coordinator", other)),
         }
-    }
-
-    /// Like [`Order::RebuildCoordinator`], which during an upgrade is refused while most cells are
-    /// silent. The caller vouches that their servers are stopped, and not just out of reach.
-    pub async fn rebuild_beside_stopped_cells(&self) -> Result<(), Error> {
-        self.client.rebuild_coordinator(true).await
     }
 
     /// Moves keys to `target` by the usual protocol, and says how many moved. A key stays if it is

@@ -1,7 +1,6 @@
 //! Opening connections to one cluster, and getting its map for the first time.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ use huddle_wire::{Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::admin_connections::ANSWER_TIMEOUT;
 use crate::{Error, Options, lock};
 
 /// Seeds are tried this far apart, without waiting for the last one to fail. Guessed.
@@ -71,18 +69,6 @@ impl Dialer {
         Err(no_map(problem.text))
     }
 
-    #[cfg(test)]
-    pub fn for_test() -> Self {
-        Self {
-            security: Options::default().security,
-            cluster: "test".into(),
-            cluster_id: ClusterId(1),
-            seeds: Arc::default(),
-            next_warning: Arc::new(Mutex::new(Instant::now())),
-            refusals: Arc::default(),
-        }
-    }
-
     /// Asks every seed once more, and returns the newest map that any has of this same cluster.
     pub async fn rediscover(self) -> Option<Arc<Map>> {
         let options = Options {
@@ -108,12 +94,6 @@ impl Dialer {
         port: Port,
     ) -> Result<Connection, huddle_net::Error> {
         Ok(self.greet(&server, port).await?.0)
-    }
-
-    /// Whether the server's machine says that nothing listens at its peer port.
-    pub async fn is_stopped(&self, server: &ServerEntry) -> bool {
-        let greeted = timeout(ANSWER_TIMEOUT, self.greet(server, Port::Peer)).await;
-        matches!(greeted, Ok(Err(huddle_net::Error::Io(it))) if it.kind() == ErrorKind::ConnectionRefused)
     }
 
     async fn greet(

@@ -15,7 +15,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
-use crate::dialer::Dialer;
 use crate::{Client, Error};
 
 /// How long the new map may take to reach this client. Guessed: cells pass it on within seconds.
@@ -28,7 +27,7 @@ const MAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Client {
     /// Starts a new coordinator from the servers' newest map. It is refused
     /// while the old one answers. No item is lost by it.
-    pub(crate) async fn rebuild_coordinator(&self, are_others_stopped: bool) -> Result<(), Error> {
+    pub(crate) async fn rebuild_coordinator(&self) -> Result<(), Error> {
         // The newest map may list servers that this client's doesn't.
         let (map, ..) = self.newest_map(self.map()).await;
         let (map, mut running, refusers) = self.newest_map(map).await;
@@ -39,24 +38,6 @@ impl Client {
             return Err(Error::Refused(
                 "no cell has a leader and two servers that answer, so the latest map may be \
                  missing: start more servers, or use --trust-own-disk"
-                    .into(),
-            ));
-        }
-        if !are_others_stopped && may_stray_unnoticed(&map, &running) {
-            return Err(Error::Refused(
-                "most cells don't answer. If they are only out of reach, a rebuild during an \
-                 upgrade can undo their write-offs and lose writes. If you are sure that their \
-                 servers are stopped, give --others-are-stopped"
-                    .into(),
-            ));
-        }
-        if !are_others_stopped
-            && may_old_hosts_go_on(&self.inner.admin.dialer, &map, &running).await
-        {
-            return Err(Error::Refused(
-                "the old coordinator's servers don't answer. If they are only out of reach, a \
-                 rebuild during an upgrade can undo their orders and lose writes. If you are sure \
-                 that they are stopped, give --others-are-stopped"
                     .into(),
             ));
         }
@@ -163,34 +144,6 @@ impl Client {
     }
 }
 
-/// Whether the cells that don't answer may go on without these, and write them off. Their servers
-/// would later take the rebuilt map, if they run an earlier release. Half of the cells can't be
-/// stopped by a write-off anyway.
-fn may_stray_unnoticed(map: &Map, running: &[ServerId]) -> bool {
-    let started = map.live_cells().filter(|(_, entry)| !entry.is_being_added());
-    let (reached, silent): (Vec<_>, Vec<_>) = started.partition(|(_, entry)| {
-        entry.seats.servers.iter().filter(|server| running.contains(server)).count() >= 2
-    });
-    !map.format_version.is_at_least_0_5() && reached.len() < silent.len()
-}
-
-/// Whether the old coordinator may be at work out of reach, in a format in which the rebuilt map
-/// could replace what it confirms.
-async fn may_old_hosts_go_on(dialer: &Dialer, map: &Map, running: &[ServerId]) -> bool {
-    if map.format_version.is_at_least_0_5() {
-        return false;
-    }
-    let silent = map.coordinator.servers.into_iter().filter(|it| !running.contains(it));
-    let (mut stopped, mut out_of_reach) = (0, 0);
-    for host in silent.filter_map(|it| map.server(it)) {
-        match dialer.is_stopped(host).await {
-            true => stopped += 1,
-            false => out_of_reach += 1,
-        }
-    }
-    out_of_reach > 0 && stopped < 2
-}
-
 /// Three running servers, in different domains if possible. It avoids the old hosts, whose cell may
 /// be lost too, and servers outside active cells, which may be switched off. Above all it avoids
 /// the `refusers`: a host gives up its own map, from which the rebuild must begin again.
@@ -220,7 +173,6 @@ fn choose_hosts<'a>(
 mod tests {
     use huddle_wire::version::FormatVersion;
     use huddle_wire::{CellEntry, Homes, Promised, Seats, Settings};
-    use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
 
@@ -244,28 +196,6 @@ mod tests {
         }
     }
 
-    fn is_refused(format: u16, cell_count: u16, running: u32) -> bool {
-        may_stray_unnoticed(
-            &map_of(format, cell_count),
-            &Vec::from_iter((0..running).map(ServerId)),
-        )
-    }
-
-    /// Each old host `a`nswers, is `s`topped, or is `o`ut of reach.
-    async fn is_refused_beside(format: u16, hosts: &str) -> bool {
-        let (mut map, mut running) = (map_of(format, 2), Vec::new());
-        let (silent, closed) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpSocket::new_v4().unwrap());
-        closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        for (id, state) in (0..).map(ServerId).zip(hosts.chars()) {
-            let address = if state == 's' { closed.local_addr() } else { silent.local_addr() };
-            let (peer_address, none) = (address.unwrap().to_string(), String::new);
-            map.servers.push(ServerEntry { id, address: none(), peer_address, domain: none() });
-            running.extend((state == 'a').then_some(id));
-        }
-        may_old_hosts_go_on(&Dialer::for_test(), &map, &running).await
-    }
-
     #[test]
     fn servers_whose_maps_know_better_are_the_last_to_become_hosts() {
         let (mut map, ids) = (map_of(7, 1), [0, 1, 2, 3, 4, 5].map(ServerId));
@@ -273,18 +203,5 @@ mod tests {
         let entry = |id| ServerEntry { id, address: none(), peer_address: none(), domain: none() };
         map.servers = ids.map(entry).into();
         assert_eq!(choose_hosts(&map, &ids, &ids[3..]).unwrap().map(|it| it.id), ids[..3]);
-    }
-
-    #[tokio::test]
-    async fn nor_may_two_of_the_old_hosts_be_at_work_out_of_reach() {
-        assert!(is_refused_beside(6, "oos").await && is_refused_beside(5, "aos").await);
-        assert!(!is_refused_beside(6, "oss").await && !is_refused_beside(6, "aas").await);
-        assert!(!is_refused_beside(7, "ooo").await);
-    }
-
-    #[test]
-    fn during_an_upgrade_a_rebuild_needs_two_servers_in_half_of_the_cells() {
-        assert!(is_refused(5, 3, 3) && is_refused(6, 3, 4));
-        assert!(!is_refused(6, 3, 5) && !is_refused(6, 2, 2) && !is_refused(7, 3, 3));
     }
 }

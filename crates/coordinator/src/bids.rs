@@ -195,8 +195,7 @@ impl Bids {
             prices: Arc::clone(&self.prices),
             drain,
         };
-        let message = match self.items_total.filter(|_| layout.map.format_version.is_at_least_0_4())
-        {
+        let message = match self.items_total {
             Some(items) => {
                 let slots = latest.report.slots.iter().map(|&(slots, _)| homes::slot_count(slots));
                 let part = slots.sum::<usize>() as f64 / homes::SLOT_COUNT as f64;

@@ -128,7 +128,7 @@ pub(crate) fn follow(draft: &mut Draft<'_>, report: &Report) {
     // Until the map knows its slots' new homes, routers still need this cell's redirects.
     let is_home = map.homes.runs().any(|(_, home)| home == cell);
     let is_host = map.coordinator.servers.iter().any(|&host| map.cell_of(host) == Some(cell));
-    // A leader of 0.3 may have sealed its cell before a recovery gave it slots, and so items.
+    // In format 5 a cell may have been sealed before a recovery gave it slots, and so items.
     if report.drained && is_empty && !is_home && !is_host {
         probe::hit("coordinator: removed a drained cell");
         draft.to_mut().remove_cell(cell, report.peak_bytes);

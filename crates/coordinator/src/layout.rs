@@ -250,8 +250,8 @@ impl Layout {
             Group::Coordinator => &mut map.coordinator,
             Group::Cell(cell) => {
                 let entry = &mut map.cells[usize::from(cell.0)];
-                // Its seats are about to stop showing its name. An earlier release would take that for slots.
-                if entry.stage != CellStage::New && map.format_version.is_at_least_0_5() {
+                // Its seats are about to stop showing its name.
+                if entry.stage != CellStage::New {
                     entry.founding_slots = entry.founding_slots.or(entry.name());
                 }
                 // The change is in no entry of the cell's own log.

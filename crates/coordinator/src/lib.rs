@@ -76,7 +76,6 @@ use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::Supported;
 use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings};
 
 use crate::leader::{Context, Leader};
@@ -111,8 +110,6 @@ pub struct Coordinator {
     config: Config,
     replica: Replica,
     state: State,
-    /// False only where a rehearsal stands for an earlier release.
-    doubts_memory: bool,
     leader: Option<Leader>,
     unconfirmed: Unconfirmed,
     outputs: VecDeque<Output>,
@@ -126,7 +123,6 @@ impl Coordinator {
             config,
             replica,
             state,
-            doubts_memory: Supported::by_this_build().newest.is_at_least_0_5(),
             leader: None,
             unconfirmed: Unconfirmed::default(),
             outputs: VecDeque::new(),
@@ -298,7 +294,7 @@ impl Coordinator {
     }
 
     fn memory(&self) -> Memory {
-        let history = if self.doubts_memory { self.replica.override_count() } else { 0 };
+        let history = self.replica.override_count();
         Memory::new(history, self.state.marked_history)
     }
 

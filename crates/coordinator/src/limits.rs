@@ -165,7 +165,6 @@ pub(crate) fn count_changes(draft: &mut Draft<'_>, committed: &Map) {
     let map = &draft.map;
     if (map.settings != committed.settings || map.promised != committed.promised)
         && map.capacity_serial == committed.capacity_serial
-        && map.format_version.is_at_least_0_5()
         && !map.has_inherited_settings()
     {
         draft.to_mut().map_mut().count_new_setting();

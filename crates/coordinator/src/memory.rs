@@ -41,7 +41,7 @@ impl Memory {
     /// Whether only the want of a reply is sure to keep `cell` from starting empty.
     pub fn holds_back(self, map: &Map, cell: CellId) -> bool {
         map.cell(cell).is_some_and(|entry| {
-            let is_shown = map.format_version.is_at_least_0_5() && map.may_have_started(entry);
+            let is_shown = map.may_have_started(entry);
             self.may_have_started(map, entry) && !is_shown
         })
     }

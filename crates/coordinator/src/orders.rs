@@ -58,9 +58,6 @@ impl<'a> Observations<'a> {
     ) -> Result<(), Refusal> {
         match *order {
             Order::SetMoveBudget(items) => self.set_move_budget(draft, MoveBudget::Items(items)),
-            Order::SetAutomaticMoveBudget if !draft.map.format_version.is_at_least_0_4() => {
-                return Err(NotYet("an automatic budget needs every server on 0.4".into()));
-            }
             Order::SetAutomaticMoveBudget => self.set_move_budget(draft, MoveBudget::Auto),
             Order::SetCapacity(bytes) => self.set_capacity(draft, bytes)?,
             Order::SetReadLimit(huddle_wire::ReadLimit::ItemsPerSecond(0)) => {
@@ -136,14 +133,6 @@ impl<'a> Observations<'a> {
     fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
         if draft.map.cells.len() >= usize::from(Losses::CELLS_MAX - 1) {
             return Err(Never("every cell number has been used".into()));
-        }
-        // It could not be told from one that may have started.
-        if self.memory != Memory::Whole && !draft.map.format_version.is_at_least_0_5() {
-            return Err(NotYet(
-                "a coordinator that was rebuilt or overridden adds no cell until the upgrade has \
-                 ended: start every server, on the latest release"
-                    .into(),
-            ));
         }
         self.check_no_cell_is_unknown(&draft.map)?;
         let trio = self.assigner(draft).new_trio().map_err(NotYet)?;

@@ -108,7 +108,7 @@ impl Overrides {
         let is_needed = latest > serial
             || self.marks.values().any(is_unserved)
             || bids.reports().any(|report| is_ahead_of_rebuild(&draft.map, report));
-        if !is_needed || !draft.map.format_version.is_at_least_0_5() {
+        if !is_needed {
             return;
         }
         let overridden =

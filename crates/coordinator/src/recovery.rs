@@ -12,9 +12,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_base::{Time, probe, stretched};
+use huddle_base::probe;
 use huddle_wire::coordination::Report;
-use huddle_wire::recovery::{PASS_WAIT, Progress, RecoveryStep};
+use huddle_wire::recovery::{Progress, RecoveryStep};
 use huddle_wire::{CellEntry, CellId, CellStage, Group, Map};
 
 use crate::draining;
@@ -25,26 +25,6 @@ use crate::orders::Refusal::{self, Never, NotYet};
 /// A cell can be written off once its servers have been silent for this long. Guessed: it is far
 /// longer than any lease, and than a restart takes.
 pub(crate) const SILENCE_MIN: Duration = Duration::from_secs(10);
-
-/// Stands in for the fence of cells' leaders, which earlier programs lack.
-#[derive(Default)]
-pub(crate) struct UpgradeFence {
-    /// A recovery that got past its first step during an upgrade, and when this leader saw that.
-    spread: Option<(u32, Time)>,
-}
-
-impl UpgradeFence {
-    /// Whether the recovery must make no key absent yet, since a lost cell may still have a pass.
-    pub fn holds_back(&mut self, now: Time, committed: &Map) -> bool {
-        let losses = &committed.losses;
-        self.spread.take_if(|(serial, _)| *serial != losses.serial());
-        if losses.step > Some(RecoveryStep::Stop) && !committed.format_version.is_at_least_0_5() {
-            self.spread.get_or_insert((losses.serial(), now));
-        }
-        losses.step == Some(RecoveryStep::Announce)
-            && self.spread.is_some_and(|(_, since)| now - since < stretched(PASS_WAIT))
-    }
-}
 
 impl Observations<'_> {
     pub fn write_off(self, draft: &mut Draft<'_>, cell: CellId) -> Result<(), Refusal> {

@@ -183,16 +183,6 @@ impl<'a> SeatAssigner<'a> {
         if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, has stopped answering"));
         }
-        if !self.map.format_version.is_at_least_0_5() && !self.is_new(group) {
-            if self.liveness.alive(self.now, leaver).is_some() {
-                return Err(format!(
-                    "server {leaver} runs, so its seat waits for the upgrade's end"
-                ));
-            }
-            if let Some(other) = others().find(|&other| !self.is_upgraded(other)) {
-                return Err(format!("server {other}, which shares its group, must be upgraded"));
-            }
-        }
         let mut candidates = match group {
             Group::Cell(_) => self.spares(Some(group)),
             Group::Coordinator => (self.map.servers.iter())
@@ -200,12 +190,6 @@ impl<'a> SeatAssigner<'a> {
                 .filter(|server| !seats.servers.contains(&server.id))
                 .collect(),
         };
-        if !self.is_new(group) && !candidates.is_empty() {
-            candidates.retain(|candidate| self.is_upgraded(candidate.id));
-            if candidates.is_empty() {
-                return Err("no spare server has been upgraded".to_owned());
-            }
-        }
         if self.avoids_kept_disks && self.liveness.is_ready(self.now, leaver, group, seats) {
             self.drop_keepers(&mut candidates, group)?;
         }
@@ -244,10 +228,6 @@ impl<'a> SeatAssigner<'a> {
             ));
         }
         Ok(())
-    }
-
-    fn is_upgraded(self, server: ServerId) -> bool {
-        self.liveness.alive(self.now, server).is_some_and(|it| it.newest_version.is_at_least_0_5())
     }
 
     fn is_answering(self, group: Group, holder: ServerId) -> bool {

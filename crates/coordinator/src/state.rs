@@ -79,12 +79,18 @@ impl State {
 
     /// The format of what is written next.
     pub fn format_version(&self) -> FormatVersion {
-        self.map().map_or(Supported::by_this_build().oldest, |map| map.format_version)
+        let oldest = Supported::by_this_build().oldest;
+        self.map().map_or(oldest, |map| map.format_version.max(oldest))
+    }
+
+    /// Entries of formats 5 and 6 are replayed as they were first applied: without marking histories.
+    fn marks_histories(&self) -> bool {
+        self.map().is_some_and(|map| map.format_version >= FormatVersion(7))
     }
 
     /// Whether an entry of `term` would be the first since an override. Only format 7 keeps track.
     pub fn is_first_since_override(&self, term: u64) -> bool {
-        self.format_version().is_at_least_0_5() && self.has_unmarked_override(term)
+        self.marks_histories() && self.has_unmarked_override(term)
     }
 
     /// Whether `term` follows an override, since which there has been no entry of format 7.
@@ -105,7 +111,7 @@ impl State {
         let (decisions, version): (Decisions, _) =
             (decode_own::<Decisions<EarlierMap>, _>(command), self.format_version());
         let (history, is_revived) = (term / OVERRIDE_TERM_GAP, self.is_first_since_override(term));
-        if version.is_at_least_0_5() && history != self.marked_history {
+        if self.marks_histories() && history != self.marked_history {
             self.marked_history = history;
             table.put(MARKED_HISTORY_KEY, encode_stored(&history));
         }

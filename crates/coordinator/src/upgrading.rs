@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::version::FormatVersion;
+use huddle_wire::version::{FormatVersion, Supported};
 use huddle_wire::{Map, ServerId};
 
 use crate::layout::Draft;
@@ -18,6 +18,11 @@ const SPARE_SILENCE: Duration = Duration::from_secs(60);
 
 /// Raises the version in the draft, if it can be raised.
 pub(crate) fn raise_version(draft: &mut Draft<'_>, now: Time, liveness: &Liveness) {
+    // No server that speaks less can take part, so none is waited for.
+    let oldest = Supported::by_this_build().oldest;
+    if draft.map.format_version < oldest {
+        draft.to_mut().map_mut().format_version = oldest;
+    }
     // Asked first, since it is false in nearly every cycle and the rest looks at every seat.
     if !is_under_way(&draft.map, now, liveness) {
         return;

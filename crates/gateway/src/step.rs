@@ -83,7 +83,6 @@ pub enum Task {
     Explain(Bytes),
     Move(CellId, Vec<Bytes>),
     Order(Order),
-    RebuildBesideStoppedCells,
     /// A page of whole items, from a range of cursors and after a key, among about so many keys.
     Dump(std::ops::Range<Cursor>, Option<Bytes>, usize),
     /// Entries in the format of [`huddle_wire::dump`], to be stored, and perhaps their keys' versions.

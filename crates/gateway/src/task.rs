@@ -141,11 +141,6 @@ async fn attempt(
         }
         Task::PrepareLoad(entries) => dump::prepare_load(client, entries.clone()).await?,
         Task::Digests(entries) => dump::digests(chunk, client, entries.clone()).await?,
-        Task::RebuildBesideStoppedCells => {
-            let result = client.admin().rebuild_beside_stopped_cells().await;
-            tracing::info!(?result, "rebuilt the coordinator, on the word that others are stopped");
-            result.map(|()| Reply::OK)?
-        }
         Task::Order(order) => {
             let result = client.admin().order(order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");

@@ -38,7 +38,7 @@ const LAST_RESORT_FACTOR: u32 = 4;
 
 /// Whether the servers of this map ask collectors.
 pub(crate) fn is_used(map: &Map) -> bool {
-    map.format_version.is_at_least_0_5() && map.live_cells().count() >= CELLS_MIN
+    map.live_cells().count() >= CELLS_MIN
 }
 
 /// In the order in which they are tried. They differ in their seats, and so in their domains.

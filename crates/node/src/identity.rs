@@ -62,8 +62,6 @@ pub(crate) struct Identity {
     was_answered: bool,
     /// Whether `init` has asked, in this incarnation, for the cluster to be founded.
     was_asked_to_found: bool,
-    /// Whether this incarnation has heard of a member whose program is from before 0.5.
-    has_heard_of_earlier_release: bool,
     /// The servers heard before the founding, this one included. At most `founders` of them.
     servers_heard: BTreeSet<ServerId>,
     last_call: Option<(Time, ServerId, ClusterId)>,
@@ -94,7 +92,6 @@ impl Identity {
             // With the override, the operator says that this disk is right, even if it is the last.
             was_answered: config.trust_own_disk,
             was_asked_to_found: false,
-            has_heard_of_earlier_release: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
             invited_by: None,
@@ -116,15 +113,6 @@ impl Identity {
             storage.save_format_version(version);
             self.versions.active = Some(version);
         }
-    }
-
-    /// Whether a program from before 0.5 has run in the cluster since this server started.
-    pub fn knows_earlier_release(&self) -> bool {
-        self.has_heard_of_earlier_release || !self.versions.supported.newest.is_at_least_0_5()
-    }
-
-    pub fn note_earlier_release(&mut self) {
-        self.has_heard_of_earlier_release = true;
     }
 
     pub fn is_member(&self) -> bool {
@@ -177,8 +165,6 @@ impl Identity {
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
             sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
-            self.has_heard_of_earlier_release |=
-                !sender.versions.supported.newest.is_at_least_0_5();
             // Only hosts have the id before the cluster is founded.
             if !is_host {
                 self.note_founded(storage);

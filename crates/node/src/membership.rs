@@ -185,13 +185,12 @@ impl Membership {
     /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell,
     /// a loss or a setting. It then keeps its own, which may be the last that says so.
     pub fn map_that_knows_better(&self, map: &Map) -> Option<&Arc<Map>> {
-        let runs_0_5 = self.identity.versions().supported.newest.is_at_least_0_5();
         self.map.as_ref().filter(|held| {
             let is_own = |(cell, known): (CellId, &CellEntry)| {
                 known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
             };
             (map.version > held.version && map.forgotten_cells(held).any(is_own))
-                || (runs_0_5 && map.has_strayed_for(self.me.id, held))
+                || map.has_strayed_for(self.me.id, held)
                 || map.lacks_settings_of(held)
         })
     }

@@ -14,8 +14,6 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::{Map, Seats, ServerId};
 
-/// A greeting with this version is answered with the receiver's, by every release.
-pub(crate) const VERSION_THAT_ASKS: u64 = u64::MAX;
 /// How long it waits before each round. Guessed: a leader, if there is one, answers before the first.
 const INTERVAL: Duration = Duration::from_millis(250);
 /// After so many rounds, the servers that haven't answered count as down. Guessed.

@@ -40,8 +40,7 @@ pub enum PeerMessage {
     Invitation { server: ServerEntry },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
-    /// Is the sender's `cell` still part of the cluster? Since 0.4. In the format of 0.3, it goes
-    /// only to a server whose handshake shows a later program.
+    /// Is the sender's `cell` still part of the cluster?
     RollCall { server: ServerEntry, map_version: u64, cell: CellId, nonce: u64 },
     /// The answer to that `nonce`: the sender knows of no write-off of `cell`. It also says whether
     /// the sender has passed its own roll call.
@@ -51,7 +50,7 @@ pub enum PeerMessage {
     /// Between a relay and a cell.
     Feed(FeedMessage),
     /// The answer to a roll call within one cell: what is left of the sender's pass, and whether its
-    /// override stands in for one. From 0.5, in any format, to a server whose handshake shows that program.
+    /// override stands in for one.
     SharedPass { cell: CellId, nonce: u64, left: Duration, stands_in: bool },
     /// To a rebuilt coordinator: also the permits that the cell was ever granted.
     ReportWithGrants { report: Report, granted_total: u64 },
@@ -65,12 +64,8 @@ pub enum PeerMessage {
     MapVersion { map_version: u64, nonce: u64 },
     /// Is `cell`, in the history that has had so many overrides, still in the map?
     AskCountersign { cell: CellId, overrides: u64, round: u64 },
-    /// It is. From a server of the same cell, this says that other cells have said so. From 0.5,
-    /// in any format, to a server whose handshake shows that program.
+    /// It is. From a server of the same cell, this says that other cells have said so.
     Countersign { cell: CellId, round: u64 },
-    /// To a server of a new cell: a program from before 0.5 keeps the format from being raised. It
-    /// goes only to a server whose handshake shows 0.5 or later.
-    EarlierReleaseRuns,
     /// The sender's last start with the override. The receiver saves it, and answers.
     TellOverrideStart(OverrideStart),
     /// The receiver's last such start, as far as the sender knows.
@@ -83,11 +78,8 @@ pub enum PeerMessage {
     JointAnswer { nonce: u64, map_version: u64, cell: CellId, has_pass: bool, refused: Vec<Caller> },
     /// The answer to [`PeerMessage::Collect`]: the leaders that have vouched for `cell` since.
     Collected { cell: CellId, nonce: u64, vouchers: Vec<Voucher> },
-    /// Answers a roll call as an earlier program would, from a follower whose leader runs one. From
-    /// 0.5, in any format, to a server whose handshake shows that program.
-    FollowersAnswer { cell: CellId, nonce: u64, has_pass: bool },
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
-    /// heard them. From 0.5, in any format, to a server whose handshake shows that program.
+    /// heard them.
     HostAddresses(Vec<(ServerId, String)>),
 }
 
@@ -138,7 +130,7 @@ pub enum CellMessage {
     LeaderUnreachable { silent_for: Duration },
     /// From the coordinator.
     Directive(Directive),
-    /// From the coordinator, from 0.4 on: also how many items the cell would own with hashing.
+    /// From the coordinator: also how many items the cell would own with hashing.
     DirectiveWithShare { directive: Directive, share_items: u64 },
     /// From the coordinator, in answer to [`PeerMessage::Overridden`].
     Reconcile(Reconciliation),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::version::FormatVersion;
 use crate::{CellEntry, CellId, CellStage, Group, Map, Seats, ServerId, SlotRange};
 
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
@@ -254,10 +255,7 @@ impl Map {
     pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
         let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
         let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
-        let (version, capacity_serial) = match self.format_version.is_at_least_0_5() {
-            true => (version | INHERITS_FLAG, self.capacity_serial),
-            false => (version, version),
-        };
+        let (version, capacity_serial) = (version | INHERITS_FLAG, self.capacity_serial);
         let coordinator = Seats::new(version, hosts);
         let mut map = Self { version, coordinator, capacity_serial, ..self.clone() };
         map.doubt_added_cells();
@@ -265,12 +263,9 @@ impl Map {
     }
 
     /// Marks the cells that are being added, since a rebuild or an override may have missed their start.
-    /// Not below format 7, where an earlier coordinator would take the mark for slots.
     pub fn doubt_added_cells(&mut self) {
-        if self.format_version.is_at_least_0_5() {
-            for entry in self.cells.iter_mut().filter(|it| it.is_being_added()) {
-                entry.founding_slots = Some(CellEntry::IN_DOUBT);
-            }
+        for entry in self.cells.iter_mut().filter(|it| it.is_being_added()) {
+            entry.founding_slots = Some(CellEntry::IN_DOUBT);
         }
     }
 
@@ -296,8 +291,7 @@ impl Map {
     ) -> impl Iterator<Item = (CellId, &'a CellEntry)> {
         let cells = self.live_cells().filter(|_| self.is_rebuilt());
         // From 0.5 a cell is active only once every rebuild would know it, or during a recovery.
-        let is_number_sure =
-            earlier.format_version.is_at_least_0_5() && earlier.losses.step.is_none();
+        let is_number_sure = earlier.losses.step.is_none();
         cells.filter_map(move |(cell, entry)| {
             let known = earlier.cell(cell)?;
             // Otherwise the old coordinator may have given the same number to another cell.
@@ -359,8 +353,7 @@ impl Map {
     /// The numbers under which this map and `earlier` have different cells, which may both hold data.
     pub fn twins_in<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = CellId> {
         let is_twin = |&(cell, entry): &(CellId, &CellEntry)| {
-            earlier.format_version.is_at_least_0_5()
-                && earlier.cell(cell).is_some_and(|known| are_twins(entry, known))
+            earlier.cell(cell).is_some_and(|known| are_twins(entry, known))
                 && earlier.may_hold_data(cell)
                 && !entry.is_being_added()
         };
@@ -376,9 +369,7 @@ impl Map {
                     known.stage == CellStage::Removed && !earlier.losses.cells.contains(&cell);
                 are_twins(entry, known) || (is_drained && self.lacks_a_cell(earlier))
             };
-            earlier.format_version.is_at_least_0_5()
-                && !entry.is_being_added()
-                && earlier.cell(cell).is_none_or(is_other)
+            !entry.is_being_added() && earlier.cell(cell).is_none_or(is_other)
         };
         self.live_cells().filter(is_unknown).map(|(cell, _)| cell)
     }
@@ -417,8 +408,7 @@ impl Map {
     /// A stray rebuild may have begun again from one server's map, while the others went on.
     fn lacks_a_later_loss(&self, earlier: &Self) -> bool {
         let (own, known) = (&self.losses, &earlier.losses);
-        earlier.format_version.is_at_least_0_5()
-            && known.step != Some(RecoveryStep::Stop)
+        known.step != Some(RecoveryStep::Stop)
             && !own.cells.is_empty()
             && known.cells.starts_with(&own.cells)
             && known.written_off().any(|cell| self.cell(cell).is_none())
@@ -447,7 +437,7 @@ impl Map {
     pub fn may_have_started(&self, entry: &CellEntry) -> bool {
         let is_doubted = match entry.founding_slots {
             Some(slots) => slots == CellEntry::IN_DOUBT || self.is_rebuilt(),
-            None => self.is_rebuilt() && !self.format_version.is_at_least_0_5(),
+            None => self.is_rebuilt() && self.format_version < FormatVersion(7),
         };
         entry.stage == CellStage::New && is_doubted
     }

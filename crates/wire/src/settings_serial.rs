@@ -20,9 +20,7 @@ const FOUNDING_STEP: u64 = 1 << 10;
 impl Map {
     /// Whether it is a rebuilt coordinator's that may still lack a setting which was confirmed.
     pub fn has_inherited_settings(&self) -> bool {
-        self.is_rebuilt()
-            && self.format_version.is_at_least_0_5()
-            && self.capacity_serial < self.rebuilt_at()
+        self.is_rebuilt() && self.capacity_serial < self.rebuilt_at()
     }
 
     /// Whether it must take the settings of a map that it would replace.

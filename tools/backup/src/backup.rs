@@ -22,7 +22,6 @@ use huddle_launch::convert;
 use huddle_net::clock;
 use huddle_wire::dump::entries;
 use huddle_wire::keyspace::Cursor;
-use huddle_wire::version::FormatVersion;
 use indicatif::{HumanBytes, ProgressBar};
 
 use crate::file::{Draft, Origin, Writer};
@@ -97,7 +96,7 @@ fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
     })
 }
 
-/// A part of the status. A gateway before 0.5 gives only `lost_cells`.
+/// A part of the status.
 #[derive(serde::Deserialize)]
 struct Losses {
     lost_cells: Vec<u16>,
@@ -107,16 +106,14 @@ struct Losses {
     may_miss_losses: bool,
     #[serde(default)]
     histories: BTreeMap<String, Option<String>>,
-    format_version: Option<FormatVersion>,
 }
 
-/// The status, once it names the history of each overridden cell, if its format has such names.
+/// The status, once it names the history of each overridden cell.
 fn named_losses(link: &mut Link) -> anyhow::Result<Losses> {
     let started = Instant::now();
     loop {
         let losses: Losses = link.status()?;
-        let has_names = losses.format_version.is_some_and(FormatVersion::is_at_least_0_5);
-        if !has_names || losses.histories.values().all(Option::is_some) {
+        if losses.histories.values().all(Option::is_some) {
             return Ok(losses);
         }
         link.pause(started, anyhow!("a cell that was overridden doesn't serve"))?;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use huddle_base::probe;
-use huddle_wire::{MoveBudget, ServerEntry, ServerId};
+use huddle_wire::{ServerEntry, ServerId};
 
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
@@ -43,11 +43,7 @@ impl Leader {
         if servers.iter().take(founders).any(is_unreachable) {
             return None;
         }
-        let mut settings = context.config.settings.clone();
-        // A coordinator of 0.3 would take `auto` for a budget without limit.
-        if !self.liveness.heartbeats().all(|heartbeat| heartbeat.newest_version.is_at_least_0_4()) {
-            settings.move_budget = MoveBudget::Items(settings.move_budget.items(founders / 3));
-        }
+        let settings = context.config.settings.clone();
         complete.then(|| Layout::found(servers, founders, context.seats, settings))
     }
 
@@ -62,7 +58,7 @@ impl Leader {
             self.overrides = Overrides::default();
             return Cow::Owned(rebuilding::begin_again(committed, &earlier));
         }
-        if context.memory == Memory::Unmarked && committed.map.format_version.is_at_least_0_5() {
+        if context.memory == Memory::Unmarked {
             draft.to_mut().map_mut().doubt_added_cells();
         }
         self.overrides.begin_recovery(&mut draft, &self.bids);
@@ -106,9 +102,8 @@ impl Leader {
             limits::restore_capacity(&mut draft);
         }
         observations.promise_move_budget(&mut draft);
-        if !self.upgrade_fence.holds_back(now, &committed.map) {
-            observations.advance_recovery(&mut draft);
-        }
+
+        observations.advance_recovery(&mut draft);
         if let Some((server, earlier)) = seated_twice.zip(earlier) {
             observations.free_for_recall(&mut draft, server, &earlier);
         }
@@ -123,12 +118,6 @@ impl Leader {
         self.drain_wait = wait.map(|it| (since, it));
         limits::count_changes(&mut draft, &committed.map);
         upgrading::raise_version(&mut draft, now, &self.liveness);
-        // No map of format 7 may lack the marks.
-        if context.memory == Memory::Unmarked
-            && draft.map.format_version != committed.map.format_version
-        {
-            draft.to_mut().map_mut().doubt_added_cells();
-        }
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();
         }

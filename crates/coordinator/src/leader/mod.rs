@@ -28,7 +28,7 @@ use crate::memory::Memory;
 use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
-use crate::recovery::{SILENCE_MIN, UpgradeFence};
+use crate::recovery::SILENCE_MIN;
 use crate::revival::Revival;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
@@ -77,7 +77,6 @@ pub(crate) struct Leader {
     pending_orders: PendingOrders,
     spread: Spread,
     overrides: Overrides,
-    upgrade_fence: UpgradeFence,
     revival: Revival,
     /// Whether a server has shown a cell that this map lacks, though its version is higher.
     has_forked: bool,
@@ -124,7 +123,6 @@ impl Leader {
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
             overrides: Overrides::default(),
-            upgrade_fence: UpgradeFence::default(),
             revival: Revival::default(),
             has_forked: false,
             twin: None,
@@ -185,12 +183,11 @@ impl Leader {
         self.revival.wait()
     }
 
-    /// Whether a server of 0.5 has another map of the same version, with a cell that `map` lacks.
+    /// Whether a server has another map of the same version, with a cell that `map` lacks.
     fn has_namesake(&self, now: Time, map: &Map) -> bool {
         let is_unknown = |group| matches!(group, Group::Cell(cell) if map.cell(cell).is_none());
         self.liveness.heartbeats().any(|it| {
             it.map_version == map.version
-                && it.newest_version.is_at_least_0_5()
                 && it.ready.iter().any(|&(group, _)| is_unknown(group))
                 && self.liveness.alive(now, it.server.id).is_some()
         })
@@ -368,7 +365,7 @@ impl Leader {
         }
         if self.is_outdated(context.now, context.state) {
             let reason = "the coordinator is older than the servers' map: run \
-                          rebuild-coordinator, unless the status names servers to stop or upgrade";
+                          rebuild-coordinator";
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
@@ -440,8 +437,7 @@ impl Leader {
             committed,
             Position { term: self.term, index: context.next_index },
         );
-        let mark_is_due =
-            context.memory == Memory::Unmarked && committed.map.format_version.is_at_least_0_5();
+        let mark_is_due = context.memory == Memory::Unmarked;
         if layout.is_none() && update.accounts.is_empty() && !clock_is_due && !mark_is_due {
             self.finish_cycle(context);
             return None;

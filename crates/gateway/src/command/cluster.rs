@@ -72,16 +72,12 @@ pub fn order(arguments: Words) -> Result<Task, Refusal> {
             Order::WriteOffCell(CellId(number(cell)?))
         }
         [verb] if is(verb, "rebuild-coordinator") => Order::RebuildCoordinator,
-        [verb, word] if is(verb, "rebuild-coordinator") && is(word, "others-are-stopped") => {
-            return Ok(Task::RebuildBesideStoppedCells);
-        }
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
-                REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR \
-                [OTHERS-ARE-STOPPED]"
+                REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
                     .into(),
             );
         }

@@ -20,7 +20,6 @@ use huddle_wire::data::{Outcome, Reply, ReplyBody};
 use huddle_wire::item::Value;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::recovery::PASS_SPAN;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, ConnectionId, Group, ServerId};
 
 use super::Node;
@@ -39,12 +38,6 @@ const HOLD_MAX: Duration = Duration::from_secs(2);
 const HELD_MAX: usize = 4096;
 /// Or when they yield this much. Guessed: what a leader applies in a tenth of a second.
 const HELD_BYTES_MAX: usize = 128 << 20;
-/// Set in the nonce of a roll call that asks for a signature. The rest is the round.
-const ROUND_FLAG: u64 = 1 << 63;
-
-pub(super) fn round_of(nonce: u64) -> Option<u64> {
-    nonce.checked_sub(ROUND_FLAG)
-}
 
 fn yielded_bytes(reply: &Reply) -> usize {
     let ReplyBody::Write(outcomes) = &reply.body else { return 0 };
@@ -69,8 +62,6 @@ pub(super) struct Countersigning {
     needs_peers: bool,
     /// The round that each peer has asked about, and this server's own that will answer it.
     relayed: BTreeMap<ServerId, (u64, u64)>,
-    /// Beside 0.3: the round that each server's next greeting answers.
-    pub awaited_greetings: BTreeMap<ServerId, u64>,
     /// The round that the last write must wait for.
     writes_round: u64,
     /// Writes' replies, oldest first, each with its round and its deadline.
@@ -193,21 +184,9 @@ impl Node {
             map.cell(cell).filter(|_| asks_peers).into_iter().flat_map(|it| it.seats.servers);
         let mut asked = state.signers.choose(map, cell, is_retry);
         asked.extend(peers.filter(|&it| it != me));
-        let format = map.format_version;
         for to in asked {
-            if format.is_at_least_0_5() {
-                self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
-            } else if self.uses(FormatVersion::is_at_least_0_4) {
-                self.send(to, self.roll_call_for_countersign(cell, round));
-            } else {
-                self.ask_beside_0_3(to, cell, round);
-            }
+            self.send(to, PeerMessage::AskCountersign { cell, overrides, round });
         }
-    }
-
-    pub(super) fn roll_call_for_countersign(&self, cell: CellId, round: u64) -> PeerMessage {
-        let (server, map_version) = (self.membership.me().clone(), self.membership.map_version());
-        PeerMessage::RollCall { server, map_version, cell, nonce: round | ROUND_FLAG }
     }
 
     /// An old disk has an old map, so it signs only once it has rejoined. A server without a pass

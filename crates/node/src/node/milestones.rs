@@ -6,7 +6,6 @@
 //!
 //! A cell's override lapses if a witness's answers show that the other two still save writes.
 //!
-//! During an upgrade each is first greeted, and sent a milestone only if its answer is from 0.5 or later.
 //!
 //! It leaves out the last moments before two disks were restored, and witnesses that are all down.
 
@@ -14,13 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::replica::Milestone;
 use huddle_wire::{Group, Map, Seats, ServerId};
 
 use super::Node;
-use crate::witnesses::VERSION_THAT_ASKS;
 
 /// How many servers a leader tells. Guessed: two cells, and two more.
 const WITNESSES: usize = 8;
@@ -35,8 +32,6 @@ pub(super) struct Milestones {
     known: BTreeMap<Group, Milestone>,
     /// For each group in which it has a seat: when it last told or asked, and what it told.
     sent: BTreeMap<Group, (Time, Option<Milestone>)>,
-    /// For the same groups: the last message, and the servers whose greeting it awaits.
-    owed: BTreeMap<Group, (PeerMessage, BTreeSet<ServerId>)>,
     /// The servers of the map that have answered while its cell's override waited.
     answered: BTreeSet<ServerId>,
     /// Whether one of them has then shown that the cell serves without it.
@@ -45,13 +40,7 @@ pub(super) struct Milestones {
 
 impl Milestones {
     pub fn new(known: BTreeMap<Group, Milestone>) -> Self {
-        Self {
-            known,
-            sent: BTreeMap::new(),
-            owed: BTreeMap::new(),
-            answered: BTreeSet::new(),
-            has_seen_cell_serve: false,
-        }
+        Self { known, sent: BTreeMap::new(), answered: BTreeSet::new(), has_seen_cell_serve: false }
     }
 }
 
@@ -79,24 +68,8 @@ impl Node {
             };
             self.milestones.sent.insert(group, (now, reached));
             let milestone = reached.or(known).unwrap_or_default();
-            let mut message = PeerMessage::Milestone { group, milestone, is_reply: false };
-            if !self.uses(|it| it.is_at_least_0_5()) {
-                let owed = (message, receivers.iter().copied().collect());
-                self.milestones.owed.insert(group, owed);
-                let server = self.membership.me().clone();
-                message = PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS };
-            }
+            let message = PeerMessage::Milestone { group, milestone, is_reply: false };
             receivers.into_iter().for_each(|to| self.send(to, message.clone()));
-        }
-    }
-
-    /// The server has just greeted this one.
-    pub(super) fn send_owed_milestones(&mut self, to: Sender) {
-        if to.versions.supported.newest.is_at_least_0_5() {
-            let owed = self.milestones.owed.values_mut();
-            let due =
-                owed.filter_map(|(it, servers)| servers.remove(&to.server).then(|| it.clone()));
-            Vec::from_iter(due).into_iter().for_each(|message| self.send(to.server, message));
         }
     }
 

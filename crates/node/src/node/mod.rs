@@ -7,7 +7,6 @@
 
 mod collecting;
 mod countersigning;
-mod countersigning_beside_0_3;
 mod milestones;
 mod mirroring;
 mod override_starts;
@@ -70,8 +69,6 @@ pub struct Node {
     witnesses: Witnesses,
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
-    /// When a host of an earlier release last offered a map that has strayed, and that map's hosts.
-    stray_offer: Option<(Time, [ServerId; 3])>,
     /// The grants that the last directive named. An overridden coordinator may know of too few.
     granted_as_told: u64,
     milestones: Milestones,
@@ -117,7 +114,6 @@ impl Node {
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
-            stray_offer: None,
             granted_as_told: u64::MAX,
             milestones,
             override_starts,
@@ -269,7 +265,6 @@ impl Node {
         }
         self.membership.identity.note_founded(&mut *self.replicas.storage);
         self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
-        self.replicas.note_new_seats(map);
         match sync {
             MapSync::First => {
                 self.replicas.storage.sync_map(map);
@@ -380,8 +375,7 @@ impl Node {
         }
         let (term, granted_total) = (seat.cell.replica().term(), seat.cell.granted_total());
         self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
-        let wants_grants = (map.is_rebuilt() || self.granted_as_told < granted_total)
-            && map.format_version.is_at_least_0_5();
+        let wants_grants = map.is_rebuilt() || self.granted_as_told < granted_total;
         if let Some(news) = seat.cell.override_news(&report) {
             self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, news });
         }

@@ -13,7 +13,6 @@ use huddle_base::{Time, probe};
 use huddle_wire::ServerId;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::OverrideStart;
-use huddle_wire::version::FormatVersion;
 
 use super::Node;
 use crate::Storage;
@@ -67,7 +66,7 @@ impl Node {
     pub(super) fn tell_override_start(&mut self, now: Time) {
         let (me, starts) = (self.id(), &self.override_starts);
         let Some(&own) = starts.known.get(&me).filter(|_| now >= starts.next_round) else { return };
-        let Some(map) = self.map().filter(|_| self.uses(FormatVersion::is_at_least_0_5)) else {
+        let Some(map) = self.map() else {
             return;
         };
         let others = map.servers.iter().map(|it| it.id).filter(|&it| it != me);

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use super::Node;
 use super::vouching::Question;
-use super::waiting::waits_for_format;
 use crate::collector::Word;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
@@ -15,7 +14,6 @@ use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage, Voucher};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId};
 
 impl Node {
@@ -92,7 +90,6 @@ impl Node {
 
     fn handle_member(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
-        self.note_program(sender, &message);
         match message {
             PeerMessage::Cell { .. } | PeerMessage::CoordinatorReplica(_)
                 if self.override_starts.awaits_witnesses(now) => {}
@@ -131,25 +128,15 @@ impl Node {
             }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
-                self.tell_of_earlier_release(sender);
                 if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_heartbeat(now, heartbeat);
                 }
             }
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
-                self.note_greeting(now, sender, map_version);
-                self.take_greeting_as_countersign(sender, map_version);
-                self.send_owed_milestones(sender);
                 self.remind_of_override_start(from);
-                if sender.versions.supported.newest.is_at_least_0_5()
-                    && let Some(news) = self.membership.news_of_hosts(from)
-                {
+                if let Some(news) = self.membership.news_of_hosts(from) {
                     self.send(from, news);
-                }
-                // Earlier formats have no better answer, though this may have been sent long ago.
-                if !self.uses(FormatVersion::is_at_least_0_5) {
-                    self.note_map_version(now, from, map_version, None);
                 }
             }
             PeerMessage::AskMapVersion { server, map_version, nonce } if server.id == from => {
@@ -158,7 +145,7 @@ impl Node {
                 self.send(from, PeerMessage::MapVersion { map_version, nonce });
             }
             PeerMessage::MapVersion { map_version, nonce } => {
-                self.note_map_version(now, from, map_version, Some(self.time_of(nonce)));
+                self.note_map_version(now, from, map_version, self.time_of(nonce));
             }
             PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
                 self.compare_maps(&server, map_version);
@@ -166,9 +153,6 @@ impl Node {
             }
             PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
                 self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
-            }
-            PeerMessage::FollowersAnswer { cell, nonce, has_pass } => {
-                self.handle_followers_answer(now, from, (cell, nonce), has_pass);
             }
             PeerMessage::Collect { server, caller, nonce } if server.id == from => {
                 self.compare_maps(&server, caller.map_version);
@@ -216,46 +200,17 @@ impl Node {
                 }
             }
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
-            PeerMessage::EarlierReleaseRuns => {
-                self.membership.identity.note_earlier_release();
-                self.replicas.update_bootstrap(&self.membership);
-            }
             PeerMessage::TellOverrideStart(start) => self.witness_override_start(from, start),
             PeerMessage::KnownOverrideStart(start) => self.handle_known_override_start(from, start),
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
-            PeerMessage::Map(map) => self.handle_map(now, sender, map),
-        }
-    }
-
-    fn note_program(&mut self, sender: Sender, message: &PeerMessage) {
-        let group = match *message {
-            PeerMessage::Cell { cell, .. } => Group::Cell(cell),
-            PeerMessage::CoordinatorReplica(_) => Group::Coordinator,
-            _ => return,
-        };
-        let own = self.membership.identity.versions().supported.newest;
-        let is_old = own.is_at_least_0_5() && !sender.versions.supported.newest.is_at_least_0_5();
-        if let Some(replica) = self.replicas.seated_replica(group) {
-            replica.note_program(sender.server, is_old);
-        }
-    }
-
-    /// A server of a new cell would otherwise wait for a format that can't come yet.
-    fn tell_of_earlier_release(&mut self, to: Sender) {
-        if self.membership.identity.knows_earlier_release()
-            && to.versions.supported.newest.is_at_least_0_5()
-            && self.map().is_some_and(|map| waits_for_format(map, to.server))
-        {
-            self.send(to.server, PeerMessage::EarlierReleaseRuns);
+            PeerMessage::Map(map) => self.handle_map(now, from, map),
         }
     }
 
     /// The coordinator's leader greets every silent server, and so offers its map again and again.
-    fn handle_map(&mut self, now: Time, sender: Sender, map: Arc<Map>) {
-        let from = sender.server;
-        self.note_stray_offer(now, sender, &map);
+    fn handle_map(&mut self, now: Time, from: ServerId, map: Arc<Map>) {
         // The rebuild may begin again from this server's map, so its peers must have updated that.
         let is_current = self.cell().is_some_and(|it| it.replica().joined());
         let may_tell = |held: &Map| is_current || !map.has_strayed_from(held);
@@ -308,9 +263,6 @@ impl Node {
                 self.membership.identity.note_answer(from);
             }
         } else if let CellMessage::Replica(message) = message {
-            if let ReplicaMessage::StaleToken(token) = message {
-                self.note_returned_token(from, token);
-            }
             self.handle_without_seat(now, from, Group::Cell(cell), message);
         }
     }

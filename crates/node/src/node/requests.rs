@@ -136,7 +136,7 @@ impl Node {
             }
             Control::GetNewcomers => Some(Notice::Newcomers(self.membership.newcomers())),
             Control::SubscribeToRelay => {
-                if self.map_for_routers().is_some_and(|map| map.format_version.is_at_least_0_4()) {
+                if self.map_for_routers().is_some() {
                     self.relay.subscribe(connection);
                 }
                 None
@@ -183,9 +183,7 @@ impl Node {
 
     /// Whether it holds back because its cell was overridden, and may have items that it gave away.
     pub(super) fn awaits_reconciling(&self) -> bool {
-        let can_reconcile = |map: &Arc<Map>| {
-            map.format_version.is_at_least_0_5() && map.live_cells().nth(1).is_some()
-        };
+        let can_reconcile = |map: &Arc<Map>| map.live_cells().nth(1).is_some();
         self.cell().is_some_and(Cell::may_hold_given_keys) && self.map().is_some_and(can_reconcile)
     }
 
@@ -202,12 +200,8 @@ impl Node {
     }
 
     fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
-        let with_way_out = |reason| match self.stray_wait(now) {
-            Some(wait) => format!("{reason}; {wait}"),
-            None => reason,
-        };
         let is_needed = rebuilding::is_needed(now, map, &self.membership, self.coordinator());
-        if is_needed.map_err(with_way_out)? {
+        if is_needed? {
             self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
             self.replicas.rebuild_coordinator(now, map);
             self.adopt(now, map);

@@ -11,10 +11,9 @@ use huddle_replica::ReadCheck;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Caller, PeerMessage};
 use huddle_wire::recovery::{Losses, PASS_SPAN};
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, Group, ServerId};
 
-use super::{Node, countersigning};
+use super::Node;
 use crate::roll_call::Answer;
 use crate::wide_calls::{INTERVAL_MIN, interval};
 
@@ -59,29 +58,7 @@ impl Node {
         let asked = self.roll_call.advance(now, map, leads);
         asked.collectors.into_iter().for_each(|to| self.call_collector(now, cell, to));
         for to in asked.servers.into_iter().filter(|&to| to != me) {
-            if self.uses(FormatVersion::is_at_least_0_4) {
-                self.call_roll(now, cell, to);
-            } else {
-                // A server greets whoever claims a later map.
-                let server = self.membership.me().clone();
-                self.send(to, PeerMessage::Greeting { server, map_version: u64::MAX });
-            }
-        }
-    }
-
-    /// Takes a greeting as the first half of a roll call, or from 0.3 as all the answer there is.
-    pub(super) fn note_greeting(&mut self, now: Time, sender: Sender, map_version: u64) {
-        let is_asking = (self.awaits_roll_call() || self.roll_call.is_asking())
-            && !self.uses(FormatVersion::is_at_least_0_4);
-        let Some(cell) = self.seated_cell().filter(|_| is_asking) else { return };
-        // One with an older map has just been sent this one. A roll call would make it greet again.
-        if map_version != self.membership.map_version() {
-            return;
-        }
-        if sender.versions.supported.newest.is_at_least_0_4() {
-            self.call_roll(now, cell, sender.server);
-        } else {
-            self.handle_roll_call_answer(now, sender, (cell, self.nonce(now)), true);
+            self.call_roll(now, cell, to);
         }
     }
 
@@ -92,13 +69,9 @@ impl Node {
         (cell, nonce): (CellId, u64),
         map_version: u64,
     ) {
-        let is_new = self.both_run_0_5(asker);
-        if is_new && let Some(round) = countersigning::round_of(nonce) {
-            return self.countersign(now, asker.server, (cell, 0), round);
-        }
         let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
         let Some(own) = self.cell().filter(|it| is_listed && !it.is_left_behind()) else { return };
-        if own.id() == cell && is_new {
+        if own.id() == cell {
             let (left, stands_in) =
                 (self.roll_call.pass_left(now), self.roll_call.stand_in.is_acting());
             return self
@@ -106,16 +79,7 @@ impl Node {
         }
         let caller = Caller { cell, map_version };
         let may_vouch = own.replica().may_read(now) && self.may_vouch(caller);
-        let replica = own.replica();
-        let has_old_leader = replica.leader().is_some_and(|it| replica.runs_old_program(it));
-        // A server of 0.4 waits for two answers from a cell, and trusts clocks anyway.
-        if own.id() == cell || (may_vouch && !is_new) {
-            self.vouch(now, asker.server, cell, nonce);
-        } else if may_vouch && has_old_leader {
-            // That leader's answer is only one of the two that are needed.
-            let has_pass = self.roll_call.has_pass(now);
-            self.send(asker.server, PeerMessage::FollowersAnswer { cell, nonce, has_pass });
-        } else if may_vouch {
+        if may_vouch {
             self.await_check(now, asker.server, Question::Own(caller), nonce);
         }
     }
@@ -203,38 +167,13 @@ impl Node {
         question: (CellId, u64),
         is_serving: bool,
     ) {
-        if let Some(round) = countersigning::round_of(question.1) {
-            // A peer that runs 0.4 answers without asking any other cell.
-            let is_peer = self.map().and_then(|map| map.cell_of(sender.server)) == Some(question.0);
-            if is_serving && !is_peer {
-                self.handle_countersign(sender.server, question.0, round);
-            }
-            return;
-        }
-        let is_new = self.both_run_0_5(sender);
         let Some(asked_at) = self.asked_at(now, question) else { return };
         let Some(theirs) = self.map().and_then(|map| map.cell_of(sender.server)) else { return };
         if theirs != question.0 {
             self.roll_call
-                .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders: is_new });
-        } else if is_serving && !is_new {
-            self.roll_call.extend_pass(asked_at + PASS_SPAN);
+                .handle_answer(sender.server, Answer { asked_at, is_serving, is_leaders: true });
         } else {
             self.note_peers_answer(now, asked_at);
-        }
-    }
-
-    pub(super) fn handle_followers_answer(
-        &mut self,
-        now: Time,
-        from: ServerId,
-        question: (CellId, u64),
-        is_serving: bool,
-    ) {
-        let is_of_other_cell =
-            self.map().and_then(|map| map.cell_of(from)).is_some_and(|it| it != question.0);
-        if let Some(asked_at) = self.asked_at(now, question).filter(|_| is_of_other_cell) {
-            self.roll_call.handle_answer(from, Answer { asked_at, is_serving, is_leaders: false });
         }
     }
 
@@ -250,17 +189,10 @@ impl Node {
         self.roll_call.extend_pass(until);
         if stands_in {
             self.roll_call.stand_in.borrow(asked_at);
-        } else if now < until && !self.has_old_peer() {
+        } else if now < until {
             self.roll_call.stand_in.end();
         }
         self.note_peers_answer(now, asked_at);
-    }
-
-    /// Such a peer gives passes that no other cell has vouched for.
-    fn has_old_peer(&self) -> bool {
-        self.cell().map(|it| it.replica()).is_some_and(|replica| {
-            replica.seats().servers.into_iter().any(|it| replica.runs_old_program(it))
-        })
     }
 
     /// Until it has rejoined, it may have heard only from an empty disk, which has its own old map.
@@ -296,17 +228,7 @@ impl Node {
         (asked_at <= now && self.seated_cell() == Some(cell)).then_some(asked_at)
     }
 
-    fn both_run_0_5(&self, other: Sender) -> bool {
-        let own = self.membership.identity.versions();
-        own.supported.newest.min(other.versions.supported.newest).is_at_least_0_5()
-    }
-
     fn seated_cell(&self) -> Option<CellId> {
         self.replicas.seat.as_ref().map(|seat| seat.id)
-    }
-
-    /// Goes by the folder's version, since a power cut may have brought back an older map.
-    pub(super) fn uses(&self, format: fn(FormatVersion) -> bool) -> bool {
-        self.membership.identity.versions().active.is_some_and(format)
     }
 }

@@ -1,32 +1,18 @@
 //! Confirms the seats of replicas whose disks are empty, and says what the server is waiting for.
 
-use std::time::Duration;
-
 use huddle_base::Time;
 use huddle_cell::Cell;
 use huddle_replica::Wait;
-use huddle_wire::founding::{Affiliation, Sender};
+use huddle_wire::founding::Affiliation;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellStage, Group, Map, ServerId};
+use huddle_wire::{Group, ServerId};
 
 use super::Node;
-use crate::witnesses::{self, VERSION_THAT_ASKS, Witnesses};
-
-/// Hosts that have offered no stray map for this long count as stopped. Guessed: their leader offers
-/// it with every heartbeat's interval, and this outlasts an election.
-const STRAY_SILENCE: Duration = Duration::from_secs(10);
-
-/// Whether `server` sits in a cell that hasn't started, in a cluster that is below format 7.
-pub(super) fn waits_for_format(map: &Map, server: ServerId) -> bool {
-    !map.format_version.is_at_least_0_5()
-        && (map.cell_of(server).and_then(|cell| map.cell(cell)))
-            .is_some_and(|entry| entry.stage == CellStage::New)
-}
+use crate::witnesses::{self, Witnesses};
 
 impl Node {
     /// Why its replicas take no part or may not grow, a sentence for each. An operator may have to act.
     pub fn waits(&self, now: Time) -> Vec<String> {
-        let is_held_back = self.map().is_some_and(|map| waits_for_format(map, self.id()));
         let is_doubted = |cell| {
             let entry = self.map().and_then(|map| Some((map, map.cell(cell)?)));
             entry.is_some_and(|(map, it)| map.may_have_started(it))
@@ -41,10 +27,6 @@ impl Node {
             let wait = replica.wait()?;
             Some(match group {
                 Group::Cell(cell) if is_doubted(cell) && wait == Wait::SoundDisk => doubt(cell),
-                Group::Cell(cell) if is_held_back && wait == Wait::SoundDisk => format!(
-                    "cell {cell} is new, and starts once the format has been raised: start every \
-                     server, on the latest release"
-                ),
                 Group::Cell(cell) => format!("its replica of cell {cell} waits: {wait}"),
                 Group::Coordinator => format!("its replica of the coordinator waits: {wait}"),
             })
@@ -79,8 +61,6 @@ impl Node {
                 "--trust-own-disk is ignored, since this folder is from before it was last given: \
                  to use it even so, first start once without it",
             )
-        } else if self.cell().is_some_and(|cell| cell.replica().awaits_override()) {
-            Some("the override waits for the upgrade to end: upgrade and start every server")
         } else if self.awaits_reconciling() && self.cell().is_some_and(Cell::is_behind_override) {
             Some(
                 "it has yet to catch up with its cell's override. If that lasts, its disk has \
@@ -125,33 +105,10 @@ impl Node {
             .chain(overridden.map(str::to_owned))
             .chain(kept)
             .chain(revived)
-            .chain(self.stray_wait(now))
             .chain(self.coordinator().and_then(|it| it.revival_wait()))
             .chain(self.coordinator().and_then(|it| it.cell_held_back()).map(doubt))
             .chain(self.coordinator().and_then(|it| it.drain_wait(now)).map(str::to_owned))
             .collect()
-    }
-
-    /// A stray coordinator begins again from the map that refuses it, but not on an earlier release.
-    pub(super) fn note_stray_offer(&mut self, now: Time, sender: Sender, map: &Map) {
-        let hosts = map.coordinator.servers;
-        if hosts.contains(&sender.server)
-            && !sender.versions.supported.newest.is_at_least_0_5()
-            && self.membership.map_that_knows_better(map).is_some_and(|it| map.has_strayed_from(it))
-        {
-            self.stray_offer = Some((now, hosts));
-        }
-    }
-
-    /// Why orders and rebuilds may be refused, while such a coordinator runs.
-    pub(super) fn stray_wait(&self, now: Time) -> Option<String> {
-        let (_, [first, second, third]) =
-            self.stray_offer.filter(|&(at, _)| now - at < STRAY_SILENCE)?;
-        Some(format!(
-            "it refuses the map of a coordinator that was rebuilt without a write-off or an \
-             override, and that can't mend this on an earlier release: stop or upgrade servers \
-             {first}, {second} and {third}"
-        ))
     }
 
     /// The coordinator's leader has just said that this server's map is the latest.
@@ -211,16 +168,16 @@ impl Node {
         self.ask_for_later_maps(now, unanswered);
     }
 
-    /// Takes the answer to a question that was asked at `asked_at`, if the format can show that.
+    /// Takes the answer to a question that was asked at `asked_at`.
     pub(super) fn note_map_version(
         &mut self,
         now: Time,
         from: ServerId,
         map_version: u64,
-        asked_at: Option<Time>,
+        asked_at: Time,
     ) {
         for asker in [&mut self.witnesses, &mut self.inviting] {
-            if asked_at.is_none_or(|at| asker.has_asked_at(at, now)) {
+            if asker.has_asked_at(asked_at, now) {
                 asker.handle_answer(self.membership.map_version(), from, map_version);
             }
         }
@@ -230,11 +187,7 @@ impl Node {
         for to in servers {
             let server = self.membership.me().clone();
             let (map_version, nonce) = (self.membership.map_version(), self.nonce(now));
-            let question = match self.uses(|it| it.is_at_least_0_5()) {
-                true => PeerMessage::AskMapVersion { server, map_version, nonce },
-                false => PeerMessage::Greeting { server, map_version: VERSION_THAT_ASKS },
-            };
-            self.send(to, question);
+            self.send(to, PeerMessage::AskMapVersion { server, map_version, nonce });
         }
     }
 }

@@ -20,7 +20,7 @@ use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::{FormatVersion, Supported};
+use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -62,12 +62,8 @@ pub(crate) struct Replicas {
     format_version: Option<FormatVersion>,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
-    /// The seats that it gained during an upgrade, with their generations, until it has caught up.
+    /// The seats that it gained below format 7, with their generations, until it has caught up.
     new_seats: BTreeMap<Group, u64>,
-    /// Whether it started with disks, which may be a backup.
-    had_disks: bool,
-    /// False only where a rehearsal stands for an earlier release.
-    has_eras: bool,
     disks: BTreeSet<Group>,
     /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
     /// that the server gains later.
@@ -97,8 +93,6 @@ impl Replicas {
             config,
             format_version: None,
             had_map: false,
-            had_disks: !disks.is_empty(),
-            has_eras: Supported::by_this_build().newest.is_at_least_0_5(),
             disks,
             overridden,
             sealed: None,
@@ -139,23 +133,7 @@ impl Replicas {
         self.had_map = true;
     }
 
-    /// Call it before `map` is saved. During an upgrade, a later process could not otherwise tell
-    /// that it is a successor, and not one that has lost its disk.
-    pub fn note_new_seats(&mut self, map: &Map) {
-        if !self.had_map || map.format_version.is_at_least_0_5() {
-            return;
-        }
-        let me = self.config.server.id;
-        for group in map.cell_of(me).map(Group::Cell).into_iter().chain([Group::Coordinator]) {
-            let seats = map.seats(group).filter(|&it| self.is_successor(group, it));
-            if let Some(seats) = seats.filter(|_| self.each().all(|it| it.0 != group)) {
-                self.new_seats.insert(group, seats.generation);
-                self.storage.sync_new_seats(&self.new_seats);
-            }
-        }
-    }
-
-    /// A coordinator of 0.3 names no successor in a cell's seats.
+    /// A map of format 5 names no successor in a cell's seats.
     fn is_successor(&self, group: Group, seats: Seats) -> bool {
         match seats.change {
             Some(change) => change.successor == self.config.server.id,
@@ -239,13 +217,8 @@ impl Replicas {
     }
 
     pub fn update_bootstrap(&mut self, membership: &Membership) {
-        // A revived coordinator may call the cell new. Only a start with lives then gives all three
-        // disks an era, so it waits for those, unless an earlier release rules them out.
-        let has_lives = self.format_version.is_some_and(FormatVersion::is_at_least_0_5);
         let is_new = |seat: &Seat| {
-            (has_lives || (membership.identity.knows_earlier_release() && !self.had_disks))
-                && membership.may_bootstrap(seat.id)
-                && !self.has_history(Group::Cell(seat.id))
+            membership.may_bootstrap(seat.id) && !self.has_history(Group::Cell(seat.id))
         };
         let is_new = self.seat.as_ref().is_some_and(is_new);
         if let Some(seat) = &mut self.seat {
@@ -300,7 +273,7 @@ impl Replicas {
             trust_own_disk,
             is_new_holder: is_new && self.is_successor(group, seats),
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
-            doubts_bootstrap: group != Group::Coordinator && self.has_eras,
+            doubts_bootstrap: group != Group::Coordinator,
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };
@@ -445,8 +418,7 @@ impl Replicas {
 
     pub fn heartbeat(&self, now: Time, membership: &Membership) -> Heartbeat {
         let heartbeat_state = self.heartbeat_state(now);
-        let may_repeat = self.format_version.is_some_and(FormatVersion::is_at_least_0_5);
-        let guarded = self.guarded_disks().filter(|_| may_repeat);
+        let guarded = self.guarded_disks();
         Heartbeat {
             server: membership.me().clone(),
             incarnation: membership.incarnation(),

@@ -12,10 +12,10 @@ use huddle_wire::keyspace::{Cursor, Database, List};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::RecoveryMessage;
-use huddle_wire::{CellId, KeyHash, RequestId, Settings};
+use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
 
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Packet};
 use crate::moves::carries;
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
@@ -91,6 +91,21 @@ fn a_crowded_cursor_is_listed_in_bounded_pages_while_its_slot_and_items_move() {
     let listed = list_all(&mut shop, None, |shop| shop.run(seconds(1)));
     assert!(listed == (0..TWINS).map(twin).chain(ITEMS.map(key)).collect());
     assert_ne!(shop.map().home(KeyHash::of(&twin(0))), home);
+}
+
+#[test]
+fn the_parts_of_a_directory_pass_a_leader_that_reaches_only_its_own_cell() {
+    for cuts_source in [true, false] {
+        let (mut shop, home, other) = open(6);
+        drain_up_to_part(&mut shop, home, 1);
+        let leader = ServerId(shop.leader_of(if cuts_source { home } else { other }).unwrap());
+        shop.loses = Box::new(move |packet| {
+            matches!(packet, Packet::Peer { from, to, .. }
+                if from.0 / 3 != to.0 / 3 && [from, to].contains(&&leader))
+        });
+        shop.run(seconds(3));
+        read_twins(&mut shop, MOVED..MOVED + 100);
+    }
 }
 
 #[test]

@@ -76,12 +76,12 @@ impl Outbound {
         }
     }
 
-    /// Whether to send to this caller on the connection that it has opened. Only since 0.4 does a
-    /// caller read it. Of two machines with one id, the first keeps its place.
+    /// Whether to send to this caller on the connection that it has opened.
+    /// Of two machines with one id, the first keeps its place.
     pub fn wants_way_back(&self, caller: Sender) -> bool {
         let known = self.ways_back.get(&caller.server);
         caller.server < self.me.server
-            && caller.versions.active.is_some_and(|version| version.is_at_least_0_4())
+            && caller.versions.active.is_some()
             && known.is_none_or(|it| it.caller.address_hash == caller.address_hash)
     }
 

@@ -201,6 +201,7 @@ fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Re
 
 fn ask_for_part(context: &mut Context, source: CellId, number: u64) {
     let part = context.state.parts_kept(number);
+    context.outbox.add_detour(source);
     context.outbox.send(source, MoveMessage::WantPart { number, part });
 }
 

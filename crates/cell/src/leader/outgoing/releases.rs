@@ -147,6 +147,7 @@ pub(in crate::leader) fn send_part(now: Time, context: &mut Context, id: MoveId,
         return;
     }
     if let Some(pointers) = State::released_part(context.replica.table(), id, part) {
+        context.outbox.add_detour(id.target);
         context.outbox.send(id.target, MoveMessage::Part { number: id.number, part, pointers });
     } else if let Some(next) = context.state.next_part(id) {
         if part == next && context.may_add_steps() {
