@@ -36,7 +36,6 @@ def run_apart(name, options):
     words = [sys.executable, __file__, options.program, "--inside", "--only", name, "--dir", options.dir]
     words += ["--seconds", options.seconds, "--seed", options.seed, "--port", options.port]
     words += ["--earlier", options.earlier] if options.earlier else []
-    words += ["--previous", options.previous] if options.previous else []
     command = [*UNSHARE, "sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh", *map(str, words)]
     start, output, result = time.monotonic(), options.dir / f"{name}.txt", options.dir / name / "result.json"
     with open(output, "w") as file:
@@ -67,7 +66,6 @@ def parse_options():
     parser.add_argument("--port", type=int, default=18000, help="the first gateway's port, inside each namespace")
     parser.add_argument("--seconds", type=float, default=150, help="of faults, in each scenario")
     parser.add_argument("--earlier", help="a huddle program with an earlier disk format, for `strange_folders`")
-    parser.add_argument("--previous", help="the previous release's program; without it, no upgrade is run")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -81,7 +79,6 @@ def main():
     options.dir.mkdir(parents=True, exist_ok=True)
     print(f"evidence goes to {options.dir}", flush=True)
     names = options.only or sorted(SCENARIOS, key=lambda name: (name not in LONGEST, name))
-    options.skip += [name for name in names if name.startswith("upgrade") and not options.previous]
     names = [name for name in names if name not in options.skip]
     with ThreadPoolExecutor(options.at_once) as pool:
         results = list(pool.map(lambda name: run_apart(name, options), [name for name in names if name != ALONE]))

@@ -44,7 +44,7 @@ def chronicler(session, gateway, rng):
     elif dice < 0.7:
         transaction = [["MULTI"], ["APPEND", key, token], ["SETRANGE", key, TOO_FAR - 1, "x"], ["APPEND", key, "x"]]
         scripts = [[["EVAL", script, 1, key, token]] for script in (SECOND_KEY, OVERSIZE)]
-        commands = rng.choice(scripts + [[*transaction, ["EXEC"]]] * (at not in session.memory["gateways of 0.3"]))
+        commands = rng.choice(scripts + [[*transaction, ["EXEC"]]])
         session.send(at, 0, commands, "extend", way="overstep", **notes)
     else:
         read = rng.choice([["GET", key], ["EVAL", "return redis.call('get', KEYS[1])", 1, key]])

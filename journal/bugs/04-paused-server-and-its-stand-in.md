@@ -1,6 +1,6 @@
 # 4. A paused server and its stand-in both vote
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `paused_server_returns_beside_its_successor`, and the check's `same_id`.
 
@@ -45,3 +45,5 @@ A second review mended two holes below format 7. A superseded machine formed a q
 `stand_ins::…a_readmission_gives…`). And a survivor that doubted a restarted peer's token waited for the dead third even after the override (`upgrades::…the_override_ends_the_wait…`).
 Beside real programs of 0.3 and 0.4, power cuts, empty disks, a death and restarts beside it held no cell up for longer than the 6 s of bug 9.
 A third review checked the two waits beside a death. Each stands where a superseded machine gets the same messages, and would lose a write. The judge of deaths excused a doubt after a server's own restart too, and no longer does.
+
+**Closed.** What was left needed a machine with an earlier program. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

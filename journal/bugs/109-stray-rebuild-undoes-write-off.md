@@ -1,6 +1,6 @@
 # 109. A coordinator that was rebuilt on cut-off servers undoes their write-off
 
-**Fixed in part:** during an upgrade to 0.5 [some of it stays](#during-an-upgrade). Found by the fault simulation.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5:** during an upgrade to 0.5 [some of it stays](#during-an-upgrade). Found by the fault simulation.
 
 **How it showed.** In the fault simulation, and then in a test. A cell was cut off. The coordinator was rebuilt on its servers, against the guide, while the true one wrote that cell off.
 When the cut ended, every server took the rebuilt map, which had the cell again. A second write-off then never ended, and no order could end it.
@@ -58,3 +58,5 @@ The same tester found that `write_off_beside_a_stray_rebuild` checked nothing in
   The old values need a real earlier program: `stray_rebuild_beside_0_3_undoes_a_write_off`, in `checks/faults/0.4/restoring.py`, reads one.
 - A setting that the old coordinator confirms after such a rebuild can be forgotten, also among upgraded servers. Earlier programs don't count changes of settings, so nothing says whose is the later.
   Left to try: counting them below format 7 where both coordinators are upgraded. A rebuild would then have to keep the serial, which brings bug 36 back if an earlier program comes to lead it.
+
+**Closed.** What was left needed a cluster that runs below format 7. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

@@ -1,6 +1,6 @@
 # 127. During an upgrade, a disk that is only behind stops as a fork
 
-**Open.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built. Found by a reviewer.
+**Closed in 0.6** (see the end). **Open in 0.5.** Beside old programs the stop is needed. Among servers that all run 0.5 it isn't, and no cure has been built. Found by a reviewer.
 
 **How it showed.** In a review, and in the wide simulation. Nothing is lost, and the other two go on. But the group has no server to spare until this one is emptied.
 If one of the other two is excluded, the group waits too, since a stopped disk consents to no readmission (seed 4073218 with `--wide`).
@@ -39,3 +39,5 @@ Seeds 9042256 and 9054793 with `--wide` [end in the like wait of a kept disk](..
 
 **What failed.** Forgetting the era of a disk that gets a seat back, and not stopping for an unchecked join below format 7. Each ends one stop, and lets its twin go on too.
 So it was with ending the era once the replica has a lease among the new seats, which we built for the third case.
+
+**Closed.** It needed a replica that runs below format 7, where eras went untold. A disk that 0.5 has already stopped stays stopped. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

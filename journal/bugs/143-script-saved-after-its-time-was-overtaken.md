@@ -1,6 +1,6 @@
 # 143. A script is saved after its key has changed and changed back, with the time from before
 
-**Fixed in part.** Found by a tester of the commands. It needs no fault. It remains under a leader of 0.4, and for scripts that change nothing on a gateway of 0.4.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** Found by a tester of the commands. It needs no fault. It remains under a leader of 0.4, and for scripts that change nothing on a gateway of 0.4.
 
 **How it showed.** Through four gateways, a limiter with windows of 20 ms gave 48 of 832 counts twice, and 235 of 484 leases of a slow script's lock overlapped.
 With a lock whose token is its `TIME`, 146 of 871 holders got an earlier one than the holder before.
@@ -74,3 +74,5 @@ it shows in the bytes, unless another write undoes it, which counts. The same ca
 **Test.** `clients_that_poll_its_key_fail_no_swap_of_0_4`, in `crates/node/tests/cluster/scripts.rs`, and `no_write_passes_a_held_swap`, in `crates/cell/src/turns.rs`.
 
 **Cost.** Such a swap, and the writes behind it, wait for one more commit. A script of over 50 ms can still starve on an absent key that is polled with other writes that do nothing, such as `SET XX`.
+
+**Closed.** What was left needed a leader or a gateway of 0.4. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

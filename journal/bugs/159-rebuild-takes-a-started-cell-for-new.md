@@ -1,6 +1,6 @@
 # 159. After a rebuild, a cell with data is taken for a new one, and starts again empty
 
-**Fixed in part:** not while the coordinator's leader runs an earlier release.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5:** not while the coordinator's leader runs an earlier release.
 
 **How it showed.** Found by a tester of the operator's tools. A cell was added, started, and confirmed writes, while cell 1 was cut off. The coordinator was lost, and rebuilt from cell 1's map, which called the cell `new`.
 That cell was down, so the operator replaced its three servers. The spares started it empty, its keys read as absent, and its three sound disks were deleted.
@@ -35,3 +35,5 @@ No new message or field: the mark is an empty run of founding slots. In format 7
 Nothing that an upgraded server sends could stop an earlier leader and three earlier servers. `below_format_7::nor_does_it_after_an_override_on_an_earlier_release` is expected to fail.
 
 **Not chosen.** Spreading the cell's start before it gets anything needs one more stage in the map, which earlier routers read.
+
+**Closed.** What was left needed a coordinator's leader with an earlier program. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

@@ -1,6 +1,6 @@
 # 165. Two old disks join although they have heard the third
 
-**Fixed in part.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the simulation: seeds 7201074 and 7215189 with `--wide`, at `08aba5d`. It came with the rules for old programs in [bug 9](09-two-old-disks.md).
 
 **How it showed.** During an upgrade the third stopped two backups, by saying that both are being excluded. They joined all the same, though they could form no quorum.
 A script then showed a lost write. If only one of the two hears the third, nothing stops them, and they served their old values, though the third was up and had answered with a later log.
@@ -31,3 +31,5 @@ No fix can close this: 0.3 doesn't wait for an excluded third, so any stop races
 **What failed.** We let the third stop the pair on a lone suspect whose last entry is of a later term than the third's own. That proof comes only once the two have elected a leader:
 on real processes they still gave the old value before they stopped, in 2 of 3 runs. By argument, it also misses a third whose term is as high as theirs, and a late welcome from before an ordinary readmission
 looks the same to a third that hasn't caught up. That would stop a sound pair, until all three hear each other. It was left out.
+
+**Closed.** What was left needed two servers of 0.3. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

@@ -1,6 +1,6 @@
 # 17. During an upgrade, a transaction is applied in part
 
-**Fixed in part.** What is left happens only under a leader of an earlier release, and can't be fixed. Found by the reviews and tests of 0.4.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** What is left happens only under a leader of an earlier release, and can't be fixed. Found by the reviews and tests of 0.4.
 
 **How it showed.** With one spare on 0.3, `MULTI; DEL h; HSET h` (too much)`; EXEC` destroyed the hash
 (`transaction_is_cut_during_an_upgrade`). The audit had met this, and stopped sending it.
@@ -34,3 +34,5 @@ During an upgrade from 0.3, their runs on an item near its limit wait until no o
 **Review.** A review read which operations can pass a limit, and reran the case. It found nothing.
 A second review built the rule for gateways of 0.3, and tried it on that program. At first servers gave the limit's error for each command, and that gateway said 0 to a `DEL` that hadn't run.
 A third read the leader's bounds against moves, expiry, a change of leader and the end of the upgrade, and reran the case. It found nothing, and added the case for what is left.
+
+**Closed.** What was left needed a leader and a gateway with earlier programs. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

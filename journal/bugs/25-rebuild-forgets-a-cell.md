@@ -1,6 +1,6 @@
 # 25. `rebuild-coordinator` forgets a running cell
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the reviews and tests of 0.4.
 
 **How it showed.** `rebuild_forgets_a_running_cell`: a saved key read as absent. `old_coordinator_was_only_cut_off`: the next `add-cell` had the forgotten cell's disks deleted.
 
@@ -19,3 +19,5 @@ while a server has a disk of one that it doesn't know. That only kept the disks 
 gateway of an earlier release. Every server syncs the map when a cell is added. After a rebuild, a server that was replaced before it, and not last, may keep its old disk.
 
 **Review.** A review followed the guide through a rebuild and a write-off on real processes, under writes, reads and moves, with the lost servers dead, paused and cut off in turn. Every key was right. It reproduced a sibling, bug 95.
+
+**Closed.** What was left needed servers with an earlier program. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

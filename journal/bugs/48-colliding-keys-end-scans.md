@@ -1,6 +1,6 @@
 # 48. 13 MB of chosen keys end backups, scans and flushes
 
-**Fixed in part.** What is left is in gateways of 0.3 and 0.4. Found by the reviews and tests of 0.4.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** What is left is in gateways of 0.3 and 0.4. Found by the reviews and tests of 0.4.
 
 **How it showed.** After 53,000 keys with one hash, each of them failed with `UNAVAILABLE`, for good.
 
@@ -38,3 +38,5 @@ Such a cursor is now given out only if memory is short, and with a minus sign (`
 The test on real processes checks every cursor for that. Only a program that hands an old gateway or library such a cursor as an unsigned number still sees an early end.
 A second review found that a gateway of 0.4, given a newer one's mark, left out of a backup the keys that sort below the mark, such as the empty key.
 Now only keys of nothing but zeros do, and the first page of their cursor has them (`a_gateway_of_0_4_that_is_given_a_mark_leaves_no_key_out`, which applies 0.4's comparison). It may still repeat keys.
+
+**Closed.** What was left was in gateways of 0.3 and 0.4. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

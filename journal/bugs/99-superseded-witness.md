@@ -1,6 +1,6 @@
 # 99. A superseded process witnesses a quorum read, which gives an old value
 
-**Fixed in part.** Found by the fault simulation.
+**Closed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the fault simulation.
 
 **How it showed.** Seed 413987 of the simulation with `--wide --reading-threads`, at `284f8fd`. A stand-in took the seat of a server that was cut off. It and the third server then elected a leader and saved a write.
 A router with `--reads quorum` asked the deposed leader, took the first machine as its witness, and got the old value.
@@ -23,3 +23,5 @@ That left the first 2.4 s in which it hears no peer, and the instant in which it
 Still open: the leader and the witness both run an old program, so [no code of ours takes part](../rejoining.md#what-no-running-server-can-know). `stand_ins::nor_does_one_that_runs_an_old_program` is expected to fail.
 The new test doesn't cover the reading threads' part of the fix.
 Two tests in `leases.rs` now wait for the leader's answer, which no longer comes at once. Their assertions are unchanged, and they are as strict about stamps.
+
+**Closed.** What was left needed a leader and a witness with earlier programs. Quorum reads are gone too. That can no longer arise, since 0.6 [speaks only format 8](../no-mixed-releases.md), and exchanges nothing with an earlier program. The tests that mixed releases are gone.

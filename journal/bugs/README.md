@@ -9,7 +9,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
-| [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | **fixed in part** |
+| [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | fixed |
 | [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
 | [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
@@ -22,7 +22,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [14](14-select-in-a-transaction-that-did-not-run.md) | An `EXEC` that gave nil still applies its `SELECT` | fixed |
 | [15](15-exec-error-omits-a-key.md) | `EXEC`'s error leaves out a key that wasn't written | fixed |
 | [16](16-pipeline-overtakes-unknown-write.md) | A pipeline's earlier write lands last, and undoes a confirmed one | fixed |
-| [17](17-transaction-cut-during-an-upgrade.md) | During an upgrade, a transaction is applied in part | **fixed in part** |
+| [17](17-transaction-cut-during-an-upgrade.md) | During an upgrade, a transaction is applied in part | fixed |
 | [18](18-scripts-keep-a-key-from-expiring.md) | Scripts that keep a key's time to live keep it from expiring | fixed |
 | [19](19-scripts-see-one-time.md) | A batch of scripts sees one `TIME` | fixed |
 | [20](20-coroutine-hides-a-limit.md) | A coroutine hides a passed limit, so half a script is saved | fixed |
@@ -30,7 +30,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [22](22-last-adds-up-queries.md) | `HUDDLE.LAST` adds up separate queries | fixed |
 | [23](23-count-beside-a-cut-link.md) | Beside a cut link, a query reports servers that were sent nothing | fixed |
 | [24](24-what-a-script-lacks-is-not-counted.md) | What a script lacks is neither logged nor counted | fixed |
-| [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | **fixed in part** |
+| [25](25-rebuild-forgets-a-cell.md) | `rebuild-coordinator` forgets a running cell | fixed |
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
 | [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
@@ -53,7 +53,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [45](45-small-items-fill-every-disk.md) | Small items fill the advised disks, and the cell's servers crash at every start | fixed |
 | [46](46-gateway-memory.md) | A gateway's memory has no bound | fixed |
 | [47](47-chosen-keys-stall.md) | Chosen keys stall all three replicas, or a gateway's thread | fixed |
-| [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | **fixed in part** |
+| [48](48-colliding-keys-end-scans.md) | 13 MB of chosen keys end backups, scans and flushes | fixed |
 | [49](49-crowded-slot-stops-a-drain.md) | A slot with over 7 MiB of keys keeps a drain from ending | fixed |
 | [50](50-colliding-keys-read-without-a-bound.md) | With chosen keys, one `MGET` takes a server's memory without a bound | fixed |
 | [51](51-patterns-hang-a-gateway.md) | A pattern hangs a gateway's thread | fixed |
@@ -104,7 +104,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
-| [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | **fixed in part** |
+| [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
 | [102](102-copied-folder-is-not-synced.md) | A power cut loses a folder that was copied shortly before, with writes that were saved since | fixed |
@@ -114,7 +114,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [106](106-nobody-invites-two-empty-folders.md) | A restarted server invites neither an emptied peer nor an emptied successor | fixed |
 | [107](107-parsing-starves-other-clients.md) | Commands that are costly to parse keep a gateway's other clients waiting for seconds | fixed |
 | [108](108-late-reply-draws-heartbeats-away.md) | A late reply from the coordinator's former leader makes a sound server seem dead | fixed |
-| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | **fixed in part** |
+| [109](109-stray-rebuild-undoes-write-off.md) | A coordinator that was rebuilt on cut-off servers undoes their write-off | fixed |
 | [110](110-unreadable-manifest.md) | A disk whose manifest can't be read is deleted, though it may be another cluster's | fixed |
 | [111](111-backup-replaced-after-override.md) | A backup replaces the one from before an override | fixed |
 | [112](112-backup-trusts-an-old-map.md) | A backup's last check for write-offs trusts an old map | fixed |
@@ -132,7 +132,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [124](124-two-hosts-in-one-cell.md) | A drain puts two of the coordinator's hosts into one cell | fixed |
 | [125](125-goodput-falls-in-a-surge.md) | Offered twice its capacity, a cluster answers less than two thirds of that capacity | **open** |
 | [126](126-one-seat-moves-twice.md) | During an upgrade, two sound disks stop when one seat moves twice | fixed |
-| [127](127-disk-that-is-behind-stops.md) | During an upgrade, a disk that is only behind stops as a fork | **open** |
+| [127](127-disk-that-is-behind-stops.md) | During an upgrade, a disk that is only behind stops as a fork | fixed |
 | [128](128-old-host-passes-for-a-stand-in.md) | A rebuilt coordinator waits for good if a seat goes to an old host while a peer is emptied | fixed |
 | [129](129-seat-moves-while-two-old-disks-start.md) | Two old disks release the last sound one, if its seat moves while they start | fixed |
 | [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |
@@ -148,7 +148,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [140](140-third-ignores-two-old-disks.md) | The third ignores two old disks at new addresses, and they go on though it is back in time | fixed |
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
-| [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | **fixed in part** |
+| [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | fixed |
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
 | [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | **fixed in part** |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
@@ -164,18 +164,18 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | **fixed in part** |
 | [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
-| [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | **fixed in part** |
+| [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
 | [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **fixed in part** |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
-| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | **fixed in part** |
+| [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
 | [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
 | [169](169-import-from-a-gateway.md) | An import from another Huddle cluster copies only database 0, and reports success | fixed |
-| [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | **fixed in part** |
+| [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | fixed |
 | [171](171-lease-keeps-lapsing.md) | A leader whose round trips take nearly a lease keeps its lead, and answers little | fixed |
 | [172](172-hosts-at-new-addresses.md) | Once the coordinator's seats have moved, a cluster that restarts on new addresses never serves | fixed |
 | [173](173-kept-disk-after-a-plain-start.md) | One start without the override makes a kept disk unusable | fixed |

@@ -27,8 +27,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
     let others = [
         "sim: an empty disk",
         "sim: an old disk",
-        "sim: a server went back to the older build",
-        "coordinator: raised the format version",
         "node: ignored a server of another format version",
         "sim: a foreign disk",
         "sim: a crash on taking init's id",

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Wrong answers of Huddle 0.4 (6001281) that its documents admit, and that were at first only read about.
 
-    admitted.py [CASE...]        HUDDLE names the program, and PREVIOUS names 0.3
+    admitted.py [CASE...]        HUDDLE names the program
 
 It uses the cluster and the rules of known.py.
 """
@@ -9,8 +9,7 @@ It uses the cluster and the rules of known.py.
 import contextlib, glob, os, socket, subprocess, sys, threading, time
 
 sys.dont_write_bytecode = True
-from known import BASE_PORT, HOSTS, HUDDLE, PREVIOUS, Error, move_all, nft, obeys, passes, require, require_latest, saves, within
-from replicas import is_ready
+from known import BASE_PORT, HOSTS, HUDDLE, Error, move_all, obeys, passes, require, require_latest, saves
 
 FIRST_GATEWAY = f"127.0.0.1:{BASE_PORT + 51}"
 
@@ -57,38 +56,6 @@ def damage_after_the_checksum_reaches_a_client(cluster):
         require(not wrong, f"{len(wrong)} reads gave a value that begins with {wrong[:1]}, which nobody wrote")
 
 
-def old_gateway_calls_a_set_a_hash(cluster):
-    """operating.md: old gateways "go on working". Every server runs the new release."""
-    client = cluster.found(3)
-    assert within(20, lambda: client("SADD", "s", "a") in (0, 1))
-    cluster.programs[52] = PREVIOUS
-    old = cluster.gateway(HOSTS)
-    within(10, lambda: not isinstance(old("GET", "k"), Error))
-    replies = old("TYPE", "s"), old("SCAN", 0, "TYPE", "hash", "COUNT", 1000), old("HGETALL", "s")
-    require(isinstance(replies[0], Error) or replies[0] == "set", f"for a set, TYPE, SCAN TYPE hash and HGETALL gave {replies}")
-
-
-def old_giver_splices_two_transfers(cluster):
-    """Promise 6. The first server to be upgraded comes back empty, and is paused for 35 s just as its first page is sent."""
-    cluster.programs, cluster.more_options = dict.fromkeys([0, 1], PREVIOUS), {2: ["--domain", "near"], 52: ["--domain", "near", "--copies", "0"]}
-    client, keys = cluster.found(3), [f"k{i}" for i in range(2000)]
-    client.fill(keys, b"old".ljust(2000))
-    for _ in range(100): client.fill(["filler"], bytes(1 << 20))
-    cluster.stop(2), cluster.wipe(2), time.sleep(10)
-    ports = f"{{ {BASE_PORT + 1}, {BASE_PORT + 3}, {BASE_PORT + 5} }}"
-    nft(f"table ip cuts {{ chain in {{ type filter hook input priority 0; meta length > 20000 tcp dport {ports} counter drop; }}; }}")
-    with open("/proc/sys/net/ipv4/tcp_rmem", "w") as file: file.write("4096 16000000 16000000")  # The page waits in the socket.
-    cluster.start(2)
-    assert within(20, lambda: "packets 0 " not in subprocess.check_output(["nft", "list", "ruleset"], text=True)), "no page was sent"
-    cluster.pause(2), cluster.heal(), time.sleep(1), client.fill(keys, b"new"), time.sleep(35), cluster.resume(2)
-    if not within(30, lambda: is_ready(client, 2)): return
-    near = cluster.gateway(HOSTS)
-    for _ in range(30):
-        time.sleep(0.1)
-        if not isinstance(values := near("MGET", *keys), Error):
-            require(set(values) == {b"new"}, f"{len(keys) - values.count(b'new')} of {len(keys)} keys have lost their confirmed value")
-
-
 def late_write_of_a_restore_undoes_a_saved_one(cluster):
     """Promise 1. A proxy in front of the gateway loses its client's side of one connection, and delivers the rest late.
     The restore has ended with 0 before the application writes."""
@@ -126,8 +93,8 @@ def dbsize_is_wrong_while_items_move(cluster):
     require(not wrong, f"there are {len(keys)} keys throughout, and DBSIZE gave {wrong[:1] + wrong[-1:]}")
 
 
-CASES = [init_founds_a_second_cluster, damage_after_the_checksum_reaches_a_client, old_gateway_calls_a_set_a_hash,
-         old_giver_splices_two_transfers, late_write_of_a_restore_undoes_a_saved_one, dbsize_is_wrong_while_items_move]
+CASES = [init_founds_a_second_cluster, damage_after_the_checksum_reaches_a_client,
+         late_write_of_a_restore_undoes_a_saved_one, dbsize_is_wrong_while_items_move]
 
 if __name__ == "__main__":
     by_name = {case.__name__: case for case in CASES}

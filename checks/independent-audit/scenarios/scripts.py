@@ -17,15 +17,12 @@ from structures import Session
 
 
 @contextlib.contextmanager
-def scripting(run, gateways_of_0_3=()):
-    """Gateways of 0.3 are sent no transaction that passes a limit: that program applies a part of it."""
+def scripting(run):
     folder = run.record / "scripting"  # apart from the record of `structures`, so that both can run together
     folder.mkdir()
 
     def open_session(_record, name):
-        session = Session(folder, name)
-        session.memory["gateways of 0.3"] = [gateway.address for gateway in gateways_of_0_3]
-        return session
+        return Session(folder, name)
 
     with beside(run, *STEPS, client_type=open_session):
         yield

@@ -106,10 +106,7 @@ impl State {
         if command.is_empty() {
             return;
         }
-        // The entry that raises the version is itself stored in the older one, since the folder's
-        // version is raised only after it is applied.
-        let (decisions, version): (Decisions, _) =
-            (decode_own::<Decisions<EarlierMap>, _>(command), self.format_version());
+        let decisions: Decisions = decode_own::<Decisions<EarlierMap>, _>(command);
         let (history, is_revived) = (term / OVERRIDE_TERM_GAP, self.is_first_since_override(term));
         if self.marks_histories() && history != self.marked_history {
             self.marked_history = history;

@@ -95,11 +95,6 @@ impl RollCall {
         }
     }
 
-    /// Whether it is asking for a pass, or for a later one.
-    pub fn is_asking(&self) -> bool {
-        self.rounds > 0
-    }
-
     pub fn advance_stand_in(&mut self, now: Time, map: &Map, has_joined: bool) {
         if self.stand_in.advance(now, &map.losses, has_joined) {
             // Its tries may have grown seldom while it waited for its peers.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::version::FormatVersion;
 use crate::{CellEntry, CellId, CellStage, Group, Map, Seats, ServerId, SlotRange};
 
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
@@ -437,7 +436,7 @@ impl Map {
     pub fn may_have_started(&self, entry: &CellEntry) -> bool {
         let is_doubted = match entry.founding_slots {
             Some(slots) => slots == CellEntry::IN_DOUBT || self.is_rebuilt(),
-            None => self.is_rebuilt() && self.format_version < FormatVersion(7),
+            None => self.is_rebuilt() && self.format_version.0 < 7,
         };
         entry.stage == CellStage::New && is_doubted
     }

@@ -119,7 +119,7 @@ fn a_write_of_very_many_keys_becomes_entries_that_are_soon_applied() {
     assert!(shop.status_of(CellId(0)).applied - before >= 8);
 }
 
-/// A router of 0.4 has no fences. If it gives a write up, only the order of its connection keeps
+/// If a router gives a write up and sends no fence, only the order of its connection keeps
 /// that from undoing the next.
 #[test]
 fn a_write_that_cannot_be_fenced_is_not_overtaken_by_a_later_one_to_its_key() {

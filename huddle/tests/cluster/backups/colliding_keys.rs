@@ -35,7 +35,6 @@ fn more_keys_under_one_hash_than_one_call_takes_are_listed_backed_up_and_flushed
         wait_until("the keys are written", || redis.mset::<_, _, ()>(pairs).is_ok());
     }
     assert_eq!(redis.keys::<_, Vec<Vec<u8>>>("*").unwrap().len(), pairs.len());
-    // A gateway before 0.5 could scan these too, so it must be able to take each cursor.
     assert_eq!(scan(std::slice::from_mut(&mut redis)).1, pairs.len());
     report(&cluster, "backup --to", &path);
     assert_eq!(entries_of(&path).len(), pairs.len());
@@ -113,7 +112,7 @@ fn a_gateway_with_the_memory_scans_a_crowd_with_cursors_that_any_client_and_gate
 }
 
 #[test]
-fn a_gateway_of_0_4_that_is_given_a_mark_leaves_no_key_out() {
+fn a_dump_that_resumes_among_the_empty_keys_twins_leaves_no_key_out() {
     // These share the empty key's cursor, and are listed before it.
     let numbers = [
         0x4b30975db3bc49ac,
@@ -138,9 +137,6 @@ fn a_gateway_of_0_4_that_is_given_a_mark_leaves_no_key_out() {
         let dump = || client.dump(cursor..Cursor(cursor.0 + 1), after.as_ref(), 10, 2 << 20);
         let page = eventually("a page", || runtime.block_on(dump()).ok());
         dumped.extend(page.entries.into_iter().map(|entry| entry.key.to_vec()));
-        // It goes on with the keys whose bytes sort after the mark.
-        let is_left_out = |key: &[u8]| page.after.as_deref().is_some_and(|mark| key <= mark);
-        assert!(keys.iter().all(|key| !is_left_out(key) || dumped.contains(key)), "one is lost");
         (after, pages) = (page.after, pages + 1);
     }
     dumped.sort();

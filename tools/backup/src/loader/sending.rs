@@ -46,8 +46,7 @@ pub(super) fn send(
         ensure!(
             *plan != Ok(None) || outcome != Loaded::Unknown,
             "a write may yet be applied, over a later one: its outcome is unknown, and its key is \
-             written very often, or its cell is nearly full, or the gateway or the cluster is of \
-             an earlier release"
+             written very often, or its cell is nearly full"
         );
         *plan = Err(Some(outcome));
     }
@@ -72,11 +71,6 @@ fn prepare(
         Ok(Tried::Done(reply)) => reply,
         Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
             return Ok((vec![Err(Some(Loaded::Unavailable)); count], error));
-        }
-        // A gateway before 0.5 gives no versions, and a cluster before 0.4 has none.
-        Err(error) if error.to_string().starts_with("ERR ") => {
-            let plan = |it: &Unsaved| if it.is_in_doubt { Err(None) } else { Ok(None) };
-            return Ok((batch.iter().map(plan).collect(), reason));
         }
         Err(error) => return Err(error),
     };
