@@ -170,6 +170,9 @@ impl World {
             Output::Refused(_) => {
                 return Err(Violation::new(Promise::Overload, "a light load was refused"));
             }
+            Output::Committed(..) | Output::Resolved(..) | Output::Locked(..) => {
+                unreachable!("it makes no commit")
+            }
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Written(ticket, results) => self.written(router, ticket, &results),
         }

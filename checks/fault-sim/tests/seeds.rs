@@ -325,6 +325,7 @@ fn every_planted_bug_is_caught() {
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
+            _ => unreachable!("{bug:?} is not among all bugs"),
         };
         let workload = match bug {
             Bug::ExpireOnOwnClock

@@ -93,6 +93,30 @@ pub enum Bug {
     TrustEmptiedServer,
     /// A process goes on taking part after another has claimed a later life of its seat.
     IgnoreLaterLife,
+    /// A cell runs a late copy of a commit whose outcome it has forgotten.
+    RunForgottenCommit,
+    /// A cell decides a commit that it has cancelled.
+    DecideCancelledCommit,
+    /// A deciding cell says that a commit is aborted, and doesn't record that.
+    AbortWithoutCancelling,
+    /// A cell drops a prepared share when its router is silent, and doesn't ask the deciding cell.
+    AbortShareOnTimeout,
+    /// A router drops the prepared shares of a commit whose outcome it doesn't know.
+    AbortUnknownCommit,
+    /// A cell prepares a share without keeping room for it.
+    PrepareWithoutRoom,
+    /// A cell commits a late copy of a share that it has settled before.
+    SettleLateCopy,
+    /// Shares that hold a key together write it in the order in which they are settled.
+    SettleInAnyOrder,
+    /// A cell moves a locked item away.
+    ReleaseLockedItem,
+    /// A home hands over the slot of a locked key that doesn't exist, and keeps nothing of the key.
+    HandOverLockedKey,
+    /// A replica answers for a locked key.
+    ReadPastLock,
+    /// A scan doesn't wait for prepared shares.
+    ScanPastLock,
 }
 
 impl Bug {

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::hints::RecentItems;
 use crate::pending::Pending;
 use crate::proposal::Purpose;
-use crate::state::{Applied, State};
+use crate::state::{Applied, Command, CommitCommand, State};
 
 /// Applying stops after this much in one turn, so that a backlog doesn't hold up reads. A turn is
 /// one call of `Cell::advance`. Guessed.
@@ -55,9 +55,7 @@ impl Cell {
     fn reload(&mut self, now: Time) {
         self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
-        self.leader = None;
-        self.writing().refuse_waiting();
-        self.context.abandon_round();
+        self.stop_leading();
         self.traffic.recent = RecentItems::new(now);
         self.feed.restart(self.context.replica.applied());
         self.context.abandon_proposals();
@@ -74,7 +72,7 @@ impl Cell {
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
-        let mut writes = 0;
+        let (mut writes, mut frees_readers) = (0, false);
         self.has_backlog = false;
         while !self.has_backlog
             && let Some(entry) = self.context.replica.next_to_apply(now, limit_index)
@@ -82,6 +80,12 @@ impl Cell {
             let Context { state, replica, .. } = &mut self.context;
             let applied = self.pending.take_command(&entry).map_or(Applied::Done, |command| {
                 items += command.items_moved();
+                if let Command::Commit(command) = &command {
+                    writes += command.share().map_or(1, |share| share.commit.len());
+                    // The next entry may lock the keys again.
+                    frees_readers = matches!(command, CommitCommand::Settle { .. })
+                        && !self.locked_out.is_empty();
+                }
                 self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
@@ -112,8 +116,10 @@ impl Cell {
             let work_bytes = std::mem::take(&mut self.context.state.work_bytes);
             self.context.replica.note_work(work_bytes);
             bytes += entry.command.len().max(work_bytes);
-            self.has_backlog =
-                bytes >= APPLY_BYTES_PER_TURN || items >= items_max || writes >= WRITES_PER_TURN;
+            self.has_backlog = frees_readers
+                || bytes >= APPLY_BYTES_PER_TURN
+                || items >= items_max
+                || writes >= WRITES_PER_TURN;
         }
         self.full_turn_began = self.has_backlog.then_some(now);
         applied_any
@@ -128,6 +134,9 @@ impl Cell {
             (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
                 self.turns.handle_outcomes(now, requester, &outcomes);
                 context.reply(requester, ReplyBody::Write(outcomes));
+            }
+            (Some(Purpose::Commit(asker)), Applied::Commit(outcome), _) => {
+                self.writing().conclude_commit(now, asker, index, outcome);
             }
             (Some(Purpose::Moves), Applied::Steps(steps), Some(leader)) => {
                 steps.into_iter().for_each(|step| leader.follow_up(now, context, step));

@@ -48,6 +48,10 @@ pub(crate) struct Context {
     has_proposed: bool,
     /// How many keys routers' writes have brought into the log since the last sweep of expired items.
     pub keys_since_sweep: usize,
+    /// The highest clock that it has seen in a commit's rank.
+    pub rank_clock: u64,
+    /// When it last decided a commit that took effect, or began to lead.
+    pub decided_at: Time,
     /// How busy this server has lately been, in thousandths.
     pub load: u32,
     /// The connections that have many replies unsent.
@@ -69,6 +73,8 @@ impl Context {
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,
+            rank_clock: 0,
+            decided_at: Time::ZERO,
             load: 0,
             backed_up_routers: Vec::new(),
             config,
@@ -88,11 +94,11 @@ impl Context {
         &mut self,
         command: &Command,
         work_bytes: usize,
-        requester: Requester,
+        purpose: Purpose,
     ) -> Result<Position, ProposeError> {
         let position = self.replica.propose_work(work_bytes, command.encode())?;
         self.has_proposed = true;
-        self.proposals.push_back((position, Purpose::Write(requester)));
+        self.proposals.push_back((position, purpose));
         Ok(position)
     }
 
@@ -122,7 +128,7 @@ impl Context {
         // Terms never fall along a log, so what an earlier term proposed and is still waiting for
         // will never be applied.
         while let Some((_, purpose)) = self.proposals.pop_front_if(|(at, _)| at.term < term) {
-            if let Purpose::Write(requester) = purpose {
+            if let Some(requester) = purpose.requester() {
                 self.refuse(requester, Refusal::NotLeader);
             }
         }
@@ -133,7 +139,7 @@ impl Context {
     /// The table has been replaced, so what became of this replica's entries can't be known.
     pub fn abandon_proposals(&mut self) {
         for (_, purpose) in std::mem::take(&mut self.proposals) {
-            if let Purpose::Write(requester) = purpose {
+            if let Some(requester) = purpose.requester() {
                 self.reply(requester, ReplyBody::Unknown);
             }
         }

@@ -27,11 +27,12 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock, probe};
 use huddle_replica::Position;
-use huddle_wire::data::{Edit, Read, Write};
+use huddle_wire::MoveId;
+use huddle_wire::data::Read;
 
 use crate::context::Context;
 use crate::proposal::Requester;
-use crate::state::{Command, State};
+use crate::state::{Command, CommitCommand, State};
 
 /// Guessed: applying so many deletes takes about as long as a large query.
 const ENTRY_KEYS_MAX: usize = 128;
@@ -79,15 +80,11 @@ impl Expiry {
         due: &[usize],
     ) -> bool {
         let lookups = due.iter().map(|&position| &read.lookups[position]);
-        let writes = lookups.map(|lookup| Write {
-            key: lookup.key.clone(),
-            proof: lookup.proof,
-            edit: Edit::Run(Vec::new()),
-        });
+        let keys = lookups.map(|lookup| (lookup.key.clone(), lookup.proof));
         if self.held.len() >= HELD_READS_MAX {
             return false;
         }
-        let Some(entry) = propose(context, writes.collect(), wall_time) else {
+        let Some(entry) = propose(context, keys.collect(), wall_time) else {
             return false;
         };
         probe::hit("cell: a read waited for an item to expire");
@@ -139,9 +136,8 @@ impl Expiry {
             self.unproposed.retain(|key| !is_frozen(key));
         }
         while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
-            let expire = |key| Write { key, proof: None, edit: Edit::Run(Vec::new()) };
-            let writes = self.unproposed.range(..count).cloned().map(expire).collect();
-            let Some(entry) = propose(context, writes, wall_time) else { break };
+            let keys = self.unproposed.range(..count).map(|key| (key.clone(), None)).collect();
+            let Some(entry) = propose(context, keys, wall_time) else { break };
             self.unproposed.drain(..count);
             self.sweeping = Some(entry);
         }
@@ -150,9 +146,11 @@ impl Expiry {
     }
 }
 
-/// Proposes writes that have no operations, and so only delete those of their items that are due.
-/// Returns the entry's place, if the log took it.
-fn propose(context: &mut Context, writes: Vec<Write>, wall_time: UnixMillis) -> Option<Position> {
-    let command = Command::Write { writes, room_bytes: 0, wall_time };
-    context.propose_untracked(&command).ok()
+/// Has those of the items deleted that are due. Returns the entry's place, if the log took it.
+fn propose(
+    context: &mut Context,
+    keys: Vec<(Bytes, Option<MoveId>)>,
+    wall_time: UnixMillis,
+) -> Option<Position> {
+    context.propose_untracked(&Command::Commit(CommitCommand::Expire { keys, wall_time })).ok()
 }

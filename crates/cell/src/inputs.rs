@@ -6,6 +6,7 @@
 use huddle_base::{Time, probe};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
+use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::CellMessage;
 use huddle_wire::usage::ThreadTime;
 use huddle_wire::{ConnectionId, RequestId, ServerId};
@@ -28,7 +29,14 @@ impl Cell {
                 if cell != context.state.id && !context.may_be_left_behind(cell, &messages) =>
             {
                 context.outbox.heard(cell, sender);
-                messages.into_iter().for_each(|it| leader.handle_move(now, context, cell, it));
+                for message in messages {
+                    match (message, &mut self.committing) {
+                        (MoveMessage::Share(message), Some(committing)) => {
+                            committing.handle_message(context, cell, message)
+                        }
+                        (message, _) => leader.handle_move(now, context, cell, message),
+                    }
+                }
                 for (items, step, pace) in leader.deciding.take_new_releases() {
                     self.writing().change_after_revoking(now, items, Change::Release(step, pace));
                 }
@@ -87,6 +95,7 @@ impl Cell {
                 self.context.refuse(requester, Refusal::WrongCell)
             }
             RequestBody::Read(read) => self.reading().read(now, requester, read),
+            RequestBody::Commit(request) => self.writing().commit(now, requester, *request),
             RequestBody::Write(writes) => self.writing().write(now, requester, writes),
             RequestBody::WriteInTerm(writer, term, writes) => {
                 let requester = Requester { writer: Some(writer), ..requester };
@@ -181,5 +190,8 @@ impl Cell {
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.feed.unsubscribe(connection);
+        if let Some(committing) = &mut self.committing {
+            committing.holders.handle_closed(connection);
+        }
     }
 }

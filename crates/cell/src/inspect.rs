@@ -10,7 +10,6 @@ use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::recovery::Override;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
-use crate::proposal::Purpose;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
 use crate::{Cell, Countersigns};
 
@@ -153,7 +152,12 @@ impl Cell {
 
     /// Whether a client's write is still waiting for its answer.
     pub fn owes_answers(&self) -> bool {
-        self.context.proposals().any(|purpose| matches!(purpose, Purpose::Write(..)))
+        self.context.proposals().any(|purpose| purpose.requester().is_some())
+    }
+
+    /// How many shares of commits are prepared here, and how many outcomes are recorded.
+    pub fn commit_counts(&self) -> (usize, usize) {
+        (self.context.state.shares.prepared().len(), self.context.state.outcomes.count())
     }
 
     /// What this replica holds for `key`.
@@ -210,6 +214,8 @@ impl Cell {
             bytes += Header::decode(head).charge_bytes(key.bytes);
             true
         });
-        bytes + state.incoming.values().map(|incoming| incoming.bytes()).sum::<u64>()
+        bytes
+            + state.shares.reserved_bytes()
+            + state.incoming.values().map(|incoming| incoming.bytes()).sum::<u64>()
     }
 }

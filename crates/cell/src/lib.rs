@@ -86,6 +86,7 @@
 
 mod applying;
 mod backlog;
+mod committing;
 mod context;
 mod copies;
 mod countersigns;
@@ -125,6 +126,7 @@ use huddle_wire::peer::Output;
 use huddle_wire::{CellId, Map, ServerId};
 
 use backlog::Backlog;
+use committing::Committing;
 use context::Context;
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
@@ -135,8 +137,8 @@ pub use inspect::Inspection;
 use leader::Leader;
 use pending::Pending;
 use reachability::Reachability;
+use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
 pub use reading::{Reader, Served, WaitCounts};
-use reading::{Reading, Traffic, Unchecked, WaitingReads};
 use starvation::Starvation;
 use turns::Turns;
 use writing::Writing;
@@ -166,11 +168,14 @@ pub struct Cell {
     traffic: Traffic,
     unchecked: Unchecked,
     waiting_reads: WaitingReads,
+    locked_out: LockedOut,
     expiry: Expiry,
     wall_clock: WallClock,
     reachability: Reachability,
     starvation: Starvation,
     leader: Option<Leader>,
+    /// There is one while there is a leader.
+    committing: Option<Committing>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
     /// If so, when that turn began.
@@ -197,6 +202,8 @@ impl Cell {
             reachability: Reachability::default(),
             starvation: Starvation::default(),
             leader: None,
+            committing: None,
+            locked_out: LockedOut::default(),
             has_backlog: false,
             full_turn_began: None,
             requests: 0,
@@ -237,6 +244,7 @@ impl Cell {
         self.context.replica.set_table_bytes(self.context.state.totals.bytes);
         self.context.replica.set_read_delay(self.context.fetching.delay(now));
         self.writing().advance(now);
+        self.writing().advance_commits(now);
         let shares_write = self.context.take_has_proposed();
         self.context.end_round_if_due(now, shares_write);
         self.advance_replica(now);
@@ -251,13 +259,17 @@ impl Cell {
         self.context.end_round_if_due(now, false);
         // Only now, so that the cell's own entries get their share of the room that has come free.
         self.writing().propose_backlog(now);
+        self.writing().advance_commits(now);
         self.context.flush_outbox(now);
         if self.context.take_has_proposed() || applied_any {
             self.advance_replica(now);
         }
         let replica = &self.context.replica;
         self.reachability.note_progress(now, replica.applied(), replica.last_index());
-        if self.copies.has_waiting_changes() || self.backlog.has_waiting_writes() {
+        if self.copies.has_waiting_changes()
+            || self.backlog.has_waiting_writes()
+            || self.committing.as_ref().is_some_and(|it| it.gate.has_waiters())
+        {
             self.reachability.note_waiting_write(now);
         }
         self.feed.advance(now, &mut self.context);
@@ -287,6 +299,8 @@ impl Cell {
         let sweep_at = || self.expiry.sweep_at(&self.context.state, self.wall_clock);
         (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
+            .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
+            .min(self.locked_out.poll_timeout())
             .min(self.copies.poll_timeout())
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
@@ -323,9 +337,11 @@ impl Cell {
             backlog: &self.backlog,
             unchecked: &mut self.unchecked,
             waiting_reads: &mut self.waiting_reads,
+            locked_out: &mut self.locked_out,
             expiry: &mut self.expiry,
             copies: &mut self.copies,
             leader: self.leader.as_mut(),
+            committing: self.committing.as_mut(),
             traffic: &mut self.traffic,
             wall_clock: self.wall_clock,
         }
@@ -339,7 +355,18 @@ impl Cell {
             backlog: &mut self.backlog,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
+            committing: self.committing.as_mut(),
             wall_clock: self.wall_clock,
+        }
+    }
+
+    /// Refuses whatever waits for a leader, and forgets what only a leader keeps.
+    fn stop_leading(&mut self) {
+        self.leader = None;
+        self.context.abandon_round();
+        self.writing().refuse_waiting();
+        if let Some(committing) = self.committing.take() {
+            committing.refuse_waiting(&mut self.context);
         }
     }
 
@@ -347,8 +374,9 @@ impl Cell {
         let replica = &self.context.replica;
         let term = replica.leads().then(|| replica.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
-            self.context.abandon_round();
-            self.writing().refuse_waiting();
+            self.stop_leading();
+            self.committing = term.map(|_| Committing::new(now, &self.context));
+            self.context.decided_at = now;
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
             if self.leader.is_some() {
                 self.context.overrides_as_leader = self.context.replica.override_count();

@@ -42,6 +42,9 @@ impl Meter {
         if let Command::Write { writes, .. } = command {
             self.work.write_entries += 1;
             self.work.writes += writes.len() as u64;
+        } else if let Command::Commit(command) = command {
+            self.work.write_entries += 1;
+            self.work.writes += command.keys().len() as u64;
         } else if let Command::Round(_) = command {
             self.work.move_entries += 1;
             self.work.move_steps += command.items_moved() as u64;

@@ -57,6 +57,10 @@ impl Overtaking {
     pub fn note(&mut self, index: u64, command: &Command) {
         let Command::Write { writes, .. } = command else {
             match command.touched() {
+                _ if matches!(
+                    command,
+                    Command::Commit(crate::state::CommitCommand::Expire { .. })
+                ) => {}
                 Some(Touched::Items(items)) => {
                     items.into_iter().for_each(|item| self.mark(item, |it| it.changed = index));
                 }

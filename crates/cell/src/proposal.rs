@@ -3,10 +3,15 @@
 //! These records are in memory only. After a restart nobody is answered, and requesters time out or
 //! ask again.
 
-use huddle_wire::data::Writer;
-use huddle_wire::{ConnectionId, RequestId};
+use std::time::Duration;
+
+use huddle_wire::commit::Rank;
+use huddle_wire::commit::shares::{CommitId, Prepared, Share, ShareId};
+use huddle_wire::data::{Write, Writer};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
 use crate::leader::RecoveryFollowUp;
+use crate::state::Sharing;
 
 /// Somebody who waits for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,10 +33,89 @@ impl Requester {
 pub(crate) enum Purpose {
     /// A writer is owed an answer, even if this replica stops leading.
     Write(Requester),
+    Commit(Asker),
     /// Other cells are owed answers, while this replica leads. They ask the next leader again.
     Moves,
     /// The leader keeps the log in step with the map.
     Maintenance,
     /// The cell is recovering from another cell's loss.
     Recovery(RecoveryFollowUp),
+}
+
+impl Purpose {
+    /// The router that is owed an answer, even if this replica stops leading.
+    pub fn requester(&self) -> Option<Requester> {
+        match self {
+            Self::Write(requester) => Some(*requester),
+            Self::Commit(asker) => asker.requester(),
+            _ => None,
+        }
+    }
+}
+
+/// Who wanted a step of a commit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Asker {
+    Router(Requester),
+    /// A router, of the share that it prepares.
+    Preparer(Requester, ShareId),
+    /// This cell has the share, and wants its verdict.
+    Cell(CellId, ShareId),
+    /// The share's deciding cell wants to know that it is settled.
+    Decider(ShareId),
+    Nobody,
+}
+
+impl Asker {
+    pub fn requester(self) -> Option<Requester> {
+        match self {
+            Self::Router(requester) | Self::Preparer(requester, _) => Some(requester),
+            _ => None,
+        }
+    }
+}
+
+/// A share on its way into the log.
+#[derive(Debug)]
+pub(crate) struct ShareWrite {
+    pub role: Role,
+    pub share: Share,
+}
+
+/// What is to be done with a share.
+#[derive(Debug)]
+pub(crate) enum Role {
+    Prepare { id: ShareId, sharing: Sharing, patience: Duration },
+    Decide { id: CommitId, prepared: Vec<Prepared> },
+}
+
+impl ShareWrite {
+    pub fn rank(&self) -> Rank {
+        self.share.commit.rank.unwrap_or_default()
+    }
+}
+
+/// What one request would write.
+#[derive(Debug)]
+pub(crate) enum Writes {
+    Edits(Vec<Write>),
+    Share(ShareWrite),
+}
+
+impl Writes {
+    pub fn items(&self) -> Vec<KeyHash> {
+        match self {
+            Self::Edits(writes) => writes.iter().map(|write| KeyHash::of(&write.key)).collect(),
+            Self::Share(write) => write.share.commit.keys().map(|key| KeyHash::of(key)).collect(),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Edits(writes) => {
+                writes.iter().map(|it| it.key.len() + it.edit.size_bytes()).sum()
+            }
+            Self::Share(write) => write.share.commit.size_bytes(),
+        }
+    }
 }

@@ -22,7 +22,7 @@ use huddle_wire::{ConnectionId, KeyHash, RequestId};
 
 use crate::context::Context;
 use crate::copies::Change;
-use crate::proposal::Requester;
+use crate::proposal::{Requester, Writes};
 
 /// How long a turn lasts after its swap has failed. Guessed: a round trip, and a full batch of scripts.
 const RETRY_WAIT: Duration = Duration::from_millis(50);
@@ -74,7 +74,7 @@ impl Admitted {
 
     /// Its items, and the change to them.
     pub fn into_change(self) -> (Vec<KeyHash>, Change) {
-        (self.items, Change::Writes(self.requester, self.writes))
+        (self.items, Change::Writes(self.requester, Writes::Edits(self.writes)))
     }
 
     fn is_swap(&self) -> bool {

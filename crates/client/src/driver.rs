@@ -14,12 +14,14 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
-    Answered, Change, Common, Counters, Output, Rejected, Router, Ticket, Want, Written,
+    Answered, Change, Common, Counters, Output, Rejected, Resolution, Router, Ticket, Uncommitted,
+    Want, Written,
 };
+use huddle_wire::commit::{Commit, Committed, Lock, Locked};
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{List, Page};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Sleep, sleep_until};
 
 use crate::connections::Connections;
@@ -34,11 +36,17 @@ const CALLS_PER_TURN_MAX: usize = 256;
 
 pub(crate) type Caller<T> = oneshot::Sender<Result<T, Rejected>>;
 
+/// A commit's result, and where to hear more if that is unknown.
+pub(crate) type CommitEnd =
+    (Result<Committed, Uncommitted>, Option<watch::Receiver<Option<Resolution>>>);
+
 pub(crate) enum Call {
     /// This and the next have a limit on the bytes of their values, which may be `usize::MAX`.
     Read(Vec<Bytes>, Want, usize, Caller<Answered>),
     Project(Vec<(Bytes, Projection)>, Want, usize, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
+    Commit(Commit, Caller<CommitEnd>),
+    Lock(Lock, Caller<Result<Locked, Vec<Bytes>>>),
     List(List, Caller<Option<Page>>),
     MakeWay,
 }
@@ -83,6 +91,9 @@ struct Driver {
     taken: Vec<Queued>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
     writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
+    committers: FxHashMap<Ticket, Caller<CommitEnd>>,
+    unresolved: FxHashMap<Ticket, watch::Sender<Option<Resolution>>>,
+    lockers: FxHashMap<Ticket, Caller<Result<Locked, Vec<Bytes>>>>,
     listers: FxHashMap<Ticket, Caller<Option<Page>>>,
     counters: Arc<Mutex<Counters>>,
     /// Dropped once the router has found the leaders.
@@ -107,6 +118,9 @@ impl Driver {
             taken: Vec::new(),
             readers: FxHashMap::default(),
             writers: FxHashMap::default(),
+            committers: FxHashMap::default(),
+            unresolved: FxHashMap::default(),
+            lockers: FxHashMap::default(),
             listers: FxHashMap::default(),
             counters,
             ready_sender: Some(ready_sender),
@@ -169,6 +183,14 @@ impl Driver {
                 Call::Write(changes, caller) => {
                     register(self.router.write(now, changes), caller, &mut self.writers)
                 }
+                Call::Commit(commit, caller) => register(
+                    self.router.commit(now, commit, Time::NEVER),
+                    caller,
+                    &mut self.committers,
+                ),
+                Call::Lock(lock, caller) => {
+                    register(self.router.lock(now, lock, Time::NEVER), caller, &mut self.lockers)
+                }
                 Call::MakeWay => {
                     self.router.make_way(now);
                     None
@@ -209,6 +231,16 @@ impl Driver {
                     drop(caller.map(|caller| caller.send(Err(Rejected::Overloaded))));
                 }
                 Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
+                Output::Committed(ticket, result) => {
+                    let is_unknown = matches!(result, Err(Uncommitted::Unknown { .. }));
+                    let outcome =
+                        is_unknown.then(|| self.unresolved.entry(ticket).or_default().subscribe());
+                    answer(self.committers.remove(&ticket), (result, outcome));
+                }
+                Output::Resolved(ticket, resolution) => {
+                    self.unresolved.remove(&ticket).map(|it| it.send_replace(Some(resolution)));
+                }
+                Output::Locked(ticket, locked) => answer(self.lockers.remove(&ticket), locked),
                 Output::Listed(ticket, page) => answer(self.listers.remove(&ticket), page),
             }
         }

@@ -3,6 +3,7 @@
 mod admin;
 mod admin_connections;
 mod commands;
+mod commit;
 mod connections;
 mod contests;
 mod crowded;
@@ -31,15 +32,17 @@ use tokio::sync::oneshot;
 
 pub use admin::Admin;
 pub use bytes::Bytes;
+pub use commit::{CommitError, Pending};
 pub use dump::DumpPage;
 pub use glob::{Glob, glob_matches};
 pub use huddle_base::Time;
 pub use huddle_base::UnixMillis;
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Shedding,
-    Waits, Written,
+    Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Resolution,
+    Shedding, Uncommitted, Waits, Written,
 };
+pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
 pub use huddle_wire::founding::ClusterId;

@@ -45,22 +45,42 @@ pub(crate) enum Purpose {
     Mirror,
     Write,
     Fence,
+    /// A part of a commit's attempt with this number.
+    Commit {
+        attempt: u64,
+        part: Part,
+    },
+    /// The same, once the attempt has no operation.
+    Closing {
+        attempt: u64,
+        part: Part,
+    },
+    /// Asks for a cell's mark.
+    Mark,
+    Lock,
     /// Asks for a page of a scan.
     List,
+}
+
+/// Which of an attempt's requests it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Share(u32),
+    Cancel,
 }
 
 impl SentRequest {
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
-        !matches!(self.purpose, Purpose::Write | Purpose::Fence | Purpose::List)
+        matches!(self.purpose, Purpose::Read { .. } | Purpose::Mirror)
     }
 
     /// What an answer to it shows its cell to offer.
     pub fn service(&self) -> Option<Service> {
         match self.purpose {
             Purpose::Read { .. } => Some(Service::Reads),
-            Purpose::Write | Purpose::Fence | Purpose::List => Some(Service::Writes),
             Purpose::Mirror => None,
+            _ => Some(Service::Writes),
         }
     }
 }
@@ -125,8 +145,8 @@ impl InFlight {
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
-            Purpose::Write | Purpose::Fence | Purpose::List => LATE_AFTER_MAX,
             Purpose::Read { .. } | Purpose::Mirror => read_timeout,
+            _ => LATE_AFTER_MAX,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
         old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))

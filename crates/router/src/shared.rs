@@ -14,6 +14,7 @@ use crate::cluster::Cluster;
 use crate::common::{Common, Signal};
 use crate::copies::{Copies, Uncounted};
 use crate::in_flight::InFlight;
+use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
 use crate::overload::Budget;
 use crate::router::Fencing;
@@ -33,6 +34,8 @@ pub(crate) struct Shared {
     pub write_windows: WriteWindows,
     /// The cells in which writes are in doubt: its own, and those of siblings that have gone.
     pub fencing: BTreeMap<(Writer, CellId), Fencing>,
+    pub lanes: Lanes,
+    pub closings: Closings,
     pub mirrors: MirrorChooser,
     pub planner: Planner,
     pub counters: Counters,
@@ -91,6 +94,8 @@ impl Shared {
             id: common.id,
             writer: Writer(common.id, number),
             fencing: BTreeMap::new(),
+            lanes: Lanes::new(Writer(common.id, number)),
+            closings: Closings::default(),
             options: common.options.clone(),
             in_flight: InFlight::new(),
             outages: Outages::new(common.options.deadline),

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked};
 use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, Edit, Request};
 use huddle_wire::item::{Operation, Value};
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::step::Limit;
 use huddle_wire::{CellId, Port, ServerId};
 
 /// The most keys in one query or write.
@@ -141,6 +143,37 @@ pub enum Written {
     Unknown,
 }
 
+/// Why a commit is not known to have taken effect. Unless it is `Unknown`, it has had no effect, and
+/// never will.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Uncommitted {
+    /// An expected version didn't hold.
+    Conflict,
+    /// The step at this position passed a limit. An earlier one in another cell may pass one too.
+    Limit { step: usize, limit: Limit },
+    /// The records that it would write take more than [`huddle_wire::commit::CHANGED_BYTES_MAX`].
+    TooLarge,
+    /// There is no room for what the step at this position writes, or else for a watch.
+    Full { step: Option<usize> },
+    /// Until the deadline, the cells of these keys didn't answer, or were too busy, or kept them locked.
+    Unreachable { keys: Vec<Bytes> },
+    /// Its deciding cell didn't answer. It has taken effect whole, or may do so later, or never will.
+    /// These are all its keys. One [`Output::Resolved`] follows, once that cell answers.
+    Unknown { keys: Vec<Bytes> },
+}
+
+/// How a commit has ended whose outcome was unknown. It can take no effect after this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resolution {
+    /// It took effect.
+    Committed,
+    /// It didn't.
+    NotCommitted,
+    /// Nobody knows any more: its deciding cell is gone, or was out of reach for minutes.
+    Forgotten,
+}
+
 /// Why a query or write wasn't begun. Nothing was sent, and nothing changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -154,6 +187,9 @@ pub enum Rejected {
     /// There are more than [`OPERATION_KEYS_MAX`] keys.
     #[error("more than {OPERATION_KEYS_MAX} keys at once")]
     TooManyKeys,
+    /// A commit takes more than [`COMMIT_BYTES_MAX`].
+    #[error("a transaction is larger than {} MiB", COMMIT_BYTES_MAX >> 20)]
+    CommitTooLarge,
     /// Too much is in flight already.
     #[error("overloaded: too many queries and writes are in flight")]
     Overloaded,
@@ -177,6 +213,12 @@ pub enum Output {
     Refused(Ticket),
     /// A write has ended, with one result for each change, in order.
     Written(Ticket, Vec<Written>),
+    /// A commit has ended.
+    Committed(Ticket, Result<Committed, Uncommitted>),
+    /// One that ended as unknown can take no effect from now on.
+    Resolved(Ticket, Resolution),
+    /// A lock has ended. The error has the keys that weren't reached.
+    Locked(Ticket, Result<Locked, Vec<Bytes>>),
     /// A page of a scan has come, or else its deadline has.
     Listed(Ticket, Option<Page>),
 }

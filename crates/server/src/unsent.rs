@@ -47,6 +47,9 @@ impl Unsent {
 
 /// What the results of writes take in a reply.
 pub fn result_bytes(reply: &Reply) -> usize {
+    if let ReplyBody::Commit(reply) = &reply.body {
+        return reply.outcome.size_bytes();
+    }
     let ReplyBody::Write(outcomes) = &reply.body else { return 0 };
     let bytes = |outcome: &Outcome| match outcome {
         Outcome::Ran(values) => values.iter().map(Value::size_bytes).sum(),

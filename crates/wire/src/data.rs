@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
 pub use crate::commit::shares::Writer;
+use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::guard::{PlacedSwap, Swap, Version};
 use crate::item::{Operation, Projection, Value};
 use crate::keyspace::{List, Page};
@@ -42,6 +43,8 @@ pub enum RequestBody {
     /// None of this writer's writes up to this id may be applied after the reply, which has no
     /// outcomes. Only the leader takes it.
     Fence(Writer, RequestId),
+    /// A step in carrying out a commit. Only the leader takes it.
+    Commit(Box<CommitRequest>),
 }
 
 /// One cell's share of a query.
@@ -224,6 +227,8 @@ pub enum ReplyBody {
     Mirror(MirrorReply),
     /// The page, or where to ask for it.
     List(Result<Page, Redirect>),
+    /// The answer to a step of a commit.
+    Commit(CommitReply),
 }
 
 /// Why a request was refused.

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::commit::shares::ShareMessage;
 use crate::policy::{PlacementTag, Reason};
 use crate::recovery::RecoveryMessage;
 use crate::{CellId, KeyHash, MoveId, SlotRange};
@@ -43,6 +44,8 @@ pub enum MoveMessage {
     Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
     /// Begins each frame of a cell that was overridden: how often its history was.
     History { override_count: u64 },
+    /// Not a step of a move: it is about a prepared share of a commit.
+    Share(ShareMessage),
 }
 
 impl MoveMessage {

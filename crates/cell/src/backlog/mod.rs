@@ -16,13 +16,13 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
-use huddle_wire::data::{Refusal, Write};
+use huddle_wire::data::Refusal;
 
 use self::fair_queue::FairQueue;
 use self::work::{Growth, Work};
 use crate::context::Context;
 use crate::copies::Counts;
-use crate::proposal::Requester;
+use crate::proposal::{Requester, Writes};
 
 /// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much
 /// of the widest sets takes about 0.2 s.
@@ -48,7 +48,7 @@ const HEAVY: usize = 1;
 /// One request's writes, which have nothing else to wait for.
 pub(crate) struct Weighed {
     pub requester: Requester,
-    pub writes: Vec<Write>,
+    pub writes: Writes,
     pub items: Vec<KeyHash>,
     work: Work,
 }
@@ -84,14 +84,14 @@ impl Backlog {
         now: Time,
         context: &mut Context,
         requester: Requester,
-        writes: Vec<Write>,
+        writes: Writes,
     ) -> Option<Weighed> {
-        let items: Vec<_> = writes.iter().map(|write| KeyHash::of(&write.key)).collect();
+        let items = writes.items();
         let work = Work::of(context.replica.table(), &self.growth, &writes, &items);
         let (lane, request) = (lane_of(&work), Weighed { requester, writes, items, work });
         // Without fences, only its connection's order keeps a write that was given up from undoing
         // the next. So such writes keep their order in a lane, and pass none in the other.
-        let keeps_order = requester.writer.is_none();
+        let keeps_order = requester.writer.is_none() && matches!(request.writes, Writes::Edits(_));
         if keeps_order && self.lanes[1 - lane].waiting_items.has_any(&request.items) {
             context.refuse(requester, Refusal::Overloaded);
             return None;

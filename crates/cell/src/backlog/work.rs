@@ -4,14 +4,17 @@
 //! unapplied entries may add to it. A wrong guess costs time, and never an answer.
 
 use huddle_base::SeededMap;
+use huddle_commands::needs_value;
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
-use huddle_wire::data::{Edit, Write};
+use huddle_wire::commit::shares::Share;
+use huddle_wire::data::Edit;
 use huddle_wire::item::{Operation, Projection};
 use huddle_wire::limits::{
     REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
 };
 
+use crate::proposal::{ShareWrite, Writes};
 use crate::state::{Header, ItemKey, State, missing_records, reads_value};
 
 /// Derived: any operation may pass over its item, but all of them together only over this many of
@@ -53,25 +56,64 @@ impl Growth {
     }
 }
 
+/// What a request does to one key, or a part of that.
+struct Use<'a> {
+    key: &'a [u8],
+    own_bytes: usize,
+    /// The most that it adds to the item.
+    added_bytes: usize,
+    /// How often it may pass over the item. Zero if it doesn't read it.
+    passes: usize,
+    has_proof: bool,
+}
+
+fn uses(writes: &Writes) -> Vec<Use<'_>> {
+    match writes {
+        Writes::Edits(writes) => Vec::from_iter(writes.iter().map(|write| {
+            let operations = write.edit.operations();
+            let passes = operations.len().clamp(1, PASSES_MAX).max(copies_yielded(operations));
+            Use {
+                key: &write.key,
+                own_bytes: write.key.len() + write.edit.size_bytes(),
+                added_bytes: added_bytes(&write.edit),
+                passes: if reads_value(&write.edit) { passes } else { 0 },
+                has_proof: write.proof.is_some(),
+            }
+        })),
+        Writes::Share(ShareWrite { share: Share { commit, proofs }, .. }) => {
+            Vec::from_iter(commit.keys().enumerate().map(|(position, key)| {
+                let (own_bytes, step) = (commit.bytes_at(position), commit.steps.get(position));
+                Use {
+                    key,
+                    own_bytes,
+                    added_bytes: own_bytes,
+                    passes: step.is_some_and(needs_value).into(),
+                    has_proof: !proofs.is_empty(),
+                }
+            }))
+        }
+    }
+}
+
 impl Work {
-    pub fn of(table: &dyn Table, earlier: &Growth, writes: &[Write], items: &[KeyHash]) -> Self {
-        let is_known = are_sizes_in_memory(table, writes);
+    pub fn of(table: &dyn Table, earlier: &Growth, writes: &Writes, items: &[KeyHash]) -> Self {
+        let uses = uses(writes);
+        let is_known = are_sizes_in_memory(table, &uses);
         let mut item_bytes = if is_known { 0 } else { UNKNOWN_ITEMS_BYTES };
         let (mut own_bytes, mut heaviest, mut growth) = (0, (0, KeyHash(0)), Vec::new());
-        for (write, &item) in writes.iter().zip(items) {
-            let (added, reads) = (added_bytes(&write.edit), reads_value(&write.edit));
+        for (used, &item) in uses.iter().zip(items) {
+            let (added, reads) = (used.added_bytes, used.passes > 0);
             let mut bytes = 0;
             if reads {
-                let stored = if is_known { stored_bytes(table, write, item) } else { 0 };
+                let stored = if is_known { stored_bytes(table, used, item) } else { 0 };
                 let size = stored + earlier.0.get(&item).unwrap_or(&0) + added;
-                let operations = write.edit.operations();
-                let passes = operations.len().clamp(1, PASSES_MAX).max(copies_yielded(operations));
-                bytes = size.min(VALUE_BYTES_MAX).saturating_mul(passes).min(RESULTS_BYTES_MAX);
+                bytes =
+                    size.min(VALUE_BYTES_MAX).saturating_mul(used.passes).min(RESULTS_BYTES_MAX);
             }
             if added > if reads { 0 } else { TRIVIAL_VALUE_BYTES } {
                 growth.push((item, added));
             }
-            own_bytes += WRITE_OVERHEAD_BYTES + write.key.len() + write.edit.size_bytes();
+            own_bytes += WRITE_OVERHEAD_BYTES + used.own_bytes;
             item_bytes += bytes;
             heaviest = heaviest.max((bytes.max(added), item));
         }
@@ -82,19 +124,18 @@ impl Work {
 }
 
 /// Whether the sizes that matter can be looked up without waiting for the disk.
-fn are_sizes_in_memory(table: &dyn Table, writes: &[Write]) -> bool {
-    let read = writes.iter().filter(|write| reads_value(&write.edit));
-    let keys: Vec<&[u8]> = read.map(|write| &write.key[..]).collect();
+fn are_sizes_in_memory(table: &dyn Table, uses: &[Use<'_>]) -> bool {
+    let keys: Vec<&[u8]> = uses.iter().filter(|it| it.passes > 0).map(|it| it.key).collect();
     let is_cached = |bytes_max| missing_records(table, keys.iter().copied(), bytes_max).is_none();
     // The table checks only a sample of such questions, so the first must notice cold values too.
     keys.is_empty() || is_cached(REPLY_BYTES_MAX) || is_cached(HEADS_ONLY)
 }
 
-fn stored_bytes(table: &dyn Table, write: &Write, hash: KeyHash) -> usize {
-    match State::header(table, ItemKey { hash, bytes: &write.key }).and_then(Header::owned) {
+fn stored_bytes(table: &dyn Table, used: &Use<'_>, hash: KeyHash) -> usize {
+    match State::header(table, ItemKey { hash, bytes: used.key }).and_then(Header::owned) {
         Some(item) => item.value_bytes.unwrap_or(0),
         // The item is on its way here.
-        None if write.proof.is_some() => UNKNOWN_ITEMS_BYTES,
+        None if used.has_proof => UNKNOWN_ITEMS_BYTES,
         None => 0,
     }
 }

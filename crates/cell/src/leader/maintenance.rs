@@ -25,6 +25,9 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const URGENT_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 /// Permits that lie unused for this long go back, for other cells to use. Guessed.
 const PERMITS_IDLE_MAX: Duration = Duration::from_millis(1500);
+/// A drained cell stays for this long after its last commit, for a router that has yet to hear the
+/// outcome. Derived: a router's deadline.
+const OUTCOME_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Maintenance {
@@ -116,6 +119,8 @@ impl Leader {
             // until no recovery may yet give the cell slots.
             let is_drained = self.homing.drain.may_seal
                 && context.state.is_empty()
+                && (context.state.outcomes.count() == 0
+                    || now - context.decided_at >= OUTCOME_WAIT)
                 && !totals.recovery.is_under_way()
                 && !context.is_reconciling();
             (is_drained && totals.phase == Phase::Founded).then_some(Command::Seal)

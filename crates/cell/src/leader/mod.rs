@@ -162,7 +162,7 @@ impl Leader {
             MoveMessage::Staged { request, contents } if request.id.target == from => {
                 self.decide(context, request, contents)
             }
-            MoveMessage::Staged { .. } | MoveMessage::History { .. } => {}
+            MoveMessage::Staged { .. } | MoveMessage::History { .. } | MoveMessage::Share(_) => {}
             MoveMessage::Settle { number, decision } => {
                 self.arrivals.settle(now, context, from, number, decision)
             }
@@ -206,7 +206,7 @@ impl Leader {
                     context.outbox.send(source, MoveMessage::HomesMoved { homes });
                 }
             }
-            Applied::Done | Applied::Written(_) | Applied::Steps(_) => {}
+            Applied::Done | Applied::Written(_) | Applied::Commit(_) | Applied::Steps(_) => {}
         }
     }
 

@@ -97,10 +97,10 @@ pub(super) struct Holdings<'a> {
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
 }
 
-/// `is_pending` says whether another replica may have applied a change to an item that this hasn't.
+/// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
     Holdings { id, applied, leads, table, slots, staged }: Holdings,
-    is_pending: impl Fn(KeyHash) -> bool,
+    is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
 ) -> ReadResults {
@@ -113,7 +113,7 @@ pub(super) fn look_up(
         let Some(record) = records.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
             return Answer::Again;
         };
-        if is_pending(key.hash) {
+        if is_pending(key) {
             probe::hit("cell: a follower sent a reader to the leader");
             return Answer::AskLeader;
         }

@@ -182,11 +182,7 @@ impl Reading<'_> {
                 }
             }
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
-            Question::List(requester, list) => listing::list(self.context, requester, &list),
-            Question::CountKeys(Requester { connection, id, .. }) => {
-                let counts = Box::new(self.context.state.totals.key_counts);
-                self.context.notify(connection, Notice::KeyCounts { id, counts });
-            }
+            Question::List(..) | Question::CountKeys(_) => self.answer_after_shares(now, question),
             Question::RenewCopies { connection, router, asked_at } => {
                 let times = (now, self.wall_clock.at(now));
                 self.copies.renew(times, self.context, connection, router, asked_at);
@@ -194,7 +190,19 @@ impl Reading<'_> {
         }
     }
 
-    fn give_up(&mut self, question: Question, refusal: Refusal) {
+    /// Answers a scan or a count from the table as it is.
+    pub(super) fn answer_about_all(&mut self, question: Question) {
+        match question {
+            Question::List(requester, list) => listing::list(self.context, requester, &list),
+            Question::CountKeys(Requester { connection, id, .. }) => {
+                let counts = Box::new(self.context.state.totals.key_counts);
+                self.context.notify(connection, Notice::KeyCounts { id, counts });
+            }
+            _ => unreachable!("it is about some keys only"),
+        }
+    }
+
+    pub(super) fn give_up(&mut self, question: Question, refusal: Refusal) {
         match question {
             Question::Read(requester, _) | Question::List(requester, _) => {
                 self.context.refuse(requester, refusal);

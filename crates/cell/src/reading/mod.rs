@@ -11,6 +11,7 @@
 
 mod answers;
 mod checks;
+mod locked;
 mod reader;
 mod refilling;
 mod waiting_reads;
@@ -22,12 +23,14 @@ use huddle_wire::{KeyHash, RouterId};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub(crate) use self::checks::{Question, Unchecked};
+pub(crate) use self::locked::LockedOut;
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
 pub use self::waiting_reads::WaitCounts;
 pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
 use crate::backlog::Backlog;
+use crate::committing::Committing;
 use crate::context::Context;
 use crate::copies::Copies;
 use crate::evidence::Evidence;
@@ -60,6 +63,8 @@ pub(crate) struct Reading<'a> {
     pub backlog: &'a Backlog,
     pub unchecked: &'a mut Unchecked,
     pub waiting_reads: &'a mut WaitingReads,
+    pub locked_out: &'a mut LockedOut,
+    pub committing: Option<&'a mut Committing>,
     pub expiry: &'a mut Expiry,
     pub copies: &'a mut Copies,
     pub leader: Option<&'a mut Leader>,
@@ -104,6 +109,7 @@ impl Cell {
             || self.context.has_proposed()
             || !self.unchecked.is_empty()
             || !self.waiting_reads.is_empty()
+            || !self.locked_out.is_empty()
             || self.leader.as_ref().is_some_and(has_bids)
     }
 
@@ -117,6 +123,7 @@ impl Reading<'_> {
     /// Goes on with the reads whose wait is over, sweeps, and sends refills. `pending` must be up
     /// to date.
     pub fn advance(&mut self, now: Time) {
+        self.advance_locked_out(now);
         self.advance_checks(now);
         self.advance_waiting_reads(now);
         let term = self.leader.as_ref().map(|leader| leader.term);
@@ -149,6 +156,19 @@ impl Reading<'_> {
     }
 
     fn serve(&mut self, now: Time, requester: Requester, read: &Read, pending_keys: PendingKeys) {
+        if pending_keys == PendingKeys::AskLeader || !self.hold_if_locked(now, requester, read) {
+            self.serve_unlocked(now, requester, read, pending_keys);
+        }
+    }
+
+    /// For a key that is still locked, the answer is to ask the leader.
+    fn serve_unlocked(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: &Read,
+        pending_keys: PendingKeys,
+    ) {
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_read(now);
         }
@@ -183,7 +203,10 @@ impl Reading<'_> {
     fn look_up(&self, read: &Read, time: ReadTime, pending_keys: PendingKeys) -> ReadResults {
         let Context { replica, state, .. } = &*self.context;
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
-        let is_pending = |hash| !is_latest && self.pending.index_for(hash).is_some();
+        let is_pending = |key: ItemKey<'_>| {
+            !is_latest && self.pending.index_for(key.hash).is_some()
+                || locked::is_locked(state.shares.locks(), key.bytes)
+        };
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
         let holdings =

@@ -12,7 +12,7 @@
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
 //! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
-//! wait: for a pending write, or for a check. What was served reaches the ledger later.
+//! wait: for a pending write, for a lock, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,11 +24,12 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
+use super::locked::meets_lock;
 use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
-use crate::state::Slots;
+use crate::state::{Locks, Slots};
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
 const ADVISED_ITEMS_MAX: usize = 4096;
@@ -46,6 +47,7 @@ pub struct Reader {
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
+    locks: Arc<Locks>,
     advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
     term: u64,
@@ -89,6 +91,7 @@ impl Cell {
             } else {
                 self.pending.items()
             },
+            locks: state.shares.locks().clone(),
             advised: self.traffic.advised.items.clone(),
             wall_clock: self.wall_clock,
             term: replica.term(),
@@ -141,7 +144,9 @@ impl Reader {
         }
         let pending = self.pending.as_ref()?;
         let is_pending = |lookup: &Lookup| pending.contains(&KeyHash::of(&lookup.key));
-        if !pending.is_empty() && read.lookups.iter().any(is_pending) {
+        if !pending.is_empty() && read.lookups.iter().any(is_pending)
+            || meets_lock(&self.locks, read)
+        {
             return None;
         }
         let needs_staged = std::cell::Cell::new(false);

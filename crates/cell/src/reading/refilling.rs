@@ -20,7 +20,7 @@ impl Reading<'_> {
             return;
         }
         for (hash, key, holders) in self.copies.take_refills() {
-            match self.is_changing(hash) {
+            match self.is_changing(hash) || self.context.state.shares.locks().has(&key) {
                 true => self.copies.postpone_refill(hash, &key, &holders),
                 false => self.refill(now, key, &holders),
             }

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_wire::commit::shares;
 use huddle_wire::data::{Outcome, Write};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::parts::PART_KEYS_MAX;
-use super::{ReconcileCommand, RecoveryCommand};
+use super::{CommitCommand, ReconcileCommand, RecoveryCommand};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub(crate) enum Command {
     Seal,
     /// A step in the recovery from the loss of another cell.
     Recover(RecoveryCommand),
+    /// A step of a commit.
+    Commit(CommitCommand),
 }
 
 /// One step of a move.
@@ -126,6 +129,7 @@ impl Command {
         match self {
             Self::Write { writes, .. } => writes.iter().map(|write| &write.key[..]).collect(),
             Self::Round(steps) => steps.iter().flat_map(Step::keys).collect(),
+            Self::Commit(command) => command.keys(),
             _ => Vec::new(),
         }
     }
@@ -145,6 +149,10 @@ impl Command {
         match self {
             Self::Write { writes, .. } => {
                 Some(Touched::Items(writes.iter().map(|write| KeyHash::of(&write.key)).collect()))
+            }
+            Self::Commit(command) => {
+                let items = Vec::from_iter(command.keys().into_iter().map(KeyHash::of));
+                (!items.is_empty()).then_some(Touched::Items(items))
             }
             Self::Round(steps) => {
                 let released = steps.iter().flat_map(|step| match step {
@@ -179,6 +187,8 @@ pub(crate) const NO_VERSION: u64 = u64::MAX;
 pub(crate) enum Applied {
     Done,
     Written(Vec<Outcome>),
+    /// What its router is to be told, if anything.
+    Commit(Option<shares::Outcome>),
     /// What each step of moves in the entry did.
     Steps(Vec<Applied>),
     /// The offer is staged as the move with this number, or else nothing of it fitted.

@@ -156,7 +156,9 @@ impl Applier<'_> {
         let Handover { slots, reserve_bytes } = handover;
         let is_in_parts = reserve_bytes > WHOLE_RESERVE_BYTES_MAX;
         self.decide(request, |applier| {
-            let pointers = if is_in_parts {
+            let pointers = if !applier.pin_locked_keys(slots) {
+                None
+            } else if is_in_parts {
                 Some(Vec::new())
             } else {
                 applier.directory(slots, reserve_bytes)

@@ -57,7 +57,7 @@ impl ExpiryPlace {
 }
 
 impl State {
-    /// The keys of the first `count_max` items whose expiry is before `wall_time`.
+    /// The keys of the first `count_max` items whose expiry is before `wall_time`, and that aren't locked.
     pub fn due_keys(
         &mut self,
         table: &dyn Table,
@@ -69,7 +69,9 @@ impl State {
             let Some((place, key)) = ExpiryPlace::parse(table_key) else { return false };
             first.get_or_insert(place);
             let is_due = place.expires_at < wall_time;
-            keys.extend(is_due.then(|| Bytes::copy_from_slice(key)));
+            keys.extend(
+                (is_due && !self.shares.locks().has(key)).then(|| Bytes::copy_from_slice(key)),
+            );
             is_due && keys.len() < count_max
         });
         self.expiry_floor = first.unwrap_or(ExpiryPlace::LAST);

@@ -44,6 +44,12 @@ pub(crate) enum Section {
     /// Its borders in the directories that it sweeps, and in the one that it rebuilds.
     Sweeps = 21,
     Rebuilding = 22,
+    /// The latest outcome in each lane of commits, and the entry up to which some are forgotten.
+    Outcomes = 32,
+    Forgotten = 33,
+    /// Prepared shares, and the keys that settled ones have written while others held them.
+    Shares = 34,
+    Overwrites = 35,
 }
 
 /// A key with its hash.

@@ -11,6 +11,7 @@
 //! time, leadership or other servers.
 
 mod command;
+mod commits;
 #[cfg(test)]
 mod damage_tests;
 mod home;
@@ -31,12 +32,15 @@ mod write;
 use std::collections::BTreeMap;
 
 use huddle_store::Table;
+use huddle_wire::commit::Version;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
+pub(crate) use commits::{CommitCommand, Locks, Setting, Sharing, distinct_keys};
+use commits::{Outcomes, Shares};
 pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};
 pub(crate) use items::Location;
 use key_counts::ExpiryPlace;
@@ -67,6 +71,8 @@ pub(crate) struct State {
     /// Moves to this cell that are staged and haven't settled, by number.
     pub incoming: BTreeMap<u64, Incoming>,
     decided: BTreeMap<CellId, Decided>,
+    pub outcomes: Outcomes,
+    pub shares: Shares,
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
     arriving: BTreeMap<u64, Border>,
@@ -90,7 +96,7 @@ pub(crate) struct Totals {
     pub bytes: u64,
     /// The most that `bytes` has ever been.
     pub peak_bytes: u64,
-    /// The part of `bytes` that is staged.
+    /// The part of `bytes` that is staged, or kept for prepared shares.
     pub staged_bytes: u64,
     /// Items owned, tombstones included.
     pub items: u64,
@@ -145,6 +151,8 @@ impl State {
             outgoing: layout::load_all(table, Section::Outgoing),
             incoming: layout::load_all(table, Section::Incoming),
             decided: layout::load_all(table, Section::Decided),
+            outcomes: Outcomes::load(table),
+            shares: Shares::load(table),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
             sweeps: layout::load(table, Section::Sweeps, ()).unwrap_or_default(),
@@ -178,6 +186,13 @@ impl State {
             && self.slots.held().next().is_none()
             && self.outgoing.is_empty()
             && self.incoming.is_empty()
+            && self.shares.prepared().is_empty()
+            && self.outcomes.unsettled(u64::MAX).next().is_none()
+    }
+
+    /// The version of a record that the entry at `index` wrote.
+    pub fn version(&self, index: u64, exists: bool) -> Version {
+        Version { cell: self.id, index, exists }
     }
 }
 
@@ -195,6 +210,7 @@ impl Applier<'_> {
             Command::Write { writes, room_bytes, wall_time } => {
                 return Applied::Written(self.write_all(&writes, room_bytes, wall_time));
             }
+            Command::Commit(command) => return self.commit(command),
             Command::Round(steps) => {
                 return Applied::Steps(steps.into_iter().map(|step| self.step(step)).collect());
             }

@@ -104,6 +104,10 @@ impl Applier<'_> {
             probe::hit("cell: a changed item stayed");
             return None;
         };
+        if self.state.shares.locks().has(key.bytes) && !planted::is_on(Bug::ReleaseLockedItem) {
+            probe::hit("cell: a locked item stayed");
+            return None;
+        }
         let permits = &mut self.state.totals.permits;
         if permits.free(0) == 0 {
             return None;

@@ -52,6 +52,9 @@ impl Applier<'_> {
     }
 
     fn write(&mut self, write: &Write, room_bytes: u64, wall_time: UnixMillis) -> Outcome {
+        if self.state.shares.locks().has(&write.key) {
+            return Outcome::Again;
+        }
         let key = ItemKey::new(&write.key);
         let old = State::header(self.table, key).and_then(Header::owned);
         match old.is_none().then(|| self.state.find_unowned(self.table, key, write.proof)) {

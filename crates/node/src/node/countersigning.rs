@@ -40,6 +40,9 @@ const HELD_MAX: usize = 4096;
 const HELD_BYTES_MAX: usize = 128 << 20;
 
 fn yielded_bytes(reply: &Reply) -> usize {
+    if let ReplyBody::Commit(reply) = &reply.body {
+        return reply.outcome.size_bytes();
+    }
     let ReplyBody::Write(outcomes) = &reply.body else { return 0 };
     let values = outcomes.iter().flat_map(|outcome| match outcome {
         Outcome::Ran(values) => &values[..],

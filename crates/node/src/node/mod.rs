@@ -355,7 +355,9 @@ impl Node {
                     },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
-                Some(Output::Reply(to, reply)) if matches!(reply.body, ReplyBody::Write(_)) => {
+                Some(Output::Reply(to, reply))
+                    if matches!(reply.body, ReplyBody::Write(_) | ReplyBody::Commit(_)) =>
+                {
                     self.send_outcome(to, reply);
                 }
                 output => self.outputs.extend(output),

@@ -4,8 +4,10 @@
 //! for each key. `sampling`, `redirects`, `projections` and `waits` are parts of a query.
 
 mod batch;
+mod commit;
 mod key_search;
 mod listing;
+mod locking;
 mod projections;
 mod query;
 mod redirects;
@@ -18,7 +20,9 @@ use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, ServerId};
 
 pub(crate) use batch::Batch;
+pub(crate) use commit::{Closings, Committing, Lanes};
 pub(crate) use listing::Listing;
+pub(crate) use locking::Locking;
 pub(crate) use query::Query;
 
 use crate::Output;
@@ -43,6 +47,8 @@ pub(crate) enum Operation {
     Query(Query),
     Batch(Batch),
     Listing(Listing),
+    Commit(Committing),
+    Lock(Locking),
 }
 
 impl Operation {
@@ -51,6 +57,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.len(),
             Self::Batch(batch) => batch.len(),
+            Self::Commit(commit) => commit.len(),
+            Self::Lock(lock) => lock.len(),
             Self::Listing(_) => 0,
         }
     }
@@ -82,6 +90,8 @@ impl Operation {
         match self {
             Self::Query(query) => &mut query.search,
             Self::Batch(batch) => &mut batch.search,
+            Self::Commit(commit) => &mut commit.search,
+            Self::Lock(lock) => &mut lock.search,
             Self::Listing(listing) => &mut listing.search,
         }
     }
@@ -90,6 +100,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.has_ended(now),
             Self::Batch(batch) => batch.has_ended(now),
+            Self::Commit(commit) => commit.has_ended(now),
+            Self::Lock(lock) => lock.has_ended(now),
             Self::Listing(listing) => listing.has_ended(now),
         }
     }
@@ -98,6 +110,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.advance(now, shared),
             Self::Batch(batch) => batch.advance(now, shared),
+            Self::Commit(commit) => commit.advance(now, shared),
+            Self::Lock(lock) => lock.advance(now, shared),
             Self::Listing(listing) => listing.advance(now, shared),
         }
     }
@@ -113,6 +127,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.handle_reply(now, sent, reply, shared),
             Self::Batch(batch) => batch.handle_reply(now, sent, reply, shared),
+            Self::Commit(commit) => commit.handle_reply(now, sent, reply, shared),
+            Self::Lock(lock) => lock.handle_reply(now, sent, reply, shared),
             Self::Listing(listing) => listing.handle_reply(now, sent, reply, shared),
         }
     }
@@ -121,7 +137,7 @@ impl Operation {
     pub fn handle_late(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
         match self {
             Self::Query(query) => query.handle_failure(now, id, sent, Failure::Late),
-            Self::Batch(_) => {}
+            Self::Batch(_) | Self::Commit(_) | Self::Lock(_) => {}
             Self::Listing(listing) => listing.handle_failure(now, id, sent),
         }
     }
@@ -137,6 +153,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.handle_failure(now, id, sent, failure),
             Self::Batch(batch) => batch.handle_failure(now, id, sent, failure, shared),
+            Self::Commit(commit) => commit.handle_failure(now, id, sent, failure, shared),
+            Self::Lock(lock) => lock.handle_failure(now, id, sent),
             Self::Listing(listing) => listing.handle_failure(now, id, sent),
         }
     }
@@ -145,6 +163,8 @@ impl Operation {
         match self {
             Self::Query(query) => query.end(now, shared),
             Self::Batch(batch) => batch.end(now, shared),
+            Self::Commit(commit) => commit.end(now, shared),
+            Self::Lock(lock) => lock.end(now, shared),
             Self::Listing(listing) => listing.end(now, shared),
         }
     }

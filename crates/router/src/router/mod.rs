@@ -137,25 +137,30 @@ impl Router {
             }
             self.to_advance.clear();
             self.to_advance.extend(self.operations.keys());
+            self.shared.closings.sweep();
         }
         loop {
+            // First, so that a Settle goes ahead of the caller's next commit on those keys.
+            self.advance_closings(now);
             self.advance_operations(now);
             self.begin_waiting_queries(now);
             for ticket in self.shared.write_windows.next_in_turn(now) {
                 if let Some(Operation::Batch(batch)) = self.operations.get_mut(&ticket) {
                     batch.wake();
-                    self.to_advance.push(ticket);
                 }
+                self.to_advance.extend(self.operations.contains_key(&ticket).then_some(ticket));
             }
             if self.to_advance.is_empty() {
                 break;
             }
         }
+        self.advance_closings(now);
         self.send_fences(now);
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
             let idle = self.operations.is_empty()
                 && !self.shared.write_windows.has_sent()
+                && self.shared.closings.is_empty()
                 && self.shared.fencing.is_empty();
             let is_starved = self.shared.cluster.is_starved(now);
             let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
@@ -167,6 +172,11 @@ impl Router {
             None if has_errands => self.shared.common.background.wake(),
             None => {}
         }
+    }
+
+    fn advance_closings(&mut self, now: Time) {
+        let Shared { closings, lanes, cluster, in_flight, .. } = &mut self.shared;
+        closings.advance(now, lanes, cluster, in_flight);
     }
 
     fn advance_operations(&mut self, now: Time) {
@@ -203,7 +213,7 @@ impl Router {
 
     /// When to call [`Self::advance`] if nothing else happens.
     pub fn poll_timeout(&self) -> Time {
-        if !self.to_advance.is_empty() {
+        if !self.to_advance.is_empty() || self.shared.closings.has_work() {
             return Time::ZERO;
         }
         self.sweep_at.min(self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared)))

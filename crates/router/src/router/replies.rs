@@ -109,6 +109,21 @@ impl Router {
         if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
             self.handle_fenced(now, reply.id);
         }
+        match (&sent.purpose, &reply.body) {
+            (purpose, ReplyBody::Commit(body)) => {
+                let Shared { lanes, closings, cluster, .. } = &mut self.shared;
+                lanes.hear(&sent, body);
+                match *purpose {
+                    Purpose::Closing { attempt, part } => {
+                        closings.handle_reply(attempt, part, &body.outcome, cluster)
+                    }
+                    // Commits wait for it.
+                    Purpose::Mark => self.sweep_at = now,
+                    _ => {}
+                }
+            }
+            _ => self.fail_in_background(now, reply.id, &sent),
+        }
         if let Some(service) = sent.service() {
             self.shared.outages.note_answer(now, sent.cell, service);
         }
@@ -167,8 +182,21 @@ impl Router {
         Some(sent)
     }
 
+    /// The request has come to nothing. This tells whoever sent it, if that is no operation.
+    fn fail_in_background(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
+        let Shared { lanes, closings, cluster, .. } = &mut self.shared;
+        match sent.purpose {
+            Purpose::Closing { attempt, .. } => closings.handle_failure(now, id, attempt, cluster),
+            Purpose::Mark if lanes.handle_failure(now, id, sent.cell, cluster) => {
+                self.sweep_at = now
+            }
+            _ => {}
+        }
+    }
+
     pub(super) fn fail(&mut self, now: Time, id: RequestId, failure: Failure) {
         let Some(sent) = self.take_in_flight(now, id, failure == Failure::Refused) else { return };
+        self.fail_in_background(now, id, &sent);
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             self.shared.counters.retries += 1;
             self.to_advance.push(sent.ticket);

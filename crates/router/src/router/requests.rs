@@ -5,12 +5,13 @@
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
+use huddle_wire::commit::{Commit, Lock};
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
 use super::{Router, SWEEP_INTERVAL};
-use crate::operation::{Batch, Listing, Operation, Query};
+use crate::operation::{Batch, Committing, Listing, Locking, Operation, Query};
 use crate::overload::WaitingQuery;
 use crate::{Change, OPERATION_KEYS_MAX, Output, Rejected, Ticket, Want};
 
@@ -160,6 +161,29 @@ impl Router {
         Ok(self.begin(now, ticket, Operation::Batch(batch)))
     }
 
+    /// Begins a commit, which ends by `ends_by` if that is sooner than its own deadline.
+    pub fn commit(&mut self, now: Time, commit: Commit, ends_by: Time) -> Result<Ticket, Rejected> {
+        if !commit.keys().all(|key| keyspace::is_within_limit(key)) {
+            return Err(Rejected::KeyTooLong);
+        }
+        self.shared.catch_up();
+        let commit =
+            Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, &mut self.shared)?;
+        let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
+        self.begin(now, ticket, Operation::Commit(commit));
+        self.end_by(ticket, ends_by);
+        Ok(ticket)
+    }
+
+    /// Begins a lock, likewise.
+    pub fn lock(&mut self, now: Time, lock: Lock, ends_by: Time) -> Result<Ticket, Rejected> {
+        let ticket = self.admit(lock.keys.iter())?;
+        let lock = Locking::new(now, ticket, lock, &mut self.shared);
+        self.begin(now, ticket, Operation::Lock(lock));
+        self.end_by(ticket, ends_by);
+        Ok(ticket)
+    }
+
     fn admit<'key>(
         &mut self,
         mut keys: impl ExactSizeIterator<Item = &'key Bytes>,
@@ -171,13 +195,18 @@ impl Router {
         if keys.any(|key| !keyspace::is_within_limit(key)) {
             return Err(Rejected::KeyTooLong);
         }
-        if self.keys_in_flight > 0
-            && self.keys_in_flight + count > self.shared.options.keys_in_flight_max
+        self.shared.catch_up();
+        self.take_ticket(count, false)
+    }
+
+    fn take_ticket(&mut self, count: usize, is_full: bool) -> Result<Ticket, Rejected> {
+        if is_full
+            || self.keys_in_flight > 0
+                && self.keys_in_flight + count > self.shared.options.keys_in_flight_max
         {
             self.shared.counters.overloaded += 1;
             return Err(Rejected::Overloaded);
         }
-        self.shared.catch_up();
         self.keys_in_flight += count;
         self.last_ticket.0 += 1;
         Ok(self.last_ticket)

@@ -64,8 +64,8 @@ impl Router {
                     cluster.suspect_leader(sent.cell);
                 }
             }
-            // A write is never sent twice.
-            if !matches!(sent.purpose, Purpose::Write | Purpose::Fence) {
+            // Only a leader takes a write.
+            if sent.is_read() || matches!(sent.purpose, Purpose::List) {
                 self.unhedged.push_back(id);
             }
         }

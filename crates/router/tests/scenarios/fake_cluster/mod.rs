@@ -297,6 +297,9 @@ impl FakeCluster {
             match &output {
                 Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
                 Output::Refused(ticket) => drop(self.refused.insert(*ticket)),
+                Output::Committed(..) | Output::Resolved(..) | Output::Locked(..) => {
+                    unimplemented!("commits")
+                }
                 Output::Listed(..) => unimplemented!("scans"),
                 Output::Written(ticket, end) => drop(self.written.insert(*ticket, end.clone())),
                 Output::Request(server, request) if self.clogged.contains(server) => {

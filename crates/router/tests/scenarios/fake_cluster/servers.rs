@@ -46,6 +46,7 @@ impl FakeCluster {
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             _ if !leads => ReplyBody::Refused(Refusal::NotLeader),
             _ if self.busy.contains(&server) => ReplyBody::Refused(Refusal::Overloaded),
+            RequestBody::Commit(_) => unimplemented!("commits"),
             RequestBody::Fence(..) => ReplyBody::Write(Vec::new()),
             RequestBody::Write(writes) | RequestBody::WriteInTerm(_, _, writes) => {
                 let apply = |(position, write)| match position < self.entry_changes {

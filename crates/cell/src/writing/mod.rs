@@ -5,23 +5,25 @@
 //!
 //! Invariant: a write is proposed at most once, and a refusal means that it was not proposed.
 
+mod commits;
+
 use std::collections::VecDeque;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
-use huddle_placement::room_bytes;
-use huddle_replica::ProposeError;
 use huddle_wire::data::{Edit, Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
 use huddle_wire::limits::{REQUEST_KEYS_MAX, WRITE_BYTES_MAX};
 use huddle_wire::{KeyHash, RequestId};
 
+use self::commits::refusal_of;
 use crate::backlog::{Backlog, Weighed};
+use crate::committing::Committing;
 use crate::context::Context;
 use crate::copies::{Change, Copies};
 use crate::leader::Leader;
 use crate::pending::Pending;
-use crate::proposal::Requester;
+use crate::proposal::{Purpose, Requester, Writes};
 use crate::state::{Command, Phase, Touched};
 use crate::turns::{Admitted, Turns};
 
@@ -33,6 +35,7 @@ pub(crate) struct Writing<'a> {
     pub backlog: &'a mut Backlog,
     pub pending: &'a mut Pending,
     pub leader: Option<&'a mut Leader>,
+    pub committing: Option<&'a mut Committing>,
     pub wall_clock: WallClock,
 }
 
@@ -67,7 +70,7 @@ impl Writing<'_> {
             return self.context.refuse(requester, refusal);
         }
         if self.leader.as_mut().is_some_and(|leader| leader.fences.add(writer, through)) {
-            return self.propose_change(now, Change::Writes(requester, Vec::new()));
+            return self.propose_change(now, Change::Writes(requester, Writes::Edits(Vec::new())));
         }
         let (me, seats) = (self.context.config.me, self.context.replica.seats());
         if let Some(peer) = seats.servers.into_iter().find(|&it| it != me) {
@@ -90,14 +93,20 @@ impl Writing<'_> {
         if !is_within_limits(writes) {
             return Err(Refusal::Invalid);
         }
-        let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
+        self.admit(now).and_then(|()| self.admit_items(now, items))
+    }
+
+    fn admit(&self, now: Time) -> Result<(), Refusal> {
+        self.leader.as_ref().ok_or(Refusal::NotLeader)?;
         // A leader without a lease is probably cut off. Refusing leaves the writer sure of the
         // outcome, where proposing would leave it unknown.
-        if self.context.state.totals.phase == Phase::Unfounded
-            || !self.context.replica.may_read(now)
-        {
-            return Err(Refusal::NotReady);
-        }
+        let is_ready = self.context.state.totals.phase != Phase::Unfounded
+            && self.context.replica.may_read(now);
+        is_ready.then_some(()).ok_or(Refusal::NotReady)
+    }
+
+    fn admit_items(&mut self, now: Time, items: &[KeyHash]) -> Result<(), Refusal> {
+        let leader = self.leader.as_mut().ok_or(Refusal::NotLeader)?;
         if leader.in_flight.is_any_frozen(now, items) {
             probe::hit("cell: a write was refused so that a drain could move its item");
             return Err(Refusal::Overloaded);
@@ -168,45 +177,50 @@ impl Writing<'_> {
     }
 
     fn propose_writes(&mut self, now: Time, mut request: Weighed) {
-        let (requester, mut writes) = (request.requester, std::mem::take(&mut request.writes));
+        let requester = request.requester;
+        let writes = std::mem::replace(&mut request.writes, Writes::Edits(Vec::new()));
         // Judged only here, since a fence may have come while the write waited.
         if let Some((leader, writer)) = self.leader.as_ref().zip(requester.writer)
+            && let Writes::Edits(writes) = &writes
             && leader.fences.stops(writer, requester.id)
             && !planted::is_on(Bug::ProposeFencedWrite)
         {
             probe::hit("cell: a write had been fenced");
-            return self.send_back(requester, &writes);
+            return self.send_back(requester, writes);
         }
         // It may have been admitted before its item was frozen.
         if self.leader.as_ref().is_some_and(|it| it.in_flight.is_any_frozen(now, &request.items)) {
             return self.context.refuse(requester, Refusal::Overloaded);
         }
         // Its results may be large, and could no longer be refused.
-        if !writes.is_empty() && self.context.backed_up_routers.contains(&requester.connection) {
+        if !request.items.is_empty()
+            && self.context.backed_up_routers.contains(&requester.connection)
+        {
             probe::hit("cell: a write was refused because its router's replies are backed up");
             return self.context.refuse(requester, Refusal::Overloaded);
         }
-        let room_bytes = match self.context.may_grow(now) {
-            true => room_bytes(self.context.capacity_bytes(), None),
-            false => 0,
+        let mut writes = match writes {
+            Writes::Edits(writes) => writes,
+            Writes::Share(write) => return self.propose_share(now, request, write),
         };
-        let wall_time = self.wall_clock.at(now);
+        let (room_bytes, wall_time) = (self.room_bytes(now), self.wall_clock.at(now));
         self.track_new_entries(now);
         let Some(Leader { overtaking, .. }) = self.leader.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
         writes.iter_mut().for_each(|write| overtaking.judge(write));
         let command = Command::Write { writes, room_bytes, wall_time };
-        let proposed = self.context.propose_writes(&command, request.work_bytes(), requester);
-        match proposed {
-            Ok(position) => {
-                self.context.keys_since_sweep += request.items.len();
-                self.backlog.note_proposed(position.index, request);
-                self.track_new_entries(now);
-            }
-            Err(ProposeError::NotLeader) => self.context.refuse(requester, Refusal::NotLeader),
-            Err(ProposeError::Busy) => self.context.refuse(requester, Refusal::Overloaded),
+        match self.context.propose_writes(&command, request.work_bytes(), Purpose::Write(requester))
+        {
+            Ok(position) => self.note_proposed(now, position.index, request),
+            Err(error) => self.context.refuse(requester, refusal_of(error)),
         }
+    }
+
+    fn note_proposed(&mut self, now: Time, index: u64, request: Weighed) {
+        self.context.keys_since_sweep += request.items.len();
+        self.backlog.note_proposed(index, request);
+        self.track_new_entries(now);
     }
 
     /// Marks the keys of new entries as pending, after which no copy of them is granted.

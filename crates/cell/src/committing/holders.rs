@@ -1,0 +1,199 @@
+//! Who holds which keys, as they will be once the log has been applied.
+//!
+//! A share holds its keys from the proposal of its Prepare to that of its Settle, so the next in line
+//! can follow that entry at once. A script's *turn* holds keys too, but only here: losing one costs a try.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::{SeededMap, Time, backoff, probe};
+use huddle_wire::ConnectionId;
+use huddle_wire::commit::Rank;
+use huddle_wire::commit::shares::ShareId;
+
+use crate::state::{Locks, Sharing, State};
+
+/// A new leader waits this long for routers to settle the shares that it finds. Derived: they learn
+/// who leads well within that.
+const FIRST_PATIENCE: Duration = Duration::from_millis(300);
+/// No router's wish makes it wait longer than this. Guessed.
+const PATIENCE_MAX: Duration = Duration::from_secs(30);
+/// The first and the longest wait before a deciding cell is asked again. Guessed.
+const ASK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(400));
+/// A holder may keep an older one waiting for this long. Guessed: most have ended by then, and a
+/// deadlock lasts no longer.
+pub(super) const GRACE: Duration = Duration::from_millis(10);
+
+struct Holder {
+    rank: Rank,
+    keys: Vec<Bytes>,
+    /// The last entry that prepares it.
+    index: u64,
+    connection: Option<ConnectionId>,
+    since: Time,
+    ask_at: Time,
+    asks: u32,
+}
+
+struct Turn {
+    keys: Vec<Bytes>,
+    since: Time,
+    until: Time,
+}
+
+pub(crate) struct Holders {
+    shares: BTreeMap<ShareId, Holder>,
+    locks: Locks,
+    turns: BTreeMap<Rank, Turn>,
+    turn_keys: SeededMap<Bytes, Rank>,
+    /// No share is to be asked about, and no turn ends, before this.
+    due: Time,
+    /// Whether any key has come free, since the gate cleared this.
+    pub(super) has_freed: bool,
+}
+
+impl Holders {
+    pub fn resume(now: Time, state: &State) -> Self {
+        let ask_at = now + FIRST_PATIENCE;
+        let shares = state.shares.prepared().iter().map(|(&id, share)| {
+            let (rank, keys, index) = (share.rank, share.keys().cloned().collect(), share.index);
+            (id, Holder { rank, keys, index, connection: None, since: now, ask_at, asks: 0 })
+        });
+        Self {
+            shares: shares.collect(),
+            locks: Locks::clone(state.shares.locks()),
+            turns: BTreeMap::new(),
+            turn_keys: SeededMap::default(),
+            due: ask_at,
+            has_freed: false,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.locks.is_empty() && self.turn_keys.is_empty()
+    }
+
+    pub fn has(&self, id: ShareId) -> bool {
+        self.shares.contains_key(&id)
+    }
+
+    /// Whether somebody of this rank, who would hold `key` on these terms, must wait.
+    pub fn exclude(&self, key: &[u8], rank: Rank, sharing: Sharing) -> bool {
+        self.locks.excludes(key, sharing) || self.turn_of(key).is_some_and(|it| it != rank)
+    }
+
+    pub(super) fn turn_of(&self, key: &[u8]) -> Option<Rank> {
+        (!self.turn_keys.is_empty()).then(|| self.turn_keys.get(key).copied())?
+    }
+
+    /// The entry at `index` prepares a share, for a router that may take until `ask_at` to settle it.
+    pub fn add(
+        &mut self,
+        now: Time,
+        (id, index): (ShareId, u64),
+        (keys, rank, sharing): (Vec<Bytes>, Rank, Sharing),
+        (connection, patience): (ConnectionId, Duration),
+    ) {
+        let (connection, ask_at) = (Some(connection), now + patience.min(PATIENCE_MAX));
+        let holder = self.shares.entry(id).or_insert_with(|| {
+            keys.iter().for_each(|key| self.locks.add(key, sharing));
+            Holder { rank, keys, index, connection, since: now, ask_at, asks: 0 }
+        });
+        (holder.index, holder.connection) = (index, connection);
+        self.due = self.due.min(ask_at);
+    }
+
+    /// A Settle of the share is in the log.
+    pub fn remove(&mut self, id: ShareId) {
+        for key in self.shares.remove(&id).iter().flat_map(|holder| &holder.keys) {
+            self.locks.remove(key);
+            self.has_freed = true;
+        }
+    }
+
+    /// The entry at `index` has not prepared the share after all.
+    pub fn remove_failed(&mut self, id: ShareId, index: u64) {
+        if self.shares.get(&id).is_some_and(|holder| holder.index == index) {
+            self.remove(id);
+        }
+    }
+
+    /// Gives the keys to a script, or lets it keep them for longer.
+    pub fn begin_turn<'k>(
+        &mut self,
+        now: Time,
+        rank: Rank,
+        keys: impl Iterator<Item = &'k Bytes>,
+        until: Time,
+    ) {
+        let turn = self.turns.entry(rank).or_insert(Turn { keys: Vec::new(), since: now, until });
+        turn.until = until;
+        let new = keys.filter(|&key| self.turn_keys.insert(key.clone(), rank).is_none());
+        turn.keys.extend(new.cloned());
+        self.due = self.due.min(until);
+    }
+
+    pub fn end_turn(&mut self, rank: Rank) {
+        for key in self.turns.remove(&rank).iter().flat_map(|turn| &turn.keys) {
+            self.turn_keys.remove(key);
+            self.has_freed = true;
+        }
+    }
+
+    /// A router has hung up, and has probably died.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        for holder in self.shares.values_mut().filter(|it| it.connection == Some(connection)) {
+            (holder.ask_at, self.due) = (Time::ZERO, Time::ZERO);
+        }
+    }
+
+    /// Makes those give way who have long held a key for which somebody older waits. Everybody else
+    /// waits only for older ones, so nothing deadlocks: this is *wound-wait*.
+    pub(super) fn wound(
+        &mut self,
+        now: Time,
+        oldest: Rank,
+        is_wanted: impl Fn(&[u8], Rank) -> bool,
+    ) {
+        let is_in_the_way = |rank: Rank, since: Time, keys: &[Bytes]| {
+            oldest < rank && now - since >= GRACE && keys.iter().any(|key| is_wanted(key, rank))
+        };
+        for holder in self.shares.values_mut().filter(|holder| holder.asks == 0) {
+            if is_in_the_way(holder.rank, holder.since, &holder.keys) {
+                probe::hit("cell: a share was in the way of an older commit");
+                (holder.ask_at, self.due) = (now, now);
+            }
+        }
+        let turns =
+            self.turns.iter().filter(|(rank, it)| is_in_the_way(**rank, it.since, &it.keys));
+        for rank in Vec::from_iter(turns.map(|(&rank, _)| rank)) {
+            probe::hit("cell: a turn was in the way of an older commit");
+            self.end_turn(rank);
+        }
+    }
+
+    /// Ends the turns that have run out. Returns the shares to ask about now, each with the number
+    /// of earlier questions.
+    pub(super) fn take_due(&mut self, now: Time) -> Vec<(ShareId, u32)> {
+        let mut due = Vec::new();
+        if now < self.due {
+            return due;
+        }
+        let ended = self.turns.iter().filter(|(_, turn)| turn.until <= now).map(|(&rank, _)| rank);
+        Vec::from_iter(ended).into_iter().for_each(|rank| self.end_turn(rank));
+        for (&id, holder) in self.shares.iter_mut().filter(|(_, holder)| holder.ask_at <= now) {
+            due.push((id, holder.asks));
+            holder.asks = holder.asks.saturating_add(1);
+            holder.ask_at = now + backoff(ASK_AGAIN.0, ASK_AGAIN.1, holder.asks);
+        }
+        let (asks, ends) = (self.shares.values(), self.turns.values());
+        let times = asks.map(|holder| holder.ask_at).chain(ends.map(|turn| turn.until));
+        self.due = times.min().unwrap_or(Time::NEVER);
+        due
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.is_empty() { Time::NEVER } else { self.due }
+    }
+}

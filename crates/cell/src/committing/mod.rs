@@ -1,0 +1,64 @@
+//! What a leader keeps in memory for commits. A new leader starts again from the prepared shares.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `gate` | keeps whatever wants a locked key out of the log, and lets the oldest go first |
+//! | `holders` | who holds which keys, counting the entries that aren't applied yet |
+//! | `snapshots` | answers the locks of scripts |
+//! | `verdicts` | settles shares whose router is silent, and forgets old outcomes |
+//!
+//! Nothing here is trusted: each entry is judged when it is applied (`state::commits`).
+
+mod gate;
+mod holders;
+mod snapshots;
+mod verdicts;
+
+use huddle_base::Time;
+use huddle_wire::commit::shares::{CommitReply, Outcome};
+use huddle_wire::data::{Refusal, ReplyBody};
+
+pub(crate) use self::gate::{Gate, Wish};
+pub(crate) use self::holders::Holders;
+pub(crate) use self::snapshots::{LockRequest, Snapshots};
+use self::verdicts::Verdicts;
+use crate::context::Context;
+use crate::proposal::Requester;
+
+pub(crate) struct Committing {
+    pub term: u64,
+    pub gate: Gate,
+    pub holders: Holders,
+    pub snapshots: Snapshots,
+    verdicts: Verdicts,
+}
+
+impl Committing {
+    pub fn new(now: Time, context: &Context) -> Self {
+        Self {
+            term: context.replica.term(),
+            gate: Gate::default(),
+            holders: Holders::resume(now, &context.state),
+            snapshots: Snapshots::default(),
+            verdicts: Verdicts::default(),
+        }
+    }
+
+    /// This replica's time as leader has ended.
+    pub fn refuse_waiting(self, context: &mut Context) {
+        for requester in self.gate.into_requesters().chain(self.snapshots.into_requesters()) {
+            context.refuse(requester, Refusal::NotLeader);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        (self.gate.poll_timeout(&self.holders).min(self.holders.poll_timeout()))
+            .min(self.snapshots.poll_timeout())
+            .min(self.verdicts.poll_timeout())
+    }
+}
+
+pub(crate) fn reply(context: &mut Context, requester: Requester, outcome: Outcome) {
+    let (applied, clock) = (context.replica.applied(), context.rank_clock);
+    context.reply(requester, ReplyBody::Commit(CommitReply { applied, clock, outcome }));
+}

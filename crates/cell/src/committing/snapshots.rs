@@ -1,0 +1,143 @@
+//! Answers a script's lock with the records of its keys, once the log holds no change to them.
+//!
+//! No peer vouches for these answers. The script's commit expects their versions, and that is judged
+//! in the log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::{Time, UnixMillis};
+use huddle_commands::{Stored, is_placeholder};
+use huddle_wire::commit::shares::Outcome;
+use huddle_wire::commit::{HOLD_MAX, Rank, Seen, Version};
+use huddle_wire::data::Refusal;
+use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::{MoveId, Redirect};
+
+use super::{Committing, reply};
+use crate::context::Context;
+use crate::fetching::Awaited;
+use crate::proposal::Requester;
+use crate::state::{ItemKey, Location, Record, State};
+
+/// Any more are refused. Guessed.
+const WAITING_MAX: usize = 4096;
+
+/// One cell's part of a lock.
+pub(crate) struct LockRequest {
+    pub keys: Vec<(Bytes, Option<MoveId>)>,
+    pub rank: Rank,
+    pub hold: Duration,
+}
+
+struct Waiting {
+    requester: Requester,
+    lock: LockRequest,
+    /// The entry that must be applied first.
+    index: u64,
+    fetch: Option<Awaited>,
+}
+
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    waiting: VecDeque<Waiting>,
+    /// Whether the last turn left some that it could have answered.
+    is_behind: bool,
+}
+
+impl Snapshots {
+    pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
+        self.waiting.into_iter().map(|waiting| waiting.requester)
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        if self.is_behind { Time::ZERO } else { Time::NEVER }
+    }
+}
+
+impl Committing {
+    /// Takes a lock that has passed the gate. `index` is the last entry that may change its keys.
+    pub fn grant(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        (requester, lock): (Requester, LockRequest),
+        index: u64,
+    ) {
+        if self.snapshots.waiting.len() >= WAITING_MAX {
+            return context.refuse(requester, Refusal::Overloaded);
+        }
+        // Its own time begins with the answer.
+        self.hold(now, &lock, HOLD_MAX);
+        let keys = lock.keys.iter().map(|(key, _)| &key[..]);
+        let fetch = context.fetching.fetch(context.replica.table(), keys);
+        self.snapshots.waiting.push_back(Waiting { requester, lock, index, fetch });
+    }
+
+    fn hold(&mut self, now: Time, lock: &LockRequest, span: Duration) {
+        if !lock.hold.is_zero() {
+            self.holders.begin_turn(now, lock.rank, lock.keys.iter().map(|it| &it.0), now + span);
+        }
+    }
+
+    /// Answers the locks whose wait is over, up to one full reply in a turn.
+    pub fn answer_locks(&mut self, now: Time, context: &mut Context, wall_time: UnixMillis) {
+        let mut bytes = 0;
+        for waiting in std::mem::take(&mut self.snapshots.waiting) {
+            let is_ready = waiting.index <= context.replica.applied()
+                && waiting.fetch.as_ref().is_none_or(Awaited::has_ended);
+            if !is_ready || bytes >= REPLY_BYTES_MAX {
+                self.snapshots.waiting.push_back(waiting);
+                continue;
+            }
+            let Waiting { requester, lock, .. } = waiting;
+            // It may have had to give way meanwhile.
+            if lock.keys.iter().all(|(key, _)| self.holders.turn_of(key) == Some(lock.rank)) {
+                self.hold(now, &lock, lock.hold.min(HOLD_MAX));
+            }
+            let outcome = Outcome::Seen(see_all(context, &lock, wall_time));
+            bytes += outcome.size_bytes();
+            reply(context, requester, outcome);
+        }
+        self.snapshots.is_behind = bytes >= REPLY_BYTES_MAX;
+    }
+}
+
+fn see_all(
+    context: &Context,
+    lock: &LockRequest,
+    wall_time: UnixMillis,
+) -> Vec<Result<Seen, Redirect>> {
+    let mut bytes = 0;
+    let see_next = |(key, proof): &(Bytes, _)| {
+        let seen = (bytes < REPLY_BYTES_MAX).then(|| see(context, key, *proof, wall_time))?;
+        bytes += seen.iter().flat_map(|seen| &seen.stored).map(Bytes::len).sum::<usize>();
+        Some(seen)
+    };
+    lock.keys.iter().map_while(see_next).collect()
+}
+
+/// An item whose expiry has passed is seen as absent. The commit that relies on that deletes it.
+fn see(
+    context: &Context,
+    key: &[u8],
+    proof: Option<MoveId>,
+    wall_time: UnixMillis,
+) -> Result<Seen, Redirect> {
+    let (state, table, key) = (&context.state, context.replica.table(), ItemKey::new(key));
+    let record = State::copy_of_record(table, key).unwrap_or_default();
+    let owned = (!record.is_empty()).then(|| Record::decode(&record).owned()).flatten();
+    let (index, stored) = match owned {
+        Some(item) => (item.version, item.value.map(|value| record.slice_ref(value))),
+        None => match state.find_unowned(table, key, proof) {
+            // No commit finds this version. The first one adopts the item, and the next try sees that.
+            Location::Released(_, item) => (0, item.value.map(Bytes::copy_from_slice)),
+            Location::Absent => (0, None),
+            Location::Elsewhere(redirect) => return Err(redirect),
+        },
+    };
+    let stored = stored.filter(|it| !is_placeholder(it) && !Stored::parse(it).is_due(wall_time));
+    let version = if stored.is_some() { state.version(index, true) } else { Version::ABSENT };
+    Ok(Seen { stored, version, wall_time })
+}

@@ -1,0 +1,145 @@
+//! Questions that wait for prepared shares to be settled.
+//!
+//! A commit may have been decided in another cell, and its client told. So nobody is answered for a
+//! locked key, and a scan or a count waits for every share that was prepared when it came. A reader at
+//! the leader also keeps later commits from taking its keys, or a busy key might never be free.
+
+use std::time::Duration;
+
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
+use huddle_wire::KeyHash;
+use huddle_wire::commit::Rank;
+use huddle_wire::data::{Read, Refusal};
+
+use super::checks::{WAITING_BYTES_MAX, read_bytes};
+use super::{PendingKeys, Question, Reading};
+use crate::proposal::Requester;
+use crate::state::Locks;
+
+/// After this long a follower sends a reader to the leader. Guessed: a few entries' time.
+const FOLLOWER_WAIT: Duration = Duration::from_millis(40);
+/// After this long a leader has it ask again. Guessed.
+const LEADER_WAIT: Duration = Duration::from_secs(1);
+/// Any more wait in their routers. Guessed: a tenth of a second of a full server's reads.
+const WAITING_MAX: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(crate) struct LockedOut {
+    waiting: Vec<Waiting>,
+    bytes: usize,
+    /// They have been looked at since this entry was applied.
+    seen_through: u64,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    question: Question,
+    bytes: usize,
+    /// What had been applied when it came.
+    index: u64,
+    until: Time,
+    /// The term in which the gate keeps these items for it, and its rank there.
+    wanted: Option<(u64, Vec<KeyHash>, Rank)>,
+}
+
+impl LockedOut {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.waiting.iter().map(|waiting| waiting.until).min().unwrap_or(Time::NEVER)
+    }
+
+    fn has_room(&self) -> bool {
+        self.waiting.len() < WAITING_MAX && self.bytes < WAITING_BYTES_MAX
+    }
+}
+
+pub(super) fn is_locked(locks: &Locks, key: &[u8]) -> bool {
+    locks.has(key) && !planted::is_on(Bug::ReadPastLock)
+}
+
+pub(super) fn meets_lock(locks: &Locks, read: &Read) -> bool {
+    !locks.is_empty() && read.lookups.iter().any(|lookup| is_locked(locks, &lookup.key))
+}
+
+impl Reading<'_> {
+    /// Takes the read, to be served later, if it has a locked key and there is room.
+    pub(super) fn hold_if_locked(&mut self, now: Time, requester: Requester, read: &Read) -> bool {
+        if !meets_lock(self.context.state.shares.locks(), read) || !self.locked_out.has_room() {
+            return false;
+        }
+        probe::hit("cell: a read waited for a locked key");
+        let wanted = self.committing.as_deref_mut().map(|committing| {
+            let items = Vec::from_iter(read.lookups.iter().map(|it| KeyHash::of(&it.key)));
+            let rank = Rank { clock: self.context.rank_clock, tie: u64::MAX };
+            committing.gate.want(&items, rank);
+            (committing.term, items, rank)
+        });
+        let until = now + if wanted.is_some() { LEADER_WAIT } else { FOLLOWER_WAIT };
+        let (question, bytes) = (Question::Read(requester, read.clone()), read_bytes(read));
+        self.locked_out.bytes += bytes;
+        self.locked_out.waiting.push(Waiting { question, bytes, index: 0, until, wanted });
+        true
+    }
+
+    /// Answers a question about all keys once the shares that are prepared now have been settled.
+    pub(super) fn answer_after_shares(&mut self, now: Time, question: Question) {
+        let index = self.context.replica.applied();
+        if !self.context.state.shares.has_any_through(index) || planted::is_on(Bug::ScanPastLock) {
+            return self.answer_about_all(question);
+        }
+        if !self.locked_out.has_room() {
+            return self.give_up(question, Refusal::Overloaded);
+        }
+        probe::hit("cell: a scan waited for a prepared share");
+        let until = now + LEADER_WAIT;
+        self.locked_out.waiting.push(Waiting { question, bytes: 0, index, until, wanted: None });
+    }
+
+    /// Goes on with those whose wait is over.
+    pub(super) fn advance_locked_out(&mut self, now: Time) {
+        let applied = self.context.replica.applied();
+        let has_news = std::mem::replace(&mut self.locked_out.seen_through, applied) != applied;
+        self.unchecked.begin_turn();
+        for waiting in std::mem::take(&mut self.locked_out.waiting) {
+            let shares = &self.context.state.shares;
+            let (is_late, is_due) = (waiting.until <= now, has_news || waiting.until <= now);
+            let is_free = is_due
+                && match &waiting.question {
+                    Question::Read(_, read) => !meets_lock(shares.locks(), read),
+                    _ => !shares.has_any_through(waiting.index),
+                };
+            if !is_free && !is_late {
+                self.locked_out.waiting.push(waiting);
+            } else if self.unchecked.is_turn_over() {
+                self.locked_out.waiting.push(Waiting { until: now, ..waiting });
+            } else {
+                self.let_in(now, waiting, is_free);
+            }
+        }
+    }
+
+    fn let_in(
+        &mut self,
+        now: Time,
+        Waiting { question, bytes, wanted, .. }: Waiting,
+        is_free: bool,
+    ) {
+        self.locked_out.bytes -= bytes;
+        if let Some(((term, items, rank), committing)) = wanted.zip(self.committing.as_deref_mut())
+            && committing.term == term
+        {
+            committing.gate.stop_wanting(&items, rank);
+        }
+        match question {
+            Question::Read(requester, read) => {
+                self.serve_unlocked(now, requester, &read, PendingKeys::Answer)
+            }
+            question if is_free => self.answer_about_all(question),
+            question => self.give_up(question, Refusal::Overloaded),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The keys of prepared shares. Nobody else reads, writes, expires, copies or moves them.
+//!
+//! Shares that only overwrite their keys, and that one cell decides, may hold a key together. They
+//! depend on nothing that it holds, and that cell's log puts them in order. So pipelines that load
+//! the same keys don't wait for each other.
+
+use bytes::Bytes;
+use huddle_base::SeededMap;
+use huddle_wire::CellId;
+use serde::{Deserialize, Serialize};
+
+/// Whom a share lets hold its keys too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Sharing {
+    Nobody,
+    /// Shares that only overwrite, as this one does, and that this cell decides.
+    Overwriters(CellId),
+}
+
+/// How many shares hold each key, and on what terms.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Locks(SeededMap<Bytes, (u32, Sharing)>);
+
+impl Locks {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn has(&self, key: &[u8]) -> bool {
+        !self.0.is_empty() && self.0.contains_key(key)
+    }
+
+    /// Whether somebody who would hold `key` on these terms must wait.
+    pub fn excludes(&self, key: &[u8], sharing: Sharing) -> bool {
+        !self.0.is_empty()
+            && self.0.get(key).is_some_and(|it| sharing == Sharing::Nobody || it.1 != sharing)
+    }
+
+    pub fn add(&mut self, key: &Bytes, sharing: Sharing) {
+        match self.0.get_mut(key) {
+            Some((holders, _)) => *holders += 1,
+            None => _ = self.0.insert(key.clone(), (1, sharing)),
+        }
+    }
+
+    /// Says whether another share still holds the key.
+    pub fn remove(&mut self, key: &[u8]) -> bool {
+        let (holders, _) = self.0.get_mut(key).expect("only what was added is removed");
+        *holders -= 1;
+        *holders > 0 || self.0.remove(key).is_none()
+    }
+}

@@ -1,0 +1,115 @@
+//! What commits leave in a cell's replicated state, and the entries that change it.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `running` | runs one share on the table, and makes its changes |
+//! | `outcomes` | decides commits, and keeps each lane's latest outcome |
+//! | `shares` | prepares and settles the shares that another entry decides |
+//! | `locks` | the keys of those shares |
+
+mod locks;
+mod outcomes;
+mod running;
+mod shares;
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_wire::MoveId;
+use huddle_wire::commit::shares::{CommitId, Outcome, Prepared, Share, ShareId, Verdict};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::locks::{Locks, Sharing};
+pub(crate) use self::outcomes::Outcomes;
+pub(crate) use self::running::distinct_keys;
+pub(crate) use self::shares::Shares;
+use super::{Applied, Applier};
+
+/// One log entry on behalf of commits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CommitCommand {
+    Decide {
+        id: CommitId,
+        share: Share,
+        prepared: Vec<Prepared>,
+        setting: Setting,
+    },
+    Prepare {
+        id: ShareId,
+        share: Share,
+        sharing: Sharing,
+        setting: Setting,
+    },
+    Settle {
+        id: ShareId,
+        verdict: Verdict,
+    },
+    Cancel(CommitId),
+    /// These shares' cells have settled them, so their verdicts may be forgotten.
+    Confirm(Vec<ShareId>),
+    /// Forgets some of the outcomes of entries up to this one.
+    Forget {
+        through: u64,
+    },
+    /// Deletes those of these items whose expiry has passed. Each has its proof, if a reader gave one.
+    Expire {
+        keys: Vec<(Bytes, Option<MoveId>)>,
+        wall_time: UnixMillis,
+    },
+}
+
+/// What the leader knew as it proposed a share, so that every replica runs it alike.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Setting {
+    /// The fill up to which its bytes are admitted.
+    pub room_bytes: u64,
+    /// The time of day by which expiries are set, and found to have passed.
+    pub wall_time: UnixMillis,
+}
+
+impl CommitCommand {
+    pub fn share(&self) -> Option<&Share> {
+        match self {
+            Self::Decide { share, .. } | Self::Prepare { share, .. } => Some(share),
+            _ => None,
+        }
+    }
+
+    /// The keys whose answers it may change. A Settle's are locked until it has been applied.
+    pub fn keys(&self) -> Vec<&[u8]> {
+        match self {
+            Self::Expire { keys, .. } => keys.iter().map(|(key, _)| &key[..]).collect(),
+            _ => self.share().iter().flat_map(|it| it.commit.keys()).map(|key| &key[..]).collect(),
+        }
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn commit(&mut self, command: CommitCommand) -> Applied {
+        let outcome = match command {
+            CommitCommand::Decide { id, share, prepared, setting } => {
+                self.decide_commit(id, &share, prepared, setting)
+            }
+            CommitCommand::Cancel(id) => self.cancel_commit(id),
+            CommitCommand::Prepare { id, share, sharing, setting } => {
+                Some(self.prepare(id, &share, sharing, setting))
+            }
+            CommitCommand::Settle { id, verdict } => {
+                self.settle_share(id, verdict);
+                Some(Outcome::Noted)
+            }
+            CommitCommand::Confirm(ids) => {
+                ids.into_iter().for_each(|id| self.confirm_share(id));
+                None
+            }
+            CommitCommand::Forget { through } => {
+                self.forget_outcomes(through);
+                None
+            }
+            CommitCommand::Expire { keys, wall_time } => {
+                self.expire_keys(&keys, wall_time);
+                None
+            }
+        };
+        Applied::Commit(outcome)
+    }
+}

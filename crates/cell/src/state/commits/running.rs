@@ -1,0 +1,317 @@
+//! Running one share on the table.
+//!
+//! A run only works out the changes, and so can be dropped. On the way it adopts released items and
+//! deletes expired ones, which any entry may do. That is the only way in which an item ever expires.
+//!
+//! Invariant: one run's work and replies are bounded. A share that needs more is refused as heavy.
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, UnixMillis, probe};
+use huddle_commands::{Keys, Limit, needs_value, placeholder, watched_placeholder};
+use huddle_store::HEADS_ONLY;
+use huddle_wire::commit::shares::{CommitId, Outcome, Share};
+use huddle_wire::commit::{Commit, Committed, Version};
+use huddle_wire::limits::{REPLY_BYTES_MAX, RESULTS_BYTES_MAX};
+use huddle_wire::policy::PlacementTag;
+use huddle_wire::{MoveId, Redirect};
+
+use super::{Setting, Sharing};
+use crate::state::items::Location;
+use crate::state::layout::{
+    Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all,
+};
+use crate::state::{Applier, State};
+
+/// A share of several keys is heavy if it has handled this much, and has steps left. Derived: replies
+/// count as work, so this keeps them within a frame.
+const WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
+/// How long a placeholder is kept. Guessed: an item that isn't asked for again within a minute is read
+/// too seldom for its place to be worth much. Nor does a watch last longer.
+const PLACEHOLDER_MILLIS: i64 = 60_000;
+/// So few positions are compared with each other, to spare them a hash table. Guessed.
+const FEW_POSITIONS: usize = 8;
+
+/// What a share would do.
+pub(super) struct Run<'s> {
+    /// Each key once.
+    pub keys: Vec<RunKey<'s>>,
+    pub yielded: Committed,
+}
+
+pub(super) struct RunKey<'s> {
+    pub name: &'s Bytes,
+    pub key: ItemKey<'s>,
+    /// Its first position in the share.
+    pub position: u32,
+    pub old: Option<ItemHeader>,
+    /// What it is to hold, if that changes. The inner none is a delete.
+    pub new: Option<Option<Bytes>>,
+    /// The version that it is to have, if not that of the entry which writes it.
+    pub version: Option<u64>,
+    needs_value: bool,
+}
+
+impl RunKey<'_> {
+    /// Whether the cell holds bytes for it: an item or a placeholder.
+    pub fn has_value(&self) -> bool {
+        self.old.is_some_and(|item| item.value_bytes.is_some())
+    }
+
+    pub fn old_bytes(&self) -> u64 {
+        self.old.map_or(0, |item| Header::Owned(item).charge_bytes(self.name))
+    }
+
+    /// No less than it counts toward capacity afterwards.
+    pub fn new_bytes(&self) -> u64 {
+        self.new.as_ref().map_or(self.old_bytes(), |it| charge_bytes(self.name, it.as_deref()))
+    }
+
+    fn exists(&self) -> bool {
+        self.old.is_some_and(|item| item.exists)
+    }
+}
+
+impl Run<'_> {
+    pub fn changed_bytes(&self) -> u64 {
+        self.keys.iter().filter(|key| key.new.is_some()).map(RunKey::new_bytes).sum()
+    }
+}
+
+/// The first position of each key, and for each position the place of its key among those.
+fn group(commit: &Commit) -> (Vec<u32>, Vec<u32>) {
+    let (mut firsts, mut places) = (Vec::<u32>::new(), Vec::with_capacity(commit.len()));
+    let mut known = (commit.len() > FEW_POSITIONS)
+        .then(|| SeededMap::with_capacity_and_hasher(commit.len(), Default::default()));
+    for (position, key) in (0..).zip(commit.keys()) {
+        let place = match &mut known {
+            Some(known) => *known.entry(&key[..]).or_insert(firsts.len()),
+            None => firsts.iter().take_while(|&&first| commit.key(first as usize) != key).count(),
+        };
+        firsts.extend((place == firsts.len()).then_some(position));
+        places.push(place as u32);
+    }
+    (firsts, places)
+}
+
+/// Each key of a commit, once.
+pub(crate) fn distinct_keys(commit: &Commit) -> Vec<Bytes> {
+    group(commit).0.into_iter().map(|first| commit.key(first as usize).clone()).collect()
+}
+
+impl Applier<'_> {
+    /// The error is the share's outcome.
+    pub(super) fn run_share<'s>(
+        &mut self,
+        id: CommitId,
+        share: &'s Share,
+        sharing: Sharing,
+        Setting { wall_time, .. }: Setting,
+    ) -> Result<Run<'s>, Outcome> {
+        let commit = &share.commit;
+        // The leader keeps such a share out of the log.
+        if commit.keys().any(|key| self.state.shares.locks().excludes(key, sharing)) {
+            return Err(Outcome::Busy);
+        }
+        let (firsts, places) = group(commit);
+        let mut keys = self.find_keys(share, &firsts, wall_time)?;
+        let (step_places, other_places) = places.split_at(commit.steps.len());
+        let (expected_places, watched_places) = other_places.split_at(commit.expected.len());
+        for (&(_, expected), &place) in commit.expected.iter().zip(expected_places) {
+            if !self.has_version(&keys[place as usize], expected) {
+                return Err(Outcome::Conflict);
+            }
+        }
+        let replies = self.run_steps(id, commit, &mut keys, step_places, wall_time)?;
+        let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
+        let versions = watched_places.iter().map(watch).collect();
+        Ok(Run { keys, yielded: Committed { replies, versions } })
+    }
+
+    fn find_keys<'s>(
+        &mut self,
+        share: &'s Share,
+        firsts: &[u32],
+        wall_time: UnixMillis,
+    ) -> Result<Vec<RunKey<'s>>, Outcome> {
+        let (mut keys, mut redirects) = (Vec::with_capacity(firsts.len()), Vec::new());
+        for &position in firsts {
+            let name = share.commit.key(position as usize);
+            let proof = share.proofs.iter().find(|it| it.0 == position).map(|it| it.1);
+            let key = ItemKey::new(name);
+            match self.find_for_change(key, proof, wall_time) {
+                Ok(old) => {
+                    let (new, version, needs_value) = Default::default();
+                    keys.push(RunKey { name, key, position, old, new, version, needs_value });
+                }
+                Err(redirect) => redirects.push((position, redirect)),
+            }
+        }
+        if redirects.is_empty() { Ok(keys) } else { Err(Outcome::Elsewhere(redirects)) }
+    }
+
+    fn run_steps(
+        &mut self,
+        id: CommitId,
+        commit: &Commit,
+        keys: &mut [RunKey<'_>],
+        places: &[u32],
+        wall_time: UnixMillis,
+    ) -> Result<Vec<Bytes>, Outcome> {
+        let steps = || commit.steps.iter().zip(places.iter().map(|&place| place as usize));
+        steps().for_each(|(step, place)| keys[place].needs_value |= needs_value(step));
+        let seed = (id.lane.0.0.0 ^ id.number).rotate_left(32) ^ self.index;
+        let reply_bytes_max = commit.reply_bytes_max.min(WORK_BYTES_MAX + RESULTS_BYTES_MAX);
+        let mut overlay = Keys::new(wall_time, seed, reply_bytes_max);
+        let mut loaded = 0_usize;
+        let mut run = |(position, (step, place)): (u32, (_, usize))| {
+            if keys.len() > 1 && overlay.work_bytes().max(overlay.reply_bytes()) >= WORK_BYTES_MAX {
+                probe::hit("cell: a share was too heavy for one entry");
+                return Err(Outcome::Heavy { keys: loaded as u32 - 1 });
+            }
+            if place == loaded {
+                overlay.load(keys[place].name.clone(), self.stored(&keys[place]));
+                loaded += 1;
+            }
+            overlay.run(step).map_err(|limit| match limit {
+                Limit::Work if loaded > 1 => Outcome::Heavy { keys: loaded as u32 - 1 },
+                limit => Outcome::Limit { position, limit },
+            })
+        };
+        let replies: Result<_, _> = (0..).zip(steps()).map(&mut run).collect();
+        self.state.work_bytes += overlay.work_bytes();
+        let (replies, mut keys) = (replies?, keys.iter_mut());
+        for (name, value) in overlay.into_changes() {
+            let key = keys.find(|key| *key.name == name).expect("they are in the order of loading");
+            // A watch must notice a key that came and went, so even a placeholder is deleted.
+            key.new = (value.is_some() || key.has_value()).then(|| value.map(Bytes::from));
+        }
+        Ok(replies)
+    }
+
+    /// Its record, or only the head of that if no step needs more. So overwriting and deleting never
+    /// wait for the disk to read a value.
+    fn stored(&self, key: &RunKey<'_>) -> Option<Bytes> {
+        let record = match key.needs_value {
+            _ if !key.exists() => None,
+            true => State::copy_of_record(self.table, key.key),
+            false => lend_all(self.table, Section::Records, &[key.key], HEADS_ONLY, false).pop()?,
+        };
+        Record::into_value(record?).ok()?
+    }
+
+    /// A tombstone has no version, since it may be dropped and made again.
+    fn version_of(&self, key: &RunKey<'_>) -> Option<Version> {
+        let item = key.old.filter(|_| key.has_value())?;
+        Some(self.state.version(item.version, item.exists))
+    }
+
+    fn has_version(&self, key: &RunKey<'_>, expected: Version) -> bool {
+        let is_blind_to_history = planted::is_on(Bug::WatchMissesAbsentKey) && !expected.exists;
+        match expected == Version::ABSENT || is_blind_to_history {
+            true => !key.exists(),
+            false => self.version_of(key) == Some(expected) || planted::is_on(Bug::SwapChangedItem),
+        }
+    }
+
+    /// An absent key gets a placeholder, whose version shows later whether the key has come and gone.
+    fn watch(&self, key: &mut RunKey<'_>, wall_time: UnixMillis) -> Version {
+        let version = self.version_of(key).unwrap_or(self.state.version(self.index, false));
+        if !version.exists && key.new.is_none() {
+            let value = watched_placeholder(wall_time.plus(PLACEHOLDER_MILLIS));
+            (key.new, key.version) = (Some(Some(value.into())), Some(version.index));
+        }
+        version
+    }
+
+    /// The item that the cell has under a key of its own, once any that has expired is gone.
+    fn find_for_change(
+        &mut self,
+        key: ItemKey<'_>,
+        proof: Option<MoveId>,
+        wall_time: UnixMillis,
+    ) -> Result<Option<ItemHeader>, Redirect> {
+        let Some(item) = State::header(self.table, key).and_then(Header::owned) else {
+            return match self.state.find_unowned(self.table, key, proof) {
+                Location::Absent => Ok(None),
+                Location::Elsewhere(redirect) => Err(redirect),
+                Location::Released(id, _) => {
+                    probe::hit("cell: adopted on a writer's proof");
+                    self.adopt(id, key);
+                    self.find_for_change(key, None, wall_time)
+                }
+            };
+        };
+        // A share that holds it may have relied on what it is.
+        if item.expires_at.is_none_or(|at| at >= wall_time)
+            || self.state.shares.locks().has(key.bytes)
+        {
+            return Ok(Some(item));
+        }
+        probe::hit(if item.exists {
+            "cell: an item expired"
+        } else {
+            "cell: a placeholder expired"
+        });
+        // Away from home, an item leaves a placeholder.
+        let keeps_place = item.exists && !self.state.slots.is_home(key.hash.slot());
+        let value = keeps_place.then(|| placeholder(wall_time.plus(PLACEHOLDER_MILLIS)));
+        self.store(key, Some(item), value.as_deref(), None);
+        self.find_for_change(key, None, wall_time)
+    }
+
+    pub(super) fn expire_keys(&mut self, keys: &[(Bytes, Option<MoveId>)], wall_time: UnixMillis) {
+        for (key, proof) in keys {
+            let _it_may_have_moved = self.find_for_change(ItemKey::new(key), *proof, wall_time);
+        }
+    }
+
+    /// Keeps a key that doesn't exist in this cell for a while, if there is room.
+    pub(super) fn keep_place(
+        &mut self,
+        key: ItemKey<'_>,
+        old: Option<ItemHeader>,
+        from: UnixMillis,
+    ) -> bool {
+        let value = placeholder(from.plus(PLACEHOLDER_MILLIS));
+        let fits = self.fits(charge_bytes(key.bytes, Some(&value)), u64::MAX);
+        if fits {
+            self.store(key, old, Some(&value), None);
+        }
+        fits
+    }
+
+    /// Gives a key of this cell's own a value, or deletes it. The caller has checked that it fits.
+    pub(super) fn store(
+        &mut self,
+        key: ItemKey<'_>,
+        old: Option<ItemHeader>,
+        value: Option<&[u8]>,
+        version: Option<u64>,
+    ) {
+        let first = (self.state.totals.epoch_floor + 1, PlacementTag::default());
+        let (epoch, tag) = old.map_or(first, |item| (item.epoch, item.tag));
+        let item = Item { epoch, version: version.unwrap_or(self.index), tag, value };
+        self.replace_known(key, old.map(Header::Owned), Some(Record::Owned(item)));
+    }
+
+    /// Refuses growth that doesn't fit, and names the first key at which the room runs out.
+    pub(super) fn check_room(
+        &self,
+        run: &Run<'_>,
+        room_bytes: u64,
+        growth: impl Fn(&RunKey<'_>) -> i64,
+    ) -> Result<(), Outcome> {
+        let fits = |bytes: i64| bytes <= 0 || self.fits(bytes as u64, room_bytes);
+        if fits(run.keys.iter().map(&growth).sum()) {
+            return Ok(());
+        }
+        probe::hit("cell: a write found no room");
+        let mut bytes = 0;
+        let first = run.keys.iter().find(|key| {
+            bytes += growth(key);
+            !fits(bytes)
+        });
+        Err(Outcome::Full { position: first.map_or(0, |key| key.position) })
+    }
+}

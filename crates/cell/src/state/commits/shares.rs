@@ -1,0 +1,268 @@
+//! Preparing and settling the shares of commits that another entry decides.
+//!
+//! Invariant: a prepared share can always be committed. Its keys are locked and stay in this cell,
+//! and what it may add is counted toward capacity already. It ends only by a Settle.
+//!
+//! Invariant: of shares that hold a key together, the one that was decided last writes it last, in
+//! whatever order they are settled.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededSet, UnixMillis, probe};
+use huddle_store::Table;
+use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
+use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank};
+use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
+use huddle_wire::{CellId, KeyHash, SlotRange};
+use serde::{Deserialize, Serialize};
+
+use super::running::RunKey;
+use super::{Locks, Setting, Sharing};
+use crate::state::layout::{self, Header, ItemKey, Section};
+use crate::state::{Applier, State};
+
+/// The most memory that prepared shares take. Derived: two of the largest commits.
+const PREPARED_BYTES_MAX: usize = 2 * CHANGED_BYTES_MAX as usize;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PreparedShare {
+    pub rank: Rank,
+    /// The entry that prepared it.
+    pub index: u64,
+    pub sharing: Sharing,
+    wall_time: UnixMillis,
+    /// What it counts toward capacity.
+    reserved_bytes: u64,
+    changed_bytes: u64,
+    keys: Vec<(Bytes, Option<Change>)>,
+    yielded: Committed,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Change {
+    /// None deletes.
+    value: Option<Bytes>,
+    version: Option<u64>,
+    /// Whether it relies on the record that the key had.
+    replaces: bool,
+}
+
+/// The keys that a share has written while others still held them.
+#[derive(Debug, Serialize, Deserialize)]
+struct Overwrite {
+    decider: CellId,
+    decided_at: u64,
+    keys: Vec<Bytes>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Shares {
+    prepared: BTreeMap<ShareId, PreparedShare>,
+    /// By the entry that settled each. It is kept while any of those others is prepared.
+    overwrites: BTreeMap<u64, Overwrite>,
+    /// Reading threads share it.
+    locks: Arc<Locks>,
+    memory_bytes: usize,
+}
+
+impl PreparedShare {
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.keys.iter().map(|(key, _)| key)
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        let &Self { index, changed_bytes, .. } = self;
+        Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes }
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let key_bytes: usize = self.keys().map(|key| key.len() + WRITE_OVERHEAD_BYTES).sum();
+        key_bytes + self.changed_bytes as usize + self.yielded.reply_bytes()
+    }
+}
+
+impl Shares {
+    pub fn load(table: &dyn Table) -> Self {
+        let mut shares =
+            Self { overwrites: layout::load_all(table, Section::Overwrites), ..Self::default() };
+        let prepared: BTreeMap<_, _> = layout::load_all(table, Section::Shares);
+        prepared.into_iter().for_each(|(id, share)| shares.insert(id, share));
+        shares
+    }
+
+    #[inline]
+    pub fn locks(&self) -> &Arc<Locks> {
+        &self.locks
+    }
+
+    pub fn prepared(&self) -> &BTreeMap<ShareId, PreparedShare> {
+        &self.prepared
+    }
+
+    /// Whether any that an entry up to `index` prepared is still to be settled.
+    pub fn has_any_through(&self, index: u64) -> bool {
+        self.prepared.values().any(|share| share.index <= index)
+    }
+
+    /// What they count toward capacity.
+    pub fn reserved_bytes(&self) -> u64 {
+        self.prepared.values().map(|share| share.reserved_bytes).sum()
+    }
+
+    fn insert(&mut self, id: ShareId, share: PreparedShare) {
+        let locks = Arc::make_mut(&mut self.locks);
+        share.keys().for_each(|key| locks.add(key, share.sharing));
+        self.memory_bytes += share.memory_bytes();
+        self.prepared.insert(id, share);
+    }
+}
+
+impl Applier<'_> {
+    pub(super) fn prepare(
+        &mut self,
+        id: ShareId,
+        share: &Share,
+        sharing: Sharing,
+        setting: Setting,
+    ) -> Outcome {
+        if let Some(prepared) = self.state.shares.prepared.get(&id) {
+            return prepared.outcome();
+        }
+        let share = match self.work_out(id, share, sharing, setting) {
+            Ok(share) => share,
+            Err(refusal) => return refusal,
+        };
+        if self.state.shares.memory_bytes + share.memory_bytes() > PREPARED_BYTES_MAX {
+            probe::hit("cell: too much was prepared already");
+            return Outcome::Busy;
+        }
+        self.state.totals.bytes += share.reserved_bytes;
+        self.state.totals.staged_bytes += share.reserved_bytes;
+        layout::save(self.table, Section::Shares, id, &share);
+        let outcome = share.outcome();
+        self.state.shares.insert(id, share);
+        outcome
+    }
+
+    fn work_out(
+        &mut self,
+        id: ShareId,
+        share: &Share,
+        sharing: Sharing,
+        setting: Setting,
+    ) -> Result<PreparedShare, Outcome> {
+        let run = self.run_share(id.commit, share, sharing, setting)?;
+        // A tombstone may be dropped meanwhile, and another holder may put a smaller item there.
+        let replaces = |key: &RunKey<'_>| key.has_value() && sharing == Sharing::Nobody;
+        let growth = |key: &RunKey<'_>| match key.new {
+            Some(_) if planted::is_on(Bug::PrepareWithoutRoom) => 0,
+            Some(_) if replaces(key) => key.new_bytes().saturating_sub(key.old_bytes()),
+            Some(_) => key.new_bytes(),
+            None => 0,
+        };
+        match self.check_room(&run, setting.room_bytes, |key| growth(key) as i64) {
+            // Alone, it may need less.
+            Err(_) if sharing != Sharing::Nobody => return Err(Outcome::Busy),
+            fits => fits?,
+        }
+        let change = |key: RunKey<'_>| {
+            let (version, replaces) = (key.version, replaces(&key));
+            (key.name.clone(), key.new.map(|value| Change { value, version, replaces }))
+        };
+        Ok(PreparedShare {
+            rank: share.commit.rank.unwrap_or_default(),
+            index: self.index,
+            sharing,
+            wall_time: setting.wall_time,
+            reserved_bytes: run.keys.iter().map(growth).sum(),
+            changed_bytes: run.changed_bytes(),
+            keys: run.keys.into_iter().map(change).collect(),
+            yielded: run.yielded,
+        })
+    }
+
+    pub(super) fn settle_share(&mut self, id: ShareId, verdict: Verdict) {
+        let shares = &mut self.state.shares;
+        let Some(share) = shares.prepared.remove(&id) else { return };
+        shares.memory_bytes -= share.memory_bytes();
+        self.state.work_bytes += share.memory_bytes();
+        let locks = Arc::make_mut(&mut shares.locks);
+        let still_held = share.keys().filter(|key| locks.remove(key)).cloned().collect();
+        layout::remove(self.table, Section::Shares, id);
+        self.unreserve(share.reserved_bytes);
+        if let Verdict::Commit { prepared_at, decided_at } = verdict
+            && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))
+        {
+            let decider = id.commit.decider;
+            self.make_changes(share, Overwrite { decider, decided_at, keys: still_held });
+        }
+        self.forget_overwrites();
+    }
+
+    fn make_changes(&mut self, share: PreparedShare, own: Overwrite) {
+        let overwrites = self.state.shares.overwrites.range(share.index..).map(|it| it.1);
+        let later =
+            overwrites.filter(|it| it.decider == own.decider && it.decided_at > own.decided_at);
+        let outdone: SeededSet<Bytes> = later.flat_map(|it| &it.keys).cloned().collect();
+        for (name, change) in share.keys {
+            let Some(Change { value, version, replaces }) = change else { continue };
+            if outdone.contains(&name) && !planted::is_on(Bug::SettleInAnyOrder) {
+                probe::hit("cell: a share's key had been written by a later one");
+                continue;
+            }
+            let key = ItemKey::new(&name);
+            // Only a recovery takes a locked key away, from a cell that should never have had it.
+            let is_new_here = !replaces && self.state.keeps_directory(key);
+            let old = match State::header(self.table, key) {
+                Some(Header::Owned(item)) => Some(item),
+                None if is_new_here => None,
+                _ => continue,
+            };
+            self.store(key, old, value.as_deref(), version);
+        }
+        if !own.keys.is_empty() {
+            layout::save(self.table, Section::Overwrites, self.index, &own);
+            self.state.shares.overwrites.insert(self.index, own);
+        }
+    }
+
+    fn forget_overwrites(&mut self) {
+        let Shares { prepared, overwrites, .. } = &mut self.state.shares;
+        if overwrites.is_empty() {
+            return;
+        }
+        let mut oldest = BTreeMap::new();
+        for (id, share) in prepared {
+            let index = oldest.entry(id.commit.decider).or_insert(share.index);
+            *index = share.index.min(*index);
+        }
+        let is_over = |&settled_at: &u64, overwrite: &mut Overwrite| {
+            oldest.get(&overwrite.decider).is_none_or(|&index| settled_at < index)
+        };
+        for (settled_at, _) in overwrites.extract_if(.., is_over) {
+            layout::remove(self.table, Section::Overwrites, settled_at);
+        }
+    }
+
+    /// Gives each locked key of `slots` that doesn't exist a placeholder, so that it stays in this cell
+    /// when they get a new home. Says whether there was room.
+    pub(in crate::state) fn pin_locked_keys(&mut self, slots: SlotRange) -> bool {
+        let mut locked = Vec::new();
+        for share in self.state.shares.prepared.values() {
+            let inside = share.keys().filter(|key| slots.contains(KeyHash::of(key).slot()));
+            locked.extend(inside.map(|key| (key.clone(), share.wall_time)));
+        }
+        locked.iter().all(|(name, wall_time)| {
+            let key = ItemKey::new(name);
+            let old = State::header(self.table, key);
+            if old.is_some() || !self.state.slots.is_home(key.hash.slot()) {
+                return true;
+            }
+            probe::hit("cell: a locked key stayed behind its slot");
+            planted::is_on(Bug::HandOverLockedKey) || self.keep_place(key, None, *wall_time)
+        })
+    }
+}

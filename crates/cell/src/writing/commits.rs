@@ -1,0 +1,249 @@
+//! Taking a router's requests for a commit into the log, and answering them once they are applied.
+//!
+//! A share goes the way of any change, and at its end must pass the gate (`committing`). If it has
+//! had to wait there, it goes that way again. What only ends a commit waits for nothing, since it
+//! frees keys.
+
+use huddle_base::Time;
+use huddle_commands::is_blind;
+use huddle_placement::room_bytes;
+use huddle_replica::ProposeError;
+use huddle_wire::commit::COMMIT_KEYS_MAX;
+use huddle_wire::commit::shares::{CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareMessage};
+use huddle_wire::data::Refusal;
+use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
+use huddle_wire::{CellId, KeyHash, keyspace};
+
+use super::Writing;
+use crate::backlog::Weighed;
+use crate::committing::{LockRequest, Wish, reply};
+use crate::copies::Change;
+use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite, Writes};
+use crate::state::{Command, CommitCommand, Setting, Sharing, distinct_keys};
+
+impl Writing<'_> {
+    pub fn commit(&mut self, now: Time, requester: Requester, request: CommitRequest) {
+        if let Err(refusal) = self.admit(now).and_then(|()| self.take(now, requester, request)) {
+            self.context.refuse(requester, refusal);
+        }
+    }
+
+    fn take(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        request: CommitRequest,
+    ) -> Result<(), Refusal> {
+        let (context, asker) = (&mut *self.context, Asker::Router(requester));
+        let committing = self.committing.as_deref_mut().ok_or(Refusal::NotLeader)?;
+        // What has been applied is true for good, whoever leads.
+        let known = match &request {
+            CommitRequest::Mark => Some(Outcome::Noted),
+            CommitRequest::Decide { id, .. } | CommitRequest::Cancel(id)
+                if id.decider != context.state.id =>
+            {
+                return Err(Refusal::Invalid);
+            }
+            CommitRequest::Decide { id, .. } | CommitRequest::Cancel(id) => {
+                context.state.outcomes.outcome(context.replica.table(), *id)
+            }
+            _ => None,
+        };
+        match (known, request) {
+            (Some(outcome), _) => reply(context, requester, outcome),
+            (_, CommitRequest::Decide { id, share, prepared })
+                if prepared.len() <= COMMIT_KEYS_MAX =>
+            {
+                self.admit_share(
+                    now,
+                    requester,
+                    ShareWrite { role: Role::Decide { id, prepared }, share },
+                )?;
+            }
+            (_, CommitRequest::Prepare { id, share, patience }) => {
+                let sharing = self.sharing(now, id.commit.decider, &share);
+                let role = Role::Prepare { id, sharing, patience };
+                self.admit_share(now, requester, ShareWrite { role, share })?;
+            }
+            (_, CommitRequest::Settle { id, verdict }) => {
+                committing.settle(context, (id, verdict), asker).map_err(refusal_of)?;
+            }
+            (_, CommitRequest::Cancel(id)) => {
+                let command = Command::Commit(CommitCommand::Cancel(id));
+                context.propose(&command, Purpose::Commit(asker)).map_err(refusal_of)?;
+            }
+            (_, CommitRequest::Lock { keys, rank, hold })
+                if keys.len() <= SHARE_KEYS_MAX
+                    && keys.iter().all(|it| keyspace::is_within_limit(&it.0)) =>
+            {
+                context.rank_clock = context.rank_clock.max(rank.clock);
+                self.lock(now, requester, LockRequest { keys, rank, hold });
+            }
+            _ => return Err(Refusal::Invalid),
+        }
+        Ok(())
+    }
+
+    /// A share that only overwrites lets others of its kind hold its keys too, if it has the room that
+    /// this takes.
+    fn sharing(&mut self, now: Time, decider: CellId, Share { commit, .. }: &Share) -> Sharing {
+        let overwrites = commit.len() == commit.steps.len() && commit.steps.iter().all(is_blind);
+        let bytes = || (commit.size_bytes() + commit.len() * WRITE_OVERHEAD_BYTES) as u64;
+        match overwrites && self.context.state.totals.bytes + bytes() <= self.room_bytes(now) {
+            true => Sharing::Overwriters(decider),
+            false => Sharing::Nobody,
+        }
+    }
+
+    pub(super) fn room_bytes(&mut self, now: Time) -> u64 {
+        if self.context.may_grow(now) { room_bytes(self.context.capacity_bytes(), None) } else { 0 }
+    }
+
+    fn admit_share(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        write: ShareWrite,
+    ) -> Result<(), Refusal> {
+        let Share { commit, proofs } = &write.share;
+        let is_one_key = || commit.keys().all(|key| key == commit.key(0));
+        if commit.is_empty()
+            || !commit.keys().all(|key| keyspace::is_within_limit(key))
+            || commit.len().max(proofs.len()) > SHARE_KEYS_MAX && !is_one_key()
+        {
+            return Err(Refusal::Invalid);
+        }
+        self.context.rank_clock = self.context.rank_clock.max(write.rank().clock);
+        let writes = Writes::Share(write);
+        let items = writes.items();
+        self.admit_items(now, &items)?;
+        self.change_after_revoking(now, items, Change::Writes(requester, writes));
+        Ok(())
+    }
+
+    fn lock(&mut self, now: Time, requester: Requester, lock: LockRequest) {
+        let Some(committing) = self.committing.as_deref_mut() else { return };
+        if self.context.backed_up_routers.contains(&requester.connection) {
+            return self.context.refuse(requester, Refusal::Overloaded);
+        }
+        let wish = (requester, Wish::Lock(lock));
+        if let Some(Wish::Lock(lock)) =
+            committing.gate.enter(now, self.context, &committing.holders, wish)
+        {
+            let last_change =
+                |(key, _): &(bytes::Bytes, _)| match self.context.state.shares.locks().has(key) {
+                    true => Some(self.context.replica.last_index()),
+                    false => self.pending.index_for(KeyHash::of(key)),
+                };
+            let index = lock.keys.iter().filter_map(last_change).max().unwrap_or(0);
+            committing.grant(now, self.context, (requester, lock), index);
+        }
+    }
+
+    /// The share has nothing left to wait for but the gate.
+    pub(super) fn propose_share(&mut self, now: Time, request: Weighed, write: ShareWrite) {
+        let setting =
+            Setting { room_bytes: self.room_bytes(now), wall_time: self.wall_clock.at(now) };
+        let (requester, rank) = (request.requester, write.rank());
+        let Some(committing) = self.committing.as_deref_mut() else {
+            return self.context.refuse(requester, Refusal::NotLeader);
+        };
+        let wish = (requester, Wish::Share(write));
+        let Some(Wish::Share(ShareWrite { role, share })) =
+            committing.gate.enter(now, self.context, &committing.holders, wish)
+        else {
+            return;
+        };
+        // A script that only watches a key goes on afterwards.
+        let ends_turn = share.commit.len() > share.commit.watched.len();
+        let (command, asker, holding) = match role {
+            Role::Decide { id, prepared } => (
+                CommitCommand::Decide { id, share, prepared, setting },
+                Asker::Router(requester),
+                None,
+            ),
+            Role::Prepare { id, sharing, patience } => {
+                let holding = Some((id, (distinct_keys(&share.commit), rank, sharing), patience));
+                (
+                    CommitCommand::Prepare { id, share, sharing, setting },
+                    Asker::Preparer(requester, id),
+                    holding,
+                )
+            }
+        };
+        let (command, purpose) = (Command::Commit(command), Purpose::Commit(asker));
+        let index = match self.context.propose_writes(&command, request.work_bytes(), purpose) {
+            Ok(position) => position.index,
+            Err(error) => return self.context.refuse(requester, refusal_of(error)),
+        };
+        if let Some((id, terms, patience)) = holding {
+            committing.holders.add(now, (id, index), terms, (requester.connection, patience));
+        }
+        if ends_turn {
+            committing.holders.end_turn(rank);
+        }
+        self.note_proposed(now, index, request);
+    }
+
+    /// Sends on whatever waited for keys that have come free, and does the leader's chores.
+    pub fn advance_commits(&mut self, now: Time) {
+        let Some(committing) = self.committing.as_deref_mut() else { return };
+        let mut may_go_on = committing.gate.review(now, self.context, &mut committing.holders);
+        let mut after = None;
+        while may_go_on && let Some(committing) = self.committing.as_deref_mut() {
+            match committing.gate.take_next(&mut after, &committing.holders, &self.context.state) {
+                Some((requester, Wish::Lock(lock))) => self.lock(now, requester, lock),
+                Some((requester, Wish::Share(write))) => {
+                    let writes = Writes::Share(write);
+                    self.change_after_revoking(
+                        now,
+                        writes.items(),
+                        Change::Writes(requester, writes),
+                    );
+                }
+                None => may_go_on = false,
+            }
+        }
+        if let Some(committing) = self.committing.as_deref_mut() {
+            committing.answer_locks(now, self.context, self.wall_clock.at(now));
+            committing.advance_verdicts(now, self.context);
+        }
+    }
+
+    /// The entry at `index`, which this replica proposed for `asker`, has been applied.
+    pub fn conclude_commit(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        index: u64,
+        outcome: Option<Outcome>,
+    ) {
+        let is_done = matches!(outcome, Some(Outcome::Done { .. }));
+        if let Some(committing) = self.committing.as_deref_mut() {
+            if outcome == Some(Outcome::Cancelled) {
+                committing.gate.note_cancelled();
+            }
+            match asker {
+                Asker::Preparer(_, id) if !is_done => committing.holders.remove_failed(id, index),
+                Asker::Router(_) if is_done => self.context.decided_at = now,
+                Asker::Cell(cell, id) => committing.cancel_applied(self.context, cell, id),
+                Asker::Decider(id) => {
+                    committing.send(self.context, id.commit.decider, ShareMessage::Settled(id))
+                }
+                _ => {}
+            }
+        }
+        match (asker.requester(), outcome) {
+            (Some(requester), Some(outcome)) => reply(self.context, requester, outcome),
+            (Some(requester), None) => self.context.refuse(requester, Refusal::Overloaded),
+            (None, _) => {}
+        }
+    }
+}
+
+pub(super) fn refusal_of(error: ProposeError) -> Refusal {
+    match error {
+        ProposeError::NotLeader => Refusal::NotLeader,
+        ProposeError::Busy => Refusal::Overloaded,
+    }
+}

@@ -1,0 +1,211 @@
+//! One attempt at a commit: it prepares all shares but the last, and then has that one decided.
+//!
+//! Invariant: an attempt is given up only if it can never take effect. Either every copy of its Decide
+//! was refused or never left, or its deciding cell has recorded that it failed.
+
+use std::time::Duration;
+
+use huddle_base::{Time, probe};
+use huddle_wire::commit::Committed;
+use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, ShareId};
+use huddle_wire::{CellId, RequestId};
+
+use super::call::{Call, PROMPT};
+use super::closing::{Ending, OpenShare};
+use super::cutting::{Cut, Cutter};
+use crate::in_flight::{Part, Purpose};
+use crate::operation::Failure;
+use crate::operation::search::Search;
+use crate::shared::Shared;
+use crate::write_windows::SMALL_WRITE_BYTES_MAX;
+
+/// How long a small commit may hold its locks. Derived: an election takes less, and whoever waits for
+/// a router that has stalled keeps half of a deadline.
+const PATIENCE_MIN: Duration = Duration::from_millis(1500);
+/// A large one may hold them a second longer for each so many bytes. Guessed: a slow disk's rate.
+const BYTES_PER_SECOND: f64 = 16e6;
+
+pub(super) enum Progress {
+    Open,
+    /// It was run by this entry.
+    Done(u64, Committed),
+    /// It was not run.
+    Refused,
+}
+
+pub(super) struct ShareCall {
+    pub cut: Cut,
+    pub call: Call,
+    pub progress: Progress,
+}
+
+pub(super) struct Attempt {
+    pub id: CommitId,
+    /// The last is decided.
+    pub shares: Vec<ShareCall>,
+    cancel: Call,
+    patience: Duration,
+    /// When its first share was prepared.
+    locked_at: Option<Time>,
+    /// What the records of its prepared shares take.
+    pub changed_bytes: u64,
+    /// Whether its recorded outcome is large.
+    pub is_large: bool,
+}
+
+impl Attempt {
+    pub fn new(cuts: Vec<Cut>, bytes: usize, shared: &mut Shared) -> Self {
+        let decider = cuts.last().expect("a commit that is attempted has a key").cell;
+        let share = |cut: Cut| ShareCall {
+            call: Call::new(cut.cell, PROMPT),
+            cut,
+            progress: Progress::Open,
+        };
+        Self {
+            id: shared.lanes.begin(decider),
+            shares: cuts.into_iter().map(share).collect(),
+            cancel: Call::new(decider, PROMPT),
+            patience: PATIENCE_MIN + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
+            locked_at: None,
+            changed_bytes: 0,
+            is_large: false,
+        }
+    }
+
+    fn last(&self) -> &ShareCall {
+        &self.shares[self.shares.len() - 1]
+    }
+
+    /// Whether it may have taken effect, or may yet.
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.last().progress, Progress::Open) && self.last().call.open_copies() > 0
+    }
+
+    /// The shares that it waits for now, with their numbers.
+    fn awaited(&self) -> impl Iterator<Item = (usize, &ShareCall)> {
+        let (last, others) = (self.shares.len() - 1, &self.shares[..self.shares.len() - 1]);
+        let is_prepared = others.iter().all(|share| matches!(share.progress, Progress::Done(..)));
+        let open =
+            self.shares.iter().enumerate().filter(|(_, it)| matches!(it.progress, Progress::Open));
+        open.filter(move |&(number, _)| number < last || is_prepared)
+    }
+
+    pub fn awaited_cells(&self) -> Vec<CellId> {
+        self.awaited().map(|(_, share)| share.cut.cell).collect()
+    }
+
+    /// Whether it should be given up, and so free its keys. After a refusal it first hears its other
+    /// shares, which may have redirects too.
+    pub fn has_failed(&self, now: Time) -> bool {
+        !self.is_in_doubt()
+            && (self.awaited().next().is_none()
+                || self.awaited().any(|(_, share)| share.call.is_failing())
+                || self.locked_at.is_some_and(|at| now - at >= self.patience))
+    }
+
+    /// What the replies of its prepared shares take.
+    pub fn reply_bytes(&self) -> usize {
+        let bytes = |share: &ShareCall| match &share.progress {
+            Progress::Done(_, yielded) => yielded.reply_bytes(),
+            _ => 0,
+        };
+        self.shares.iter().map(bytes).sum()
+    }
+
+    /// Sends the shares that are due.
+    pub fn send(&mut self, now: Time, cutter: &Cutter, search: &Search, shared: &mut Shared) {
+        let (last, ticket) = (self.shares.len() - 1, search.ticket);
+        for number in Vec::from_iter(self.awaited().map(|(number, _)| number)) {
+            let ShareCall { cut, call, .. } = &mut self.shares[number];
+            let Some(server) = call.due(now, &mut shared.cluster) else { continue };
+            let (cell, bytes) = (cut.cell, cut.bytes);
+            let is_large = bytes > SMALL_WRITE_BYTES_MAX;
+            // A Decide that others' locks wait for can't wait for their requests.
+            let takes_turn = is_large && (number < last || last == 0);
+            if takes_turn && !shared.write_windows.enter(now, cell, ticket, search.began_at) {
+                probe::hit("router: a large write waited for its turn");
+                continue;
+            }
+            let request = self.request(number, cutter, search);
+            let purpose =
+                Purpose::Commit { attempt: self.id.number, part: Part::Share(number as u32) };
+            let links = (&mut shared.cluster, &mut shared.in_flight);
+            let id =
+                self.shares[number].call.send(now, (ticket, purpose), (server, request), links);
+            if is_large {
+                shared.write_windows.note_sent(cell, id, bytes);
+            }
+        }
+    }
+
+    fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {
+        let share = |bytes_max| cutter.share(&self.shares[number].cut, &search.per_key, bytes_max);
+        if number < self.shares.len() - 1 {
+            let id = ShareId { commit: self.id, number: number as u32 };
+            let share = share(cutter.commit.reply_bytes_max);
+            return CommitRequest::Prepare { id, share, patience: self.patience };
+        }
+        let prepared =
+            |OpenShare { number, cell, index }| Some(Prepared { number, cell, index: index? });
+        CommitRequest::Decide {
+            id: self.id,
+            share: share(cutter.commit.reply_bytes_max.saturating_sub(self.reply_bytes())),
+            prepared: self.open_shares().filter_map(prepared).collect(),
+        }
+    }
+
+    /// Asks for an outcome at once, which is "cancelled" unless it has been decided.
+    pub fn send_cancel(&mut self, now: Time, search: &Search, shared: &mut Shared) {
+        if let Some(server) = self.cancel.due(now, &mut shared.cluster) {
+            let purpose = Purpose::Commit { attempt: self.id.number, part: Part::Cancel };
+            let (request, links) =
+                (CommitRequest::Cancel(self.id), (&mut shared.cluster, &mut shared.in_flight));
+            self.cancel.send(now, (search.ticket, purpose), (server, request), links);
+        }
+    }
+
+    pub fn note_prepared(&mut self, now: Time, changed_bytes: u64) {
+        self.locked_at.get_or_insert(now);
+        self.changed_bytes = self.changed_bytes.saturating_add(changed_bytes);
+    }
+
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        (id, part): (RequestId, Part),
+        failure: Failure,
+        shared: &Shared,
+    ) {
+        let call = match part {
+            Part::Share(number) => &mut self.shares[number as usize].call,
+            Part::Cancel => &mut self.cancel,
+        };
+        call.handle_failure(now, id, failure, &shared.cluster);
+    }
+
+    /// The shares that are prepared, or may be.
+    fn open_shares(&self) -> impl Iterator<Item = OpenShare> {
+        (0..).zip(&self.shares[..self.shares.len() - 1]).filter_map(|(number, share)| {
+            let index = match share.progress {
+                Progress::Done(index, _) => Some(index),
+                Progress::Open if share.call.open_copies() > 0 => None,
+                Progress::Open | Progress::Refused => return None,
+            };
+            Some(OpenShare { number, cell: share.cut.cell, index })
+        })
+    }
+
+    /// Leaves the rest to the background, and returns what its shares have yielded.
+    pub fn close(self, ending: Ending, shared: &mut Shared) -> Vec<(Cut, Committed)> {
+        let shares = Vec::from_iter(self.open_shares());
+        match shares.is_empty() && !self.is_large && !matches!(ending, Ending::Unknown(_)) {
+            true => shared.lanes.end(self.id),
+            false => shared.closings.add(self.id, ending, shares, self.is_large),
+        }
+        let yielded = |share: ShareCall| match share.progress {
+            Progress::Done(_, yielded) => Some((share.cut, yielded)),
+            _ => None,
+        };
+        self.shares.into_iter().filter_map(yielded).collect()
+    }
+}

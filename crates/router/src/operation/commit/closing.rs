@@ -1,0 +1,204 @@
+//! What is left of attempts once their callers have been answered, or have gone on to the next.
+//!
+//! An attempt whose outcome is unknown is cancelled, for as long as that takes. The answer tells
+//! whether it had taken effect. Then its shares are settled, and only then is its lane free.
+//!
+//! Cells do all this by themselves if the router dies, only later.
+
+use std::collections::BTreeMap;
+
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, probe};
+use huddle_wire::commit::shares::{CommitId, CommitRequest, Outcome, ShareId, Verdict};
+use huddle_wire::{CellId, CellStage, RequestId};
+
+use super::Lanes;
+use super::call::{Call, LAZY};
+use crate::cluster::Cluster;
+use crate::in_flight::{InFlight, Part, Purpose};
+use crate::operation::Failure;
+use crate::{Output, Resolution, Ticket};
+
+/// No commit begins while there are this many. Guessed: they are left by cells that are down.
+const CLOSINGS_MAX: usize = 1 << 16;
+
+/// How an attempt has ended.
+#[derive(Clone, Copy)]
+pub(super) enum Ending {
+    /// It took effect, by this entry of its deciding cell.
+    Decided(u64),
+    Aborted,
+    /// The caller with this ticket is owed a [`Resolution`].
+    Unknown(Ticket),
+}
+
+/// A share that may be prepared.
+pub(super) struct OpenShare {
+    pub number: u32,
+    pub cell: CellId,
+    /// The entry that prepared it, if that has been heard.
+    pub index: Option<u64>,
+}
+
+struct Closing {
+    id: CommitId,
+    ending: Ending,
+    cancel: Call,
+    shares: Vec<(OpenShare, Call)>,
+    /// Whether the deciding cell keeps an outcome that should soon be replaced.
+    is_large: bool,
+}
+
+/// By their attempts' numbers.
+#[derive(Default)]
+pub(crate) struct Closings {
+    all: BTreeMap<u64, Closing>,
+    /// Those that have something to do before the next sweep.
+    touched: Vec<u64>,
+}
+
+impl Closings {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.all.len() >= CLOSINGS_MAX
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
+    pub(super) fn add(
+        &mut self,
+        id: CommitId,
+        ending: Ending,
+        shares: Vec<OpenShare>,
+        is_large: bool,
+    ) {
+        let with_call = |share: OpenShare| (Call::new(share.cell, LAZY), share);
+        let shares = shares.into_iter().map(with_call).map(|(call, share)| (share, call)).collect();
+        let cancel = Call::new(id.decider, LAZY);
+        self.all.insert(id.number, Closing { id, ending, cancel, shares, is_large });
+        self.touched.push(id.number);
+    }
+
+    /// Has them all looked at.
+    pub fn sweep(&mut self) {
+        self.touched = self.all.keys().copied().collect();
+    }
+
+    /// Sends what is due.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        lanes: &mut Lanes,
+        cluster: &mut Cluster,
+        in_flight: &mut InFlight,
+    ) {
+        for number in self.touched.drain(..) {
+            let Some(closing) = self.all.get_mut(&number) else { continue };
+            closing.advance(now, cluster, in_flight);
+            if closing.shares.is_empty() && !matches!(closing.ending, Ending::Unknown(_)) {
+                lanes.end(closing.id);
+                if closing.is_large {
+                    replace_outcome(now, closing.id.decider, lanes, cluster, in_flight);
+                }
+                self.all.remove(&number);
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        number: u64,
+        part: Part,
+        outcome: &Outcome,
+        cluster: &mut Cluster,
+    ) {
+        let Some(closing) = self.all.get_mut(&number) else { return };
+        self.touched.push(number);
+        match (part, outcome) {
+            (Part::Share(number), _) => closing.shares.retain(|(share, _)| share.number != number),
+            (_, &Outcome::Done { index, .. }) => {
+                closing.resolve(Resolution::Committed, Ending::Decided(index), cluster);
+            }
+            // If it took effect, its shares were settled before that was forgotten.
+            (_, Outcome::TooOld) => {
+                closing.resolve(Resolution::Forgotten, Ending::Aborted, cluster)
+            }
+            _ => closing.resolve(Resolution::NotCommitted, Ending::Aborted, cluster),
+        }
+    }
+
+    pub fn handle_failure(&mut self, now: Time, id: RequestId, number: u64, cluster: &Cluster) {
+        let Some(closing) = self.all.get_mut(&number) else { return };
+        self.touched.push(number);
+        let calls = closing.shares.iter_mut().map(|(_, call)| call).chain([&mut closing.cancel]);
+        calls.for_each(|call| call.handle_failure(now, id, Failure::Lost, cluster));
+    }
+}
+
+impl Closing {
+    fn advance(&mut self, now: Time, cluster: &mut Cluster, in_flight: &mut InFlight) {
+        let is_gone = |cell, cluster: &Cluster| {
+            cluster.map().cell(cell).is_some_and(|entry| entry.stage == CellStage::Removed)
+        };
+        if is_gone(self.id.decider, cluster) {
+            self.resolve(Resolution::Forgotten, Ending::Aborted, cluster);
+        }
+        self.shares.retain(|(share, _)| !is_gone(share.cell, cluster));
+        let (commit, attempt) = (self.id, self.id.number);
+        let decided_at = match self.ending {
+            Ending::Decided(index) => Some(index),
+            Ending::Aborted => None,
+            Ending::Unknown(_)
+                if planted::is_on(Bug::AbortUnknownCommit) && !self.shares.is_empty() =>
+            {
+                None
+            }
+            Ending::Unknown(_) => {
+                if let Some(server) = self.cancel.due(now, cluster) {
+                    let purpose = (Ticket(0), Purpose::Closing { attempt, part: Part::Cancel });
+                    let request = (server, CommitRequest::Cancel(commit));
+                    self.cancel.send(now, purpose, request, (cluster, in_flight));
+                }
+                return;
+            }
+        };
+        for &mut (OpenShare { number, index, .. }, ref mut call) in &mut self.shares {
+            let Some(server) = call.due(now, cluster) else { continue };
+            let commit_at = |(prepared_at, decided_at)| Verdict::Commit { prepared_at, decided_at };
+            let verdict = index.zip(decided_at).map_or(Verdict::Abort, commit_at);
+            let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict };
+            let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
+            call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));
+        }
+    }
+
+    fn resolve(&mut self, resolution: Resolution, ending: Ending, cluster: &mut Cluster) {
+        if let Ending::Unknown(ticket) = self.ending {
+            probe::hit("router: an unknown outcome was resolved");
+            cluster.outputs.push_back(Output::Resolved(ticket, resolution));
+            self.ending = ending;
+        }
+    }
+}
+
+/// Cancels an attempt that was never made, in the lane that was freed last. If that is lost, the cell
+/// forgets the large outcome in time.
+fn replace_outcome(
+    now: Time,
+    cell: CellId,
+    lanes: &mut Lanes,
+    cluster: &mut Cluster,
+    in_flight: &mut InFlight,
+) {
+    let (id, mut call) = (lanes.begin(cell), Call::new(cell, LAZY));
+    if let Some(server) = call.due(now, cluster) {
+        let purpose = (Ticket(0), Purpose::Closing { attempt: id.number, part: Part::Cancel });
+        call.send(now, purpose, (server, CommitRequest::Cancel(id)), (cluster, in_flight));
+    }
+    lanes.end(id);
+}

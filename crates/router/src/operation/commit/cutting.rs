@@ -1,0 +1,147 @@
+//! Cuts a commit into shares, and puts what they yield together again.
+//!
+//! Invariant: all that a commit does to one key is in one share, in its order.
+
+use huddle_wire::CellId;
+use huddle_wire::commit::shares::{SHARE_BYTES_MAX, SHARE_KEYS_MAX, Share};
+use huddle_wire::commit::{
+    COMMIT_BYTES_MAX, COMMIT_KEYS_MAX, Commit, Committed, ONE_KEY_BYTES_MAX,
+};
+use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
+
+use crate::Rejected;
+use crate::operation::key_search::{KeySearch, Stage};
+
+/// What a commit has at one of its positions.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    /// The first position with its key. The other fields count only there, for the whole key.
+    first: u32,
+    bytes: usize,
+    /// How much of a share's [`SHARE_KEYS_MAX`] it takes.
+    weight: usize,
+}
+
+pub(super) struct Cutter {
+    pub commit: Commit,
+    loads: Vec<Load>,
+    pub key_count: usize,
+    pub bytes: usize,
+}
+
+/// The plan of one share.
+pub(super) struct Cut {
+    pub cell: CellId,
+    /// In order.
+    pub positions: Vec<u32>,
+    /// What it counts for in its cell's window.
+    pub bytes: usize,
+}
+
+impl Cutter {
+    /// `per_key` has marked the repeated keys.
+    pub fn new(commit: Commit, per_key: &[KeySearch]) -> Result<Self, Rejected> {
+        let mut loads = vec![Load::default(); commit.len()];
+        let (mut key_count, mut bytes) = (0, 0);
+        for (position, key_search) in per_key.iter().enumerate() {
+            let first = match key_search.stage {
+                Stage::DuplicateOf(earlier) => loads[earlier as usize].first,
+                _ => position as u32,
+            };
+            loads[position].first = first;
+            let (load, more_bytes) = (&mut loads[first as usize], commit.bytes_at(position));
+            key_count += usize::from(load.weight == 0);
+            (load.weight, load.bytes, bytes) =
+                (load.weight + 1, load.bytes + more_bytes, bytes + more_bytes);
+            if load.bytes > ONE_KEY_BYTES_MAX {
+                return Err(Rejected::ValueTooLong);
+            }
+        }
+        match (key_count > COMMIT_KEYS_MAX, bytes > COMMIT_BYTES_MAX) {
+            (true, _) => Err(Rejected::TooManyKeys),
+            (_, true) => Err(Rejected::CommitTooLarge),
+            _ => Ok(Self { commit, loads, key_count, bytes }),
+        }
+    }
+
+    /// The first position of the key at `position`.
+    pub fn first(&self, position: u32) -> usize {
+        self.loads[position as usize].first as usize
+    }
+
+    /// The first position of each key.
+    pub fn firsts(&self) -> impl Iterator<Item = usize> {
+        (0..self.loads.len()).filter(|&position| self.loads[position].weight > 0)
+    }
+
+    /// `keys` has each key's cell and first position, sorted. So the highest cell decides: commits
+    /// on two cells then take their locks in one order, and pipelines can share theirs.
+    pub fn cut(&self, keys: &[(CellId, u32)]) -> Vec<Cut> {
+        let (mut cuts, mut places) = (Vec::<Cut>::new(), vec![0; self.loads.len()]);
+        let (mut bytes, mut weight) = (0, 0);
+        for &(cell, first) in keys {
+            let load = self.loads[first as usize];
+            (bytes, weight) = (bytes + load.bytes, weight + load.weight);
+            let is_full = bytes > SHARE_BYTES_MAX || weight > SHARE_KEYS_MAX;
+            if is_full || cuts.last().is_none_or(|cut| cut.cell != cell) {
+                cuts.push(Cut { cell, positions: Vec::new(), bytes: 0 });
+                (bytes, weight) = (load.bytes, load.weight);
+            }
+            places[first as usize] = cuts.len() - 1;
+            cuts[places[first as usize]].bytes += load.bytes + WRITE_OVERHEAD_BYTES;
+        }
+        for (position, load) in (0..).zip(&self.loads) {
+            cuts[places[load.first as usize]].positions.push(position);
+        }
+        cuts
+    }
+
+    /// A cell can run only about `keys` of this share's keys in one entry.
+    pub fn make_lighter(&mut self, cut: &Cut, keys: u32) {
+        let firsts = cut.positions.iter().filter(|&&it| self.first(it) == it as usize);
+        let weight = SHARE_KEYS_MAX.div_ceil((keys as usize).min(firsts.count() / 2).max(1));
+        for &position in &cut.positions {
+            let load = &mut self.loads[position as usize];
+            load.weight = if load.weight > 0 { load.weight.max(weight) } else { 0 };
+        }
+    }
+
+    pub fn share(&self, cut: &Cut, per_key: &[KeySearch], reply_bytes_max: usize) -> Share {
+        let Commit { steps, expected, watched, rank, .. } = &self.commit;
+        let mut commit = Commit { reply_bytes_max, rank: *rank, ..Commit::default() };
+        let mut proofs = Vec::new();
+        commit.steps.reserve(cut.positions.len());
+        for (place, &position) in (0..).zip(&cut.positions) {
+            match (position as usize).checked_sub(steps.len()) {
+                None => commit.steps.push(steps[position as usize].clone()),
+                Some(rest) if rest < expected.len() => commit.expected.push(expected[rest].clone()),
+                Some(rest) => commit.watched.push(watched[rest - expected.len()].clone()),
+            }
+            proofs.extend(per_key[position as usize].proof.map(|proof| (place, proof)));
+        }
+        Share { commit, proofs }
+    }
+
+    /// Whether it has as many replies and versions as the share must yield.
+    pub fn matches(&self, cut: &Cut, yielded: &Committed) -> bool {
+        let before = |end: usize| cut.positions.partition_point(|&it| (it as usize) < end);
+        let watches = cut.positions.len() - before(self.commit.len() - self.commit.watched.len());
+        (yielded.replies.len(), yielded.versions.len())
+            == (before(self.commit.steps.len()), watches)
+    }
+
+    /// What each share has yielded, in the commit's order.
+    pub fn join(&self, mut shares: Vec<(Cut, Committed)>) -> Committed {
+        if shares.len() == 1 {
+            return shares.remove(0).1;
+        }
+        let (mut replies, mut versions) =
+            (vec![Default::default(); self.commit.steps.len()], Vec::new());
+        for (Cut { positions, .. }, yielded) in shares {
+            positions.iter().zip(yielded.replies).for_each(|(&at, it)| replies[at as usize] = it);
+            versions.extend(positions.into_iter().rev().zip(yielded.versions.into_iter().rev()));
+        }
+        versions.sort_unstable_by_key(|&(position, _)| position);
+        Committed { replies, versions: versions.into_iter().map(|(_, version)| version).collect() }
+    }
+}

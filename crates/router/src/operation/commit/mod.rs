@@ -1,0 +1,327 @@
+//! One commit, from its keys to its outcome. `huddle_wire::commit::shares` explains the protocol.
+//!
+//! It makes one attempt after another, each with a new id, until one takes effect or is refused for
+//! good. An attempt fails if a key has moved, a cell is down or busy, or an older commit wanted its
+//! keys. Every request of an attempt is repeated until it is answered, so a leader's death costs time.
+//!
+//! Shortly before the deadline it cancels an attempt that is still open. So the outcome stays unknown
+//! only if the deciding cell doesn't answer even that.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `cutting` | cuts it into shares |
+//! | `attempt` | sends one attempt's shares |
+//! | `call` | repeats one request |
+//! | `lanes` | makes ids and ranks |
+//! | `closing` | settles shares, and resolves unknown outcomes, in the background |
+
+mod attempt;
+mod call;
+mod closing;
+mod cutting;
+mod lanes;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::{Time, backoff, probe};
+use huddle_wire::commit::shares::{Outcome, SMALL_OUTCOME_BYTES_MAX};
+use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
+use huddle_wire::data::{Reply, ReplyBody};
+use huddle_wire::step::Limit;
+use huddle_wire::{CellId, RequestId};
+
+use self::attempt::{Attempt, Progress};
+pub(crate) use self::closing::Closings;
+use self::closing::Ending;
+use self::cutting::Cutter;
+pub(crate) use self::lanes::Lanes;
+use super::Failure;
+use super::key_search::{KeySearch, Stage};
+use super::search::Search;
+use crate::in_flight::{Part, Purpose, SentRequest};
+use crate::outages::Service;
+use crate::shared::Shared;
+use crate::{Output, Rejected, Ticket, Uncommitted};
+
+/// The last one of this many parts of its time is kept for cancelling. Guessed: by default that is
+/// many times what an entry takes.
+const CANCEL_DIVISOR: u32 = 10;
+/// The first and the longest pause after an attempt that met a busy or a failing cell. Guessed.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(40));
+
+pub(crate) struct Committing {
+    pub(super) search: Search,
+    cutter: Cutter,
+    attempt: Option<Attempt>,
+    /// The attempts that have met a busy or a failing cell, and when the next may begin.
+    setbacks: u32,
+    next_at: Time,
+    /// The cells that it last waited for in vain.
+    blamed: Vec<CellId>,
+    result: Option<Result<Committed, Uncommitted>>,
+}
+
+impl Committing {
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        mut commit: Commit,
+        shared: &mut Shared,
+    ) -> Result<Self, Rejected> {
+        commit.rank.get_or_insert_with(|| shared.lanes.next_rank());
+        let mut search = Search::new(now, ticket, commit.len(), |at| commit.key(at), shared);
+        search.consult_hints(shared);
+        let result = commit.is_empty().then(|| Ok(Committed::default()));
+        let cutter = Cutter::new(commit, &search.per_key)?;
+        let (attempt, setbacks, next_at, blamed) = Default::default();
+        Ok(Self { search, cutter, attempt, setbacks, next_at, blamed, result })
+    }
+
+    /// How many distinct keys it has.
+    pub fn len(&self) -> usize {
+        self.cutter.key_count
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        self.result.is_some() || self.search.deadline <= now
+    }
+
+    /// Sends whatever can be sent.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        shared.write_windows.leave(self.search.ticket);
+        let Search { began_at, deadline, .. } = self.search;
+        if deadline - now <= (deadline - began_at) / CANCEL_DIVISOR {
+            return match &mut self.attempt {
+                Some(attempt) if attempt.is_in_doubt() => {
+                    attempt.send_cancel(now, &self.search, shared)
+                }
+                _ => self.give_up(now, shared),
+            };
+        }
+        self.drop_failed_attempt(now, shared);
+        if self.attempt.is_none() {
+            self.begin_attempt(now, shared);
+        }
+        if let Some(attempt) = &mut self.attempt {
+            attempt.send(now, &self.cutter, &self.search, shared);
+        }
+        self.drop_failed_attempt(now, shared);
+    }
+
+    fn drop_failed_attempt(&mut self, now: Time, shared: &mut Shared) {
+        let Some(attempt) = self.attempt.take_if(|attempt| attempt.has_failed(now)) else { return };
+        probe::hit("router: an attempt at a commit was given up");
+        let cells = attempt.awaited_cells();
+        cells.iter().for_each(|&cell| shared.lanes.forget_mark(cell));
+        if !cells.is_empty() {
+            self.pause(now, cells);
+        }
+        attempt.close(Ending::Aborted, shared);
+        shared.write_windows.leave(self.search.ticket);
+    }
+
+    fn pause(&mut self, now: Time, blamed: Vec<CellId>) {
+        (self.setbacks, self.blamed) = (self.setbacks + 1, blamed);
+        self.next_at = now + backoff(PAUSE.0, PAUSE.1, self.setbacks);
+    }
+
+    fn begin_attempt(&mut self, now: Time, shared: &mut Shared) {
+        let down = self.search.give_up(now, Service::Writes, shared);
+        if !down.is_empty() {
+            let keys = down.into_iter().map(|at| self.cutter.commit.key(at).clone()).collect();
+            self.result = Some(Err(Uncommitted::Unreachable { keys }));
+            return;
+        }
+        let is_stuck = |it: &KeySearch| it.is_under_way() && self.blamed.contains(&it.cell);
+        self.search.fall_back(now, is_stuck, shared);
+        let keys = if now < self.next_at { Vec::new() } else { self.search.ready(now, shared) };
+        if keys.len() < self.cutter.key_count {
+            return;
+        }
+        let Shared { lanes, cluster, in_flight, .. } = shared;
+        let cells = keys.chunk_by(|left, right| left.0 == right.0).map(|keys| keys[0].0);
+        let unmarked =
+            Vec::from_iter(cells.filter(|&it| !lanes.is_marked(now, it, (cluster, in_flight))));
+        match unmarked.is_empty() {
+            true => {
+                self.attempt = Some(Attempt::new(self.cutter.cut(&keys), self.cutter.bytes, shared))
+            }
+            false => self.blamed = unmarked,
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        sent: SentRequest,
+        reply: Reply,
+        shared: &mut Shared,
+    ) {
+        let Purpose::Commit { attempt: number, part } = sent.purpose else { return };
+        let Some(attempt) = self.attempt.as_mut().filter(|it| it.id.number == number) else {
+            return;
+        };
+        let last = attempt.shares.len() - 1;
+        let number = if let Part::Share(number) = part { number as usize } else { last };
+        let (share, cutter) = (&attempt.shares[number], &self.cutter);
+        let is_inside = |&position: &u32| (position as usize) < share.cut.positions.len();
+        let is_sound = |outcome: &Outcome| match outcome {
+            Outcome::Done { yielded, .. } => cutter.matches(&share.cut, yielded),
+            Outcome::Limit { position, .. } | Outcome::Full { position } => is_inside(position),
+            Outcome::Elsewhere(redirects) => redirects.iter().all(|it| is_inside(&it.0)),
+            Outcome::Noted | Outcome::Seen(_) => false,
+            _ => true,
+        };
+        match reply.body {
+            _ if !matches!(share.progress, Progress::Open) => {}
+            ReplyBody::Commit(reply) if is_sound(&reply.outcome) => {
+                // Another copy may have taken effect before that was forgotten.
+                let own_copies = u32::from(part != Part::Cancel);
+                if reply.outcome == Outcome::TooOld && share.call.open_copies() > own_copies {
+                    self.search.deadline = now;
+                    return;
+                }
+                attempt.is_large =
+                    number == last && reply.outcome.size_bytes() > SMALL_OUTCOME_BYTES_MAX;
+                self.take_outcome(now, number, reply.outcome, shared);
+            }
+            _ => attempt.handle_failure(now, (reply.id, part), Failure::Lost, shared),
+        }
+    }
+
+    fn take_outcome(&mut self, now: Time, number: usize, outcome: Outcome, shared: &mut Shared) {
+        let attempt = self.attempt.as_mut().expect("the outcome is of its attempt");
+        let is_last = number == attempt.shares.len() - 1;
+        let earlier_bytes = if is_last { attempt.reply_bytes() as u64 } else { 0 };
+        let share = &mut attempt.shares[number];
+        let (cut, steps) = (&share.cut, self.cutter.commit.steps.len());
+        let step_at = |position: u32| cut.positions[position as usize] as usize;
+        share.progress = Progress::Refused;
+        let refusal = match outcome {
+            Outcome::Done { yielded, index, changed_bytes } => {
+                for &position in &cut.positions {
+                    let key_search = &mut self.search.per_key[position as usize];
+                    if !matches!(key_search.stage, Stage::DuplicateOf(_)) {
+                        key_search.note_answer(cut.cell, shared);
+                    }
+                }
+                share.progress = Progress::Done(index, yielded);
+                if is_last {
+                    let shares =
+                        self.attempt.take().map(|it| it.close(Ending::Decided(index), shared));
+                    self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
+                    return;
+                }
+                attempt.note_prepared(now, changed_bytes);
+                excess(attempt, self.cutter.commit.reply_bytes_max)
+            }
+            Outcome::Conflict => Some(Uncommitted::Conflict),
+            Outcome::Limit { position, limit: Limit::Reply { bytes } } => {
+                let limit = Limit::Reply { bytes: bytes.saturating_add(earlier_bytes) };
+                Some(Uncommitted::Limit { step: step_at(position), limit })
+            }
+            Outcome::Limit { position, limit } => {
+                Some(Uncommitted::Limit { step: step_at(position), limit })
+            }
+            Outcome::Full { position } => {
+                Some(Uncommitted::Full { step: Some(step_at(position)).filter(|&it| it < steps) })
+            }
+            Outcome::Elsewhere(redirects) => {
+                self.blamed = vec![cut.cell];
+                for (position, redirect) in redirects {
+                    let first = self.cutter.first(cut.positions[position as usize]);
+                    self.search.per_key[first].follow(now, redirect, shared);
+                }
+                None
+            }
+            Outcome::Heavy { keys } => {
+                self.cutter.make_lighter(cut, keys);
+                None
+            }
+            _ => {
+                let cells = vec![cut.cell];
+                self.pause(now, cells);
+                None
+            }
+        };
+        if let Some(refusal) = refusal {
+            self.attempt.take().map(|attempt| attempt.close(Ending::Aborted, shared));
+            self.result = Some(Err(refusal));
+        }
+    }
+
+    pub fn handle_failure(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        sent: &SentRequest,
+        failure: Failure,
+        shared: &Shared,
+    ) {
+        if let Purpose::Commit { attempt: number, part } = sent.purpose
+            && let Some(attempt) = self.attempt.as_mut().filter(|it| it.id.number == number)
+        {
+            attempt.handle_failure(now, (id, part), failure, shared);
+        }
+    }
+
+    /// Its time has run out.
+    fn give_up(&mut self, now: Time, shared: &mut Shared) {
+        let is_unknown = self.attempt.as_ref().is_some_and(Attempt::is_in_doubt);
+        if let Some(attempt) = self.attempt.take() {
+            let cells = attempt.awaited_cells();
+            self.blamed = if cells.is_empty() { std::mem::take(&mut self.blamed) } else { cells };
+            let ending =
+                if is_unknown { Ending::Unknown(self.search.ticket) } else { Ending::Aborted };
+            attempt.close(ending, shared);
+        }
+        for &cell in &self.blamed {
+            shared.outages.note_miss(now, cell, Service::Writes);
+        }
+        let mut keys = self.keys(|cell| !is_unknown && self.blamed.contains(&cell));
+        if keys.is_empty() {
+            keys = self.keys(|_| true);
+        }
+        self.result = Some(Err(match is_unknown {
+            true => Uncommitted::Unknown { keys },
+            false => Uncommitted::Unreachable { keys },
+        }));
+    }
+
+    /// Those that it takes to be in some cells, each once.
+    fn keys(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Bytes> {
+        let firsts = self.cutter.firsts().filter(|&at| is_wanted(self.search.per_key[at].cell));
+        firsts.map(|at| self.cutter.commit.key(at).clone()).collect()
+    }
+
+    pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
+        shared.write_windows.leave(self.search.ticket);
+        if self.result.is_none() {
+            self.give_up(now, shared);
+        }
+        let (count, result) = (self.len() as u64, self.result.expect("giving up makes one"));
+        shared.counters.changes += count;
+        if matches!(result, Err(Uncommitted::Unknown { .. })) {
+            probe::hit("router: a commit's outcome is unknown");
+            shared.counters.changes_unknown += count;
+        }
+        Output::Committed(self.search.ticket, result)
+    }
+}
+
+/// The limit that an attempt's prepared shares have passed together.
+fn excess(attempt: &Attempt, reply_bytes_max: usize) -> Option<Uncommitted> {
+    if attempt.changed_bytes > CHANGED_BYTES_MAX {
+        return Some(Uncommitted::TooLarge);
+    }
+    let bytes = attempt.reply_bytes();
+    (bytes > reply_bytes_max).then(|| {
+        let last_steps = attempt.shares.iter().filter_map(|share| match &share.progress {
+            Progress::Done(_, yielded) => share.cut.positions[..yielded.replies.len()].last(),
+            _ => None,
+        });
+        let step = last_steps.max().map_or(0, |&position| position as usize);
+        Uncommitted::Limit { step, limit: Limit::Reply { bytes: bytes as u64 } }
+    })
+}

@@ -1,0 +1,128 @@
+//! One lock: it asks each key's leader for its record, and to keep other writers away for a moment.
+//!
+//! It changes nothing that lasts, so any request may be sent again.
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_wire::RequestId;
+use huddle_wire::commit::shares::{CommitReply, CommitRequest, Outcome, SHARE_KEYS_MAX};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Lock, Locked, Rank, Seen};
+use huddle_wire::data::{Reply, ReplyBody, RequestBody};
+
+use super::key_search::{KeySearch, Stage};
+use super::search::{Search, SubRequest};
+use crate::in_flight::{Purpose, SentRequest};
+use crate::outages::Service;
+use crate::shared::Shared;
+use crate::{Output, Ticket};
+
+pub(crate) struct Locking {
+    pub(super) search: Search,
+    lock: Lock,
+    rank: Rank,
+    seen: Vec<Option<Seen>>,
+    /// What their records take. No commit could write more back, so it ends beyond a commit's limit.
+    bytes: usize,
+    has_failed: bool,
+}
+
+impl Locking {
+    pub fn new(now: Time, ticket: Ticket, lock: Lock, shared: &mut Shared) -> Self {
+        let mut search = Search::new(now, ticket, lock.keys.len(), |at| &lock.keys[at], shared);
+        search.consult_hints(shared);
+        let rank = lock.rank.unwrap_or_else(|| shared.lanes.next_rank());
+        Self { search, seen: vec![None; lock.keys.len()], lock, rank, bytes: 0, has_failed: false }
+    }
+
+    pub fn len(&self) -> usize {
+        self.lock.keys.len()
+    }
+
+    pub fn has_ended(&self, now: Time) -> bool {
+        self.has_failed
+            || self.search.deadline <= now
+            || !self.search.per_key.iter().any(KeySearch::is_under_way)
+    }
+
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) {
+        if !self.search.give_up(now, Service::Writes, shared).is_empty() {
+            return;
+        }
+        self.search.fall_back(now, |it| matches!(it.stage, Stage::Ready(_)), shared);
+        let ready = self.search.ready(now, shared);
+        for keys in ready.chunk_by(|left, right| left.0 == right.0) {
+            let cell = keys[0].0;
+            let Some(server) = shared.cluster.pick_for_write(now, cell) else { continue };
+            for keys in keys.chunks(SHARE_KEYS_MAX) {
+                let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
+                let with_proof = |&position: &u32| {
+                    (
+                        self.lock.keys[position as usize].clone(),
+                        self.search.per_key[position as usize].proof,
+                    )
+                };
+                let keys = positions.iter().map(with_proof).collect();
+                let request = CommitRequest::Lock { keys, rank: self.rank, hold: self.lock.hold };
+                let part = SubRequest { cell, server, positions };
+                self.search.send(
+                    now,
+                    part,
+                    Purpose::Lock,
+                    RequestBody::Commit(request.into()),
+                    shared,
+                );
+            }
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        now: Time,
+        sent: SentRequest,
+        reply: Reply,
+        shared: &mut Shared,
+    ) {
+        let ReplyBody::Commit(CommitReply { outcome: Outcome::Seen(answers), .. }) = reply.body
+        else {
+            return self.handle_failure(now, reply.id, &sent);
+        };
+        let mut answers = answers.into_iter();
+        for &position in &sent.positions {
+            let key_search = &mut self.search.per_key[position as usize];
+            match answers.next() {
+                None => key_search.stage = Stage::NOW,
+                Some(Err(redirect)) => key_search.follow(now, redirect, shared),
+                Some(Ok(seen)) => {
+                    key_search.note_answer(sent.cell, shared);
+                    key_search.stage = Stage::Done;
+                    self.bytes += seen.stored.as_ref().map_or(0, Bytes::len);
+                    self.seen[position as usize] = Some(seen);
+                }
+            }
+        }
+        self.has_failed = self.bytes > COMMIT_BYTES_MAX;
+    }
+
+    pub fn handle_failure(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
+        self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
+    }
+
+    pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
+        self.search.note_misses(now, Service::Writes, shared);
+        let mut unreachable = Vec::new();
+        for (position, key_search) in self.search.per_key.iter().enumerate() {
+            match key_search.stage {
+                Stage::DuplicateOf(earlier) => {
+                    self.seen[position] = self.seen[earlier as usize].clone()
+                }
+                _ if self.seen[position].is_none() => {
+                    unreachable.push(self.lock.keys[position].clone())
+                }
+                _ => {}
+            }
+        }
+        let seen: Option<_> = self.seen.into_iter().collect();
+        let locked = seen.map(|seen| Locked { rank: self.rank, seen });
+        Output::Locked(self.search.ticket, locked.ok_or(unreachable))
+    }
+}
