@@ -18,6 +18,8 @@ All 89 cases of that batch passed, fixed and timed alike. Their limits are far w
 The heavy ones then ran four at once on those four cores, beside a build. Two of 16 failed. `colliding_keys_stall_every_replica` stopped writes for 2.5 s, where 2 s are allowed. In `written_set_limited`, with 46 routers
 and about one core in all, the servers weren't seen to be back within 60 s. One of the 271 tests on real clusters failed too, at seven at once on four cores: a backup's test got `UNKNOWN` for a wide write.
 None had its cores, so none says much about the program. They do show that the queue has to weigh its cases.
+`written_set_limited` then ran once alone on six cores, which others were using too. It ran to its end, and failed only with its symptom: writes were refused as overloaded.
+It pins servers to cores that the queue can't reserve, so it stays `timed`.
 
 | state | cases | in CI | before a release |
 |---|---|---|---|
@@ -38,18 +40,20 @@ Each case ran once, on four or six busy cores. CPU time is that of the case and 
 
 | cases that take 2 s or more | number | wall minutes, summed | CPU minutes |
 |---|---|---|---|
-| `known-bugs` | 109 | 68 | 74 |
+| `known-bugs` | 109 | 67 | 74 |
 | `audit` | 47 | 39 | 16 |
 | Rust tests on real clusters | 226 | 39 | 17 |
-| other Rust tests with real time | 28 | 17 | 5 |
+| other Rust tests with real time | 29 | 18 | 5 |
+| `stock-clients` | 9 | 19 | 28 |
 | the fault simulation | 13 | | 115 |
-| other tests in virtual time | 65 | | 14 |
+| other tests in virtual time | 158 | | 23 |
 
 These are not all measured:
 
-- The floods and the surges weren't run, since they would have disturbed other work. Their times are guessed, and the CPU time of the three loud sets is raised, since they were starved. These seven are 62 of the 74 minutes.
+- The floods and one surge weren't run, since they would have disturbed other work. Their times are guessed, and the CPU time of the three loud sets is raised, since they were starved. These seven are 62 of the 74 minutes.
 - The simulation's times are scaled up from 16 seeds of each mode, which took 0.2 to 1.2 s each. The search for planted bugs is guessed at 25 minutes.
-- A drill with a planted bug is given the time of its control. Most of `crates/node`'s 486 tests have no record yet.
+- A drill with a planted bug is given the time of its control.
+- Redis's own tests and the million random commands took 921 s together, as one case. They make one round trip after another, and waited for a core at each. They are now two cases, of about 410 and 510 s.
 
 A clean build of the tests takes 25 CPU minutes, and a release build 18. Installing took 26 s for Debian's packages, though some were there already, and 59 s for the stock clients.
 
@@ -71,10 +75,10 @@ The factor of two and the 0.75 are guesses. Replaying the recorded times under t
 |---|---|
 | 115 s | `xtask` and the tests are built, and the tests listed. Debian's packages came meanwhile |
 | 190 s | the release build is there, and the known bugs begin |
-| 535 s | the timed cases have ended, with at most 39 at once |
-| 765 s | the floods have ended. The 130 CPU minutes in virtual time fit in what the others leave until then |
+| 635 s | the timed cases have ended, with at most 38 at once. The random commands alone run until 625 s, so a factor of 1.5 would gain only 10 s |
+| 865 s | the floods have ended. The 140 CPU minutes in virtual time fit in what the others leave until then |
 
-That is a calculation. No whole run had been timed when this was written.
+That is a calculation, from times that a busy machine made too long. No whole run had been timed when this was written.
 
 ## What else we considered
 
@@ -101,7 +105,7 @@ We didn't revert those fixes again. Names without a crate are in `crates/node/te
 | 132 | 4014805, 4070159 | `unheard::a_server_of_a_new_cell_goes_on_…` |
 | 163 | 7101054 | `second_starts::`, here and in `replica` |
 | 163, open | 11023042 | `second_starts::nor_does_it_beside_an_empty_disk_if_it_has_restarted`, in `replica`, which ends in the same wait |
-| 191, open | 11074714 | none existed, so we [traced it](bugs/191-four-seeds-end-in-a-wait.md) and wrote `excluded_formers::` |
+| 191, open | 11074714 | none existed, so we [traced it](bugs/191-four-seeds-end-in-a-wait.md) and wrote `excluded_formers::`. None of four planted bugs fails it. It does fail, with a lost write, if `Answers::suffice` accepts any two answers |
 | none | 4082155 | none: the simulation's judge was wrong, and the program right |
 | 9, 116, 127, 132, 165, 183, 191 | 9088021, 2034606, 9042256, 9054793, 4039994, 7201074, 7215189, 9098725, 11002823, 11005568, 11073804 | none is needed: each begins on an earlier release, or rolls to a later one |
 

@@ -187,6 +187,10 @@ class AgainstRedis(ClusterTest):
     def test_its_own_suite(self):
         redis_suite.check(self.port, self.scratch)
 
+
+class RandomCommands(unittest.TestCase):
+    """The script starts a cluster of its own."""
+
     def test_random_commands(self):
         print(run(sys.executable, HERE / "differential.py", PROGRAM), end=" ", file=sys.stderr)
 
