@@ -51,6 +51,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [former-holders](former-holders.md) | What keeps a replaced server that hasn't heard so from reviving its group? |
 | [seats](seats.md) | How does a seat move safely, and which two faults at once must wait? |
 | [rejoining](rejoining.md) | What keeps stand-ins, successors and revived groups from losing writes, and what can no server know? |
+| [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
+| [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |

@@ -1,5 +1,7 @@
 # The rules for rejoining, as a whole
 
+This is the record of 0.5. Since then the rules for upgrades have gone with the upgrades beside old programs, milestones with [the pair's timer](rolled-back-disks.md), and the override in favour of [seeds](seeds.md).
+
 ## The problem
 
 [Rejoining](coming-back.md) rests on one argument: whatever a seat helped to save is also on one of the other two disks. In 0.4

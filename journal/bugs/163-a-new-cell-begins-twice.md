@@ -1,6 +1,7 @@
 # 163. A new cell begins twice, and a disk of the first start overrules the data
 
-**Fixed in part.** Found by the simulation: seed 7101054 with `--wide`, at `08aba5d`.
+**Fixed.** Found by the simulation: seed 7101054 with `--wide`, at `08aba5d`. No replica of a cell now runs [until the map calls it active](../seeds.md#new-cells), so there is no second start.
+The tests are `new_cells::` in `crates/node/tests/cluster`. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** The judge reported that two replicas differ at the second entry of their log. A script then showed the harm. A server of the first start got a seat again, and won an election with a log that had no command.
 The cell stopped. One emptied disk later it served again, and all its keys read as absent. A backup from the first start did the same.

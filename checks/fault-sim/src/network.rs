@@ -77,7 +77,6 @@ impl World {
     }
 
     pub fn send_to_peer(&mut self, machine: usize, from: Sender, to: usize, message: PeerMessage) {
-        self.note_milestone_sent(machine, to, &message);
         let to = self.machine_reached(Process::Server(machine), to);
         let is_cut = self.is_cut(Process::Server(machine), Process::Server(to));
         // A foreign folder's map may name servers that don't exist.

@@ -225,9 +225,7 @@ impl World {
         self.bring_dead_server_back();
         let mut rest = self.await_quiescence();
         if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
-            && (self.override_again()
-                || self.override_beside_lost_claim()
-                || self.empty_pair_that_the_third_has_stopped())
+            && (self.override_again() || self.override_beside_lost_claim())
         {
             rest = self.await_quiescence();
         }

@@ -156,6 +156,7 @@ fn beside_a_server_that_dies_for_good_every_group_serves_or_is_in_a_wait_that_is
         "sim: a death during a drain",
         "sim: every group serves beside a dead server",
         "sim: a restart waits for a dead server",
+        "sim: two restarts wait for a dead server",
         "replica: it relies on an answer from before it asked again",
         "replica: it relies on the disk of its seat's former holder",
     ] {
@@ -275,9 +276,13 @@ fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
 #[test]
 #[cfg(debug_assertions)]
 fn every_planted_bug_is_caught() {
-    // They take out the fixes of bugs 1, 2 and 4.
-    const WIDE_BUGS: [Bug; 3] =
-        [Bug::ForgetFormerHolder, Bug::TrustEmptiedServer, Bug::IgnoreLaterLife];
+    // They take out the fixes of bugs 1, 2, 4 and 9.
+    const WIDE_BUGS: [Bug; 4] = [
+        Bug::ForgetFormerHolder,
+        Bug::TrustEmptiedServer,
+        Bug::IgnoreLaterLife,
+        Bug::RestartedPairGoesOn,
+    ];
     for bug in Bug::ALL {
         let freezes = matches!(
             bug,
@@ -306,9 +311,10 @@ fn every_planted_bug_is_caught() {
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
             Bug::VoteFromOldDisk | Bug::CountExcludedReplica => &[Promise::ComingBack],
             // A lost write shows at whichever of these comes first.
-            Bug::ForgetFormerHolder | Bug::TrustEmptiedServer | Bug::IgnoreLaterLife => {
-                &[Promise::ComingBack, Promise::Durable, Promise::Latest]
-            }
+            Bug::ForgetFormerHolder
+            | Bug::TrustEmptiedServer
+            | Bug::IgnoreLaterLife
+            | Bug::RestartedPairGoesOn => &[Promise::ComingBack, Promise::Durable, Promise::Latest],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],

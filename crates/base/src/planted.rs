@@ -117,11 +117,13 @@ pub enum Bug {
     ReadPastLock,
     /// A scan doesn't wait for prepared shares.
     ScanPastLock,
+    /// Two replicas that have both restarted go on without their excluded third.
+    RestartedPairGoesOn,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 43] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -164,6 +166,7 @@ impl Bug {
         Self::ForgetFormerHolder,
         Self::TrustEmptiedServer,
         Self::IgnoreLaterLife,
+        Self::RestartedPairGoesOn,
     ];
 
     /// The bug with this name.

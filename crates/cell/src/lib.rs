@@ -320,7 +320,7 @@ impl Cell {
         &self.context.replica
     }
 
-    /// The same, to let it bootstrap or resign.
+    /// The same, to seed it or let it resign.
     pub fn replica_mut(&mut self) -> &mut Replica {
         &mut self.context.replica
     }

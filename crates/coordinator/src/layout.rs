@@ -279,30 +279,38 @@ pub(crate) fn follow_slots(draft: &mut Draft<'_>, report: &Report) -> bool {
     changed
 }
 
-/// Whether a new cell's group has started. Its seats may change at any time, so a report alone
-/// may come from its former holders.
+/// Whether a new cell can serve: all three holders have seeded their disks, or it is in doubt, and
+/// two of them have shown that it has started.
 pub(crate) fn has_begun(now: Time, liveness: &Liveness, cell: CellId, seats: Seats) -> bool {
+    let is_seeded = |&holder: &_| {
+        liveness.alive(now, holder).is_some_and(|it| it.seeded == Some((cell, seats.generation)))
+    };
     let is_ready = |&&holder: &&_| liveness.is_ready(now, holder, Group::Cell(cell), seats);
-    seats.servers.iter().filter(is_ready).count() >= 2
+    seats.servers.iter().all(is_seeded) || seats.servers.iter().filter(is_ready).count() >= 2
 }
 
-/// Moves a cell on to the stage that its report shows it to have reached. One that was added stays
-/// new, and so holds nothing, until the map `is_spread`.
-pub(crate) fn follow_stage(
+/// Lets the new cells run that can. One that was added stays new, and so holds nothing, until the map
+/// `is_spread`.
+pub(crate) fn activate_cells(
     draft: &mut Draft<'_>,
     now: Time,
     liveness: &Liveness,
-    report: &Report,
     is_spread: bool,
 ) {
-    let Some(entry) = draft.map.cell(report.cell) else { return };
-    let is_known = is_spread || !entry.is_being_added();
-    match entry.stage {
-        CellStage::New if is_known && has_begun(now, liveness, report.cell, entry.seats) => {
-            draft.to_mut().activate(report.cell);
-        }
-        CellStage::Draining => draining::follow(draft, report),
-        _ => {}
+    let may_run = |&(cell, entry): &(CellId, &CellEntry)| {
+        entry.stage == CellStage::New
+            && (is_spread || !entry.is_being_added())
+            && has_begun(now, liveness, cell, entry.seats)
+    };
+    for cell in Vec::from_iter(draft.map.live_cells().filter(may_run).map(|(cell, _)| cell)) {
+        draft.to_mut().activate(cell);
+    }
+}
+
+/// Moves a draining cell on to the stage that its report shows it to have reached.
+pub(crate) fn follow_drain(draft: &mut Draft<'_>, report: &Report) {
+    if draft.map.cell(report.cell).is_some_and(|it| it.stage == CellStage::Draining) {
+        draining::follow(draft, report);
     }
 }
 

@@ -8,7 +8,6 @@ use huddle_replica::Timing;
 use huddle_store::Disk;
 use huddle_wire::founding::{Affiliation, Host};
 use huddle_wire::recovery::OverrideStart;
-use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map, ServerEntry, ServerId, Settings};
 
@@ -98,10 +97,6 @@ pub trait Storage {
     fn load_new_seats(&self) -> BTreeMap<Group, u64>;
     /// Saves those, and returns once they are synced.
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>);
-    /// The milestones that were last synced.
-    fn load_milestones(&self) -> BTreeMap<Group, Milestone>;
-    /// Saves those. It returns at once, and the sync follows.
-    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>);
     /// Each server's last start with the override, as far as this one knows.
     fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart>;
     /// Saves those, and returns once they are synced.

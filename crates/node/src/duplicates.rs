@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_coordinator::{HEARTBEAT_INTERVAL, SILENCE};
+use huddle_coordinator::SILENCE;
 use huddle_wire::founding::Sender;
 use huddle_wire::{KeyHash, ServerEntry, ServerId};
 
@@ -20,9 +20,6 @@ use huddle_wire::{KeyHash, ServerEntry, ServerId};
 const SERVERS_MAX: usize = 16_384;
 /// Guessed: often enough to be seen in a log, and too seldom to fill it.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// How long after a start or a pause a server may take to hear a peer that has moved. Derived: the
-/// silence, and that peer's next greeting.
-const HEARD_WITHIN: Duration = SILENCE.saturating_add(HEARTBEAT_INTERVAL);
 
 struct Heard {
     address_hash: u64,
@@ -34,29 +31,15 @@ pub(crate) struct Duplicates {
     heard: BTreeMap<ServerId, Heard>,
     warning: Option<ServerId>,
     next_warning: Time,
-    expected_at: Time,
-    heard_by: Time,
 }
 
 impl Duplicates {
-    /// A peer that starts within `returns_within` may ignore this server's address at first. Only
-    /// tests have so short a span that half of it is less than that silence.
-    pub fn new(now: Time, returns_within: Duration) -> Self {
-        Self { heard_by: now + returns_within + SILENCE.min(returns_within / 2), ..Self::default() }
-    }
-
-    /// Until then a peer that has returned in time may go unheard, because one of the two has moved.
-    pub fn heard_by(&self) -> Time {
-        self.heard_by
-    }
-
     /// Notes that a message has come, and says whether it may be acted on.
     pub fn admit(&mut self, now: Time, sender: Sender) -> bool {
         let Sender { server, address_hash, .. } = sender;
         let known = self.heard.get(&server);
         if known.is_some_and(|it| it.address_hash != address_hash && now - it.at < SILENCE) {
             probe::hit("node: ignored a second server with one id");
-            self.heard_by = self.heard_by.max(self.expected_at + HEARD_WITHIN);
             if now >= self.next_warning {
                 (self.warning, self.next_warning) = (Some(server), now + WARNING_INTERVAL);
             }
@@ -72,13 +55,11 @@ impl Duplicates {
     pub fn expect<'a>(&mut self, now: Time, servers: impl Iterator<Item = &'a ServerEntry>) {
         let heard = |it: &ServerEntry| Heard { address_hash: address_hash(it), at: now };
         self.heard.extend(servers.map(|server| (server.id, heard(server))));
-        self.expected_at = now;
     }
 
     /// Takes note that this server has just stood still, so that nobody's silence counts.
     pub fn note_pause(&mut self, now: Time) {
         self.heard.values_mut().for_each(|heard| heard.at = now);
-        self.heard_by = self.heard_by.max(now + HEARD_WITHIN);
     }
 
     pub fn take_warning(&mut self) -> Option<ServerId> {

@@ -20,7 +20,7 @@
 //! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
 //! - Serving needs no coordinator. A server finds its map on its disk, or at any server that it
 //!   knows or that knows it.
-//! - A cell bootstraps only if the coordinator's leader has confirmed, during this incarnation of
+//! - A cell's disk is seeded only if the coordinator's leader has confirmed, during this incarnation of
 //!   the server, a map in which the cell is new.
 //! - A disk is discarded only when the coordinator says that its group no longer needs it, or if
 //!   it is an empty one of a cell that was written off, or a stopped one that never had a command.

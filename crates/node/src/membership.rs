@@ -315,10 +315,10 @@ impl Membership {
         PeerMessage::Greeting { server: self.me.clone(), map_version: self.map_version() }
     }
 
-    /// Whether `cell` may start from three empty disks. An old map may call a cell new that has
+    /// Whether `cell` has never run. An old map may call a cell new that has
     /// long held data, so the map must be at least as late as one that the coordinator's leader
     /// confirmed in this incarnation. A rebuild can make a cell new again, and its map shows that.
-    pub fn may_bootstrap(&self, cell: CellId) -> bool {
+    pub fn is_surely_new(&self, cell: CellId) -> bool {
         let allows = |map: &Map| map.cell(cell).is_some_and(|entry| map.lets_start_empty(entry));
         self.is_map_confirmed() && self.map.as_deref().is_some_and(allows)
     }

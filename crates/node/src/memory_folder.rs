@@ -10,7 +10,6 @@ use huddle_store::Disk;
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::recovery::OverrideStart;
-use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map, ServerId};
 
@@ -27,8 +26,6 @@ pub struct Folder {
     pub disks: BTreeMap<Group, MemoryDisk>,
     /// The seats that it has gained during an upgrade.
     pub new_seats: BTreeMap<Group, u64>,
-    /// What it has witnessed of each group.
-    pub milestones: BTreeMap<Group, Milestone>,
     /// Each server's last start with the override.
     pub override_starts: BTreeMap<ServerId, OverrideStart>,
     /// The last map that was saved.
@@ -89,14 +86,6 @@ impl Storage for SharedFolder {
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
         self.folder.borrow_mut().new_seats = seats.clone();
-    }
-
-    fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
-        self.folder.borrow().milestones.clone()
-    }
-
-    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
-        self.folder.borrow_mut().milestones = milestones.clone();
     }
 
     fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {

@@ -17,16 +17,11 @@ pub struct Config {
     pub me: ServerId,
     /// Who sits where, as far as the caller knows. A higher generation on disk or from a peer wins.
     pub seats: Seats,
-    /// Whether the group has never held anything, so that three empty disks may start it.
-    pub may_bootstrap: bool,
-    /// Whether that may be said of a group that has started before. Its start then begins an era,
-    /// and the caller must empty a [blank fork](crate::Replica::is_blank_fork).
-    pub doubts_bootstrap: bool,
     /// Whether `seats` may be from before this server was replaced. An empty disk then takes no part
     /// until a leader answers it, or [`Replica::confirm_seats`](crate::Replica::confirm_seats).
     pub doubts_seats: bool,
-    /// Whether the caller has just seen this server gain its seat. During an upgrade nothing else can
-    /// tell a new holder from one that has lost its disk.
+    /// Whether the caller has seen this server gain its seat. That tells a new holder from one that has
+    /// lost its disk, if the seats don't name their last change.
     pub is_new_holder: bool,
     // Off unless the server has `--trust-own-disk`. That option, in crates/server/src/args.rs, says
     // what it gains and when to use it. See journal/coming-back.md.
@@ -49,13 +44,11 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults: no bootstrap, no override, and 32 MiB of log. A server asks for 16 MiB.
+    /// The defaults: no override, and 32 MiB of log. A server asks for 16 MiB.
     pub fn new(me: ServerId, seats: Seats, seed: u64) -> Self {
         Self {
             me,
             seats,
-            may_bootstrap: false,
-            doubts_bootstrap: false,
             doubts_seats: false,
             is_new_holder: false,
             trust_own_disk: false,

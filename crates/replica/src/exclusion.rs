@@ -2,7 +2,8 @@
 //!
 //! A replica that restarts normally needs an answer from both peers, because it may have formed a
 //! quorum with either and forgotten it. While one seat is *excluded*, every quorum consists of the
-//! other two. Each of them then knows all that the other did, and one answer is enough.
+//! other two. Each of them then knows all that the other did, and one answer is enough,
+//! if it is from a replica that has joined. Two that have restarted may both have old disks.
 //!
 //! Each seat has an [`Exclusion`] record that only moves forward. Replicas save all three records,
 //! send them to each other, and keep the later of two. The other two seats, which are called
@@ -109,11 +110,6 @@ impl Exclusions {
 
     pub fn note_report(&mut self, peer: Seat, term: u64, saved: Records) {
         (self.peers[peer].saved, self.peers[peer].term) = (saved, term);
-    }
-
-    /// Whether the peer's last report had the seat's readmission under way.
-    pub fn is_readmitting_at(&self, peer: Seat, seat: Seat) -> bool {
-        self.peers[peer].saved[seat].stage == Stage::Readmitting
     }
 
     /// A claim may have reached only this replica. Its era would later pass for a fork, unless the

@@ -10,10 +10,6 @@
 //!
 //! Only the first incarnation that greets after a seat has changed hands is told that it is the
 //! first, since that one may then vote and acknowledge.
-//!
-//! During an upgrade there are no [lives](crate::lineage). An incarnation that greets again after
-//! another has is then given a *marked* token, which tells it to rejoin. Earlier releases see no mark.
-//! Two other marks say that the token's replica has joined, for which a welcome has no field then.
 
 use huddle_base::Time;
 use huddle_wire::replica::{Incarnation, Token};
@@ -22,44 +18,11 @@ use rand::rngs::SmallRng;
 
 use crate::Seat;
 
-/// The upper half of a marked token. Any number would do.
-const MARK: u64 = 0x7265_6a6f;
-/// The same, for a token that was drawn by a replica that had joined.
-const JOINED_MARK: u64 = 0x6a6f_696e;
-/// The same, if it may have gone on from two old disks.
-const UNCHECKED_MARK: u64 = 0x7061_6972;
-/// How many of a seat's latest incarnations are remembered. Guessed.
-const INCARNATIONS_KEPT: usize = 8;
-
-/// Whether the token says that another incarnation has greeted since its receiver first did.
-pub(crate) fn is_marked(token: Token) -> bool {
-    token.0 >> 32 == MARK
-}
-
-/// Whether the token says that its replica has joined.
-pub(crate) fn shows_joined(token: Token) -> bool {
-    [JOINED_MARK, UNCHECKED_MARK].contains(&(token.0 >> 32))
-}
-
-/// Whether it also says that its replica's disk can't be old.
-pub(crate) fn shows_checked(token: Token) -> bool {
-    token.0 >> 32 == JOINED_MARK
-}
-
-/// What a token is to say of a replica that has joined during an upgrade.
-#[derive(Clone, Copy)]
-pub(crate) enum Joined {
-    Checked,
-    Unchecked,
-}
-
 /// This incarnation, and the tokens that it has exchanged with each peer.
 pub(crate) struct Fencing {
     incarnation: Incarnation,
     /// The link at a replica's own seat is between that seat's former holder and its successor.
     links: [Link; 3],
-    /// The incarnations of each seat, by when they first greeted. The latest is first.
-    greeted: [[Option<Incarnation>; INCARNATIONS_KEPT]; 3],
 }
 
 struct Link {
@@ -96,11 +59,7 @@ impl Fencing {
     /// Begins a new incarnation.
     pub fn new(random: &mut SmallRng) -> Self {
         let incarnation = Incarnation(random.random());
-        Self {
-            incarnation,
-            links: std::array::from_fn(|_| Link::new(random)),
-            greeted: Default::default(),
-        }
+        Self { incarnation, links: std::array::from_fn(|_| Link::new(random)) }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -119,28 +78,6 @@ impl Fencing {
     pub fn fence(&mut self, peer: Seat, random: &mut SmallRng) {
         let is_first = self.links[peer].next_is_first;
         self.links[peer] = Link { is_first, ..Link::new(random) };
-    }
-
-    /// Marks the token that has just been drawn: if a later incarnation than this one has greeted,
-    /// and otherwise if it is to show that this replica has joined.
-    pub fn mark(&mut self, peer: Seat, incarnation: Incarnation, joined: Option<Joined>) {
-        let is_superseded = self.greeted[peer][1..].contains(&Some(incarnation));
-        let joined = joined.map(|it| match it {
-            Joined::Checked => JOINED_MARK,
-            Joined::Unchecked => UNCHECKED_MARK,
-        });
-        if let Some(mark) = is_superseded.then_some(MARK).or(joined) {
-            let token = &mut self.links[peer].incoming;
-            *token = Token(mark << 32 | token.0 >> 32);
-        }
-    }
-
-    pub fn remember(&mut self, peer: Seat, incarnation: Incarnation) {
-        let greeted = &mut self.greeted[peer];
-        if !greeted.contains(&Some(incarnation)) {
-            greeted.rotate_right(1);
-            greeted[0] = Some(incarnation);
-        }
     }
 
     /// The next incarnation to greet from this seat is its new holder's first.
@@ -176,17 +113,6 @@ impl Fencing {
 
     pub fn note_welcome(&mut self, peer: Seat, token: Token) {
         (self.links[peer].outgoing, self.links[peer].is_answered) = (Some(token), true);
-    }
-
-    pub fn forget_answer(&mut self, peer: Seat) {
-        self.links[peer].is_answered = false;
-    }
-
-    /// Counts no peer as having answered, and returns the tokens with which they had.
-    pub fn forget_answers(&mut self) -> [Option<Token>; 3] {
-        self.links
-            .each_mut()
-            .map(|link| link.outgoing.filter(|_| std::mem::take(&mut link.is_answered)))
     }
 
     /// The peer has dropped a message with this token.

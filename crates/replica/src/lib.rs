@@ -83,7 +83,8 @@
 //!    since it may have promised that and forgotten.
 //!
 //! If one peer has been dead for some seconds, the other two *exclude* it from their quorums, as
-//! Kafka shrinks its in-sync set. While that holds, one answer is enough (`exclusion`).
+//! Kafka shrinks its in-sync set. While that holds, the answer of a partner that has joined is enough
+//! (`exclusion`). If both restart they wait for the third, since two old disks would look the same.
 //!
 //! # How a group starts: seeds
 //!

@@ -26,11 +26,8 @@ use crate::Seat;
 /// The low bits of a life are random, so that two processes which claim at once get different ones.
 const LIFE_RANDOM_BITS: u32 = 24;
 
-/// The life of a process that joined before the upgrade ended. Any that is claimed is above it.
-pub(crate) const FIRST_LIFE: u64 = 1;
-
 /// The name of an era that proves nothing, and that everybody knows.
-pub(crate) const NO_NAME: u32 = 0;
+const NO_NAME: u32 = 0;
 
 /// A life above `latest`.
 pub(crate) fn next_life(latest: u64, random: &mut SmallRng) -> u64 {
@@ -62,8 +59,8 @@ pub(crate) fn knows(known: &Lineage, era: Era) -> bool {
     era.name == NO_NAME || era <= known.eras[ERAS_KEPT - 1] || lists(known, era)
 }
 
-/// During an upgrade replicas agree on an era's name, but each counts for itself.
-pub(crate) fn lists(known: &Lineage, era: Era) -> bool {
+/// Disks that format 6 has left agree on an era's name, but not on its count.
+fn lists(known: &Lineage, era: Era) -> bool {
     known.eras.iter().any(|it| (it.name, it.generation) == (era.name, era.generation))
 }
 
@@ -87,8 +84,7 @@ pub(crate) fn is_disproved(known: &Lineage, server: ServerId, standing: Standing
     })
 }
 
-/// Whether two old disks may have given this disk's seat to a program that records no departure.
-/// One that is on record doesn't clear it: a later disk of that successor may have noted its own count.
+/// Whether two old disks may have given this disk's seat away before departures were recorded.
 pub(crate) fn may_hide_departure(known: &Lineage, standing: Standing) -> bool {
     standing.readmissions > 0 && known.lives_since.is_none_or(|it| standing.generation < it)
 }

@@ -38,10 +38,7 @@
 //! If the peer's term is no higher than a leader's own, then two of the three had voted in no later
 //! term when the check was sent. So nobody else had applied anything that this leader hasn't, and
 //! its table alone is the latest. That *confirms its lead*, as in Raft's read index.
-//!
-//! 0.3 knows no such question. Beside it only a leader makes checks, and it asks with a ping.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::Time;
@@ -51,8 +48,6 @@ use huddle_wire::replica::{Incarnation, Position};
 /// How long a check may take. After that, a replica without a lease refuses reads at once until one
 /// passes, so that being cut off it delays no more of them. Guessed: twice a router's shortest hedge.
 pub const READ_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
-/// Derived: more checks than time out within one lease.
-const PINGS_MAX: usize = 16;
 
 /// Numbers one replica's checks, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,8 +61,6 @@ pub(crate) struct ReadChecks {
     passed: ReadCheck,
     /// The last check that confirmed this replica's lead.
     confirmed: ReadCheck,
-    /// The unanswered checks that were sent as pings, oldest first, each after its ping's time.
-    pings: VecDeque<(Time, ReadCheck)>,
     is_next_wanted: bool,
     /// The latest check that has been answered, and the lowest end of a log among its answers.
     answer: Option<(ReadCheck, Position)>,
@@ -110,32 +103,10 @@ impl ReadChecks {
         })
     }
 
-    /// The check just taken goes out as a ping with this time, which no earlier ping had.
-    pub fn note_sent_as_ping(&mut self, sent: Time) {
-        self.pings.push_back((sent, self.sent));
-        if self.pings.len() > PINGS_MAX {
-            self.pings.pop_front();
-        }
-    }
-
-    /// A follower has answered the ping with this time, in this leader's term.
-    pub fn note_pong(&mut self, now: Time, sent: Time) {
-        while let Some((_, check)) = self.pings.pop_front_if(|it| it.0 <= sent) {
-            self.confirm_lead(now, check);
-        }
-    }
-
     /// A peer was in no later term than this leader, after `check` was sent.
     pub fn confirm_lead(&mut self, now: Time, check: ReadCheck) {
         if check <= self.sent {
             self.confirmed = self.confirmed.max(check);
-            self.note_passed(now, check);
-        }
-    }
-
-    /// For the checks of a witness, which need only to be answered.
-    pub fn note_echo(&mut self, now: Time, check: ReadCheck) {
-        if check <= self.sent {
             self.note_passed(now, check);
         }
     }

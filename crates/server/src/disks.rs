@@ -12,7 +12,6 @@ use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
 use huddle_wire::founding::Affiliation;
 use huddle_wire::recovery::OverrideStart;
-use huddle_wire::replica::Milestone;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Map, ServerId};
 use tokio::sync::Notify;
@@ -190,14 +189,6 @@ impl Storage for Disks {
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
         self.folder.sync_new_seats(seats).unwrap_or_else(|error| stop(error));
-    }
-
-    fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
-        self.folder.load_milestones()
-    }
-
-    fn sync_milestones_soon(&mut self, milestones: &BTreeMap<Group, Milestone>) {
-        self.folder.sync_milestones_soon(milestones);
     }
 
     fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {

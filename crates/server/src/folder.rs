@@ -4,7 +4,6 @@
 //! identity       its format, its server, and its cluster's name and id
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
-//! milestones     how far other groups have got, as this server has witnessed
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
 //! override-used  there while the last start had `--trust-own-disk`
 //! overriders     each server's last start with that option
@@ -27,7 +26,6 @@ use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
 use huddle_wire::founding::{Affiliation, ClusterId};
 use huddle_wire::recovery::OverrideStart;
-use huddle_wire::replica::Milestone;
 use huddle_wire::version::{
     FormatVersion, OLDEST_STORED_VERSION, Supported, WIRE_VERSION, decode_reshaped, decode_stored,
     encode_stored,
@@ -44,6 +42,7 @@ const OVERRIDE_FILE: &str = "override-used";
 const OVERRIDERS_FILE: &str = "overriders";
 const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
+/// Folders of format 7 may have it. Nothing reads it.
 const MILESTONES_FILE: &str = "milestones";
 const NEW_SEATS_FILE: &str = "new-seats";
 /// A file ends with a line of sixteen hexadecimal digits, between two newlines.
@@ -76,7 +75,6 @@ pub struct Folder {
     lock: File,
     identity: Identity,
     synced_map: Arc<SyncedFile>,
-    milestones: Arc<SyncedFile>,
 }
 
 /// A file that other threads write too.
@@ -121,7 +119,6 @@ impl Found {
                 lock: File::open(path)?,
                 identity,
                 synced_map: Arc::default(),
-                milestones: Arc::default(),
             };
             match folder.lock.try_lock() {
                 Ok(()) => {}
@@ -332,23 +329,6 @@ impl Folder {
         write_and_sync(&self.path, OVERRIDERS_FILE, &self.encode(starts))
     }
 
-    /// What it has witnessed of each group.
-    pub fn load_milestones(&self) -> BTreeMap<Group, Milestone> {
-        self.load(MILESTONES_FILE).unwrap_or_default()
-    }
-
-    /// Saves that with a sync, on another thread. Nothing relies on it, so a failure stops nothing.
-    pub fn sync_milestones_soon(&self, milestones: &BTreeMap<Group, Milestone>) {
-        let warn = |error| tracing::warn!(%error, "can't save the milestones");
-        if self.milestones.want(self.encode(milestones)) {
-            let (file, path) = (self.milestones.clone(), self.path.clone());
-            let thread = std::thread::Builder::new().name("sync-milestones".into());
-            if thread.spawn(move || file.write(&path, MILESTONES_FILE, warn)).is_err() {
-                self.milestones.write(&self.path, MILESTONES_FILE, warn);
-            }
-        }
-    }
-
     /// None if the file is missing, damaged, another cluster's or of another version.
     fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         decode_stored(&self.read_marked(name)?).ok()
@@ -487,19 +467,15 @@ mod tests {
     }
 
     #[test]
-    fn new_seats_and_milestones_outlive_the_process() {
+    fn new_seats_outlive_the_process() {
         let scratch = tempfile::tempdir().unwrap();
         let claim = || Folder::claim(scratch.path(), "shop", ServerId(1)).unwrap();
         let seats = BTreeMap::from([(Group::Cell(CellId(2)), 3)]);
-        let milestone = Milestone { readmissions: [0, 1, 0], ..Milestone::default() };
-        let milestones = BTreeMap::from([(Group::Coordinator, milestone)]);
         let folder = claim();
         folder.sync_new_seats(&seats).unwrap();
-        folder.sync_milestones_soon(&milestones);
-        folder.milestones.write(&folder.path, MILESTONES_FILE, |error| panic!("{error}"));
         drop(folder);
         let folder = claim();
-        assert_eq!((folder.load_new_seats(), folder.load_milestones()), (seats, milestones));
+        assert_eq!(folder.load_new_seats(), seats);
     }
 
     #[test]

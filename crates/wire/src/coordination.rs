@@ -25,6 +25,8 @@ pub struct Heartbeat {
     pub newest_version: FormatVersion,
     /// The groups in which it has caught up, each with the generation of the seats that it knows.
     pub ready: Vec<(Group, u64)>,
+    /// The new cell for which it has seeded its disk, with the generation of the seats.
+    pub seeded: Option<(CellId, u64)>,
     /// The groups of which it keeps a disk, whether or not it still has a seat there. It
     /// lists a second time each that it guards: see [`Self::guards_disk`].
     pub disks: Vec<Group>,

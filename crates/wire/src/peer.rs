@@ -15,8 +15,8 @@ use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
 use crate::recovery::{Override, OverrideStart, Reconciliation};
-use crate::replica::{Milestone, ReplicaMessage};
-use crate::{CellId, ConnectionId, Group, Map, ServerEntry, ServerId};
+use crate::replica::ReplicaMessage;
+use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
 
 /// From one server to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,8 +56,6 @@ pub enum PeerMessage {
     ReportWithGrants { report: Report, granted_total: u64 },
     /// To the coordinator: `cell` was overridden, and needs a recovery.
     Overridden { cell: CellId, news: Override },
-    /// What the sender knows of `group`. Whoever knows more replies.
-    Milestone { group: Group, milestone: Milestone, is_reply: bool },
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
     /// The answer to that `nonce`.

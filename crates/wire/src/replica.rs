@@ -36,35 +36,37 @@ pub enum ReplicaMessage {
     /// Asks the receiver to fence the sender's former incarnations, and to send `token` from now
     /// on.
     Hello { incarnation: Incarnation, token: Token, seats: Seats },
-    /// Answers the hello that carried `incarnation`. The former incarnations are fenced.
-    Welcome {
-        incarnation: Incarnation,
-        token: Token,
-        seats: Seats,
-        status: ReplicaStatus,
-        exclusions: [Exclusion; 3],
-    },
+    /// Answers a hello. The former incarnations are fenced.
+    Welcome(Box<Welcome>),
     /// A message with this token was dropped: say hello.
     StaleToken(Token),
     /// The receiver has no seat in these, the newest that the sender knows.
     Unseated(Seats),
     /// Everything else, with the receiver's token and the sender's term.
     Linked { token: Token, term: u64, body: Body },
-    /// A welcome that also says whether the sender has joined, and what it knows of the group's
-    /// past. Since 0.5.
-    WelcomeWithLineage {
-        incarnation: Incarnation,
-        token: Token,
-        seats: Seats,
-        status: ReplicaStatus,
-        exclusions: [Exclusion; 3],
-        lineage: Box<Lineage>,
-        has_joined: bool,
-    },
-    /// From a former holder: may its disk be deleted? Since 0.5.
+    /// From a former holder: may its disk be deleted?
     Farewell(Standing),
-    /// The answer, if the sender's history continues that disk's. Since 0.5.
+    /// The answer, if the sender's history continues that disk's.
     Release(Standing),
+}
+
+/// The answer to a hello.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// From the hello.
+    pub incarnation: Incarnation,
+    /// What the asker's messages must carry from now on.
+    pub token: Token,
+    /// Who sits where, as far as the sender knows.
+    pub seats: Seats,
+    /// What its disk holds.
+    pub status: ReplicaStatus,
+    /// Whether it has joined. If so, its disk isn't old.
+    pub has_joined: bool,
+    /// Its record of each seat.
+    pub exclusions: [Exclusion; 3],
+    /// What it knows of the group's past.
+    pub lineage: Lineage,
 }
 
 /// Where a disk stood when its server lost its seat.
@@ -104,34 +106,6 @@ pub struct Departure {
     pub readmissions: u64,
 }
 
-/// How far a group has got, as servers outside it remember.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Milestone {
-    /// How often the operator had overridden it.
-    pub overrides: u64,
-    /// The generation of its seats.
-    pub generation: u64,
-    /// How often each seat had been readmitted.
-    pub readmissions: [u64; 3],
-    /// An entry that it applied while a seat was excluded.
-    pub applied: Position,
-}
-
-impl Milestone {
-    /// The later of each part. An override makes void all that was reached before it.
-    pub fn merge(self, other: Self) -> Self {
-        if self.overrides != other.overrides {
-            return std::cmp::max_by_key(self, other, |it| it.overrides);
-        }
-        Self {
-            overrides: self.overrides,
-            generation: self.generation.max(other.generation),
-            readmissions: [0, 1, 2].map(|it| self.readmissions[it].max(other.readmissions[it])),
-            applied: self.applied.max(other.applied),
-        }
-    }
-}
-
 /// What a replica knows of its group's past.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -145,7 +119,7 @@ pub struct Lineage {
     pub pair_starts: [Option<PairStart>; 3],
     /// The latest departures, the greatest first.
     pub departures: [Option<Departure>; DEPARTURES_KEPT],
-    /// The generation of seats in which lives began. Until then a successor may have recorded no departure.
+    /// The generation of seats in which lives began. Disks of formats 5 and 6 record no departure.
     pub lives_since: Option<u64>,
 }
 
@@ -175,11 +149,9 @@ pub struct ReplicaStatus {
     pub last: Position,
     /// False from when its disk was empty until it first caught up.
     pub trusted: bool,
-    /// Whether it holds no command, applied or not. It may have leaders' empty first entries.
-    pub is_blank: bool,
     /// Whether the operator has declared its disk good enough alone.
     pub overrides: bool,
-    /// Whether it leads. Since 0.5, only while it holds its lease.
+    /// Whether it leads, and holds its lease.
     pub leads: bool,
     /// It was taking part when the asker's seat changed hands, hasn't restarted, and has been greeted
     /// by no other incarnation in that seat since.
@@ -227,6 +199,8 @@ pub struct ExclusionReport {
     pub seats: Seats,
     /// One for each seat.
     pub records: [Exclusion; 3],
+    /// What it knows of the group's past.
+    pub lineage: Lineage,
     /// Whether it answers a report, and so needs no answer itself.
     pub is_reply: bool,
 }
@@ -248,24 +222,22 @@ pub enum Body {
     /// The leader has resigned, and all its leases are over. A `successor` campaigns at once.
     Resigned { successor: bool },
     /// From a replica whose exclusion records the receiver may lack.
-    Exclusions(ExclusionReport),
+    Exclusions(Box<ExclusionReport>),
     /// From a replica that is catching up.
     Pull(Pull),
     /// To a replica that is catching up.
     Pulled(Pulled),
-    /// From a replica that has readers and no lease. `check` numbers its questions. Since 0.4.
+    /// From a replica that has readers and no lease. `check` numbers its questions.
     AskLogEnd { check: u64 },
-    /// The answer: the sender's log ends at `last`, synced or not. Since 0.4.
+    /// The answer: the sender's log ends at `last`, synced or not.
     LogEnd { check: u64, last: Position },
-    /// From a replica that is rejoining, and has claimed a new life. A welcome answers it. Since 0.5.
+    /// From a replica that is rejoining, and has claimed a new life. A welcome answers it.
     Claim(Box<Lineage>),
-    /// Takes the place of `Exclusions`. Since 0.5.
-    ExclusionsWithLineage { report: ExclusionReport, lineage: Box<Lineage> },
     /// With a pong, from a follower that is behind: the last entry that it has applied. None once it
-    /// is level again. Since 0.5.
+    /// is level again.
     Behind { applied_index: Option<u64> },
     /// With a pong, from a follower whose checkpoint of many changes is slow: how long that has
-    /// taken, and whether its table is half full. Since 0.5.
+    /// taken, and whether its table is half full.
     SlowCheckpoint { delay: Duration, is_crowded: bool },
 }
 

@@ -3,9 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use huddle_wire::{CellId, Group};
+use huddle_wire::Group;
 
-use super::starts::{Blank, Starts};
 use super::{Checked, Promise, ensure};
 use crate::folder::Folder;
 
@@ -15,8 +14,6 @@ pub(crate) struct Durability {
     synced: BTreeMap<(Group, usize), u64>,
     /// The highest index that each server has ever applied.
     applied: BTreeMap<(Group, usize), u64>,
-    /// Whether each had applied no command when it got there.
-    blank: BTreeMap<(Group, usize), Blank>,
 }
 
 impl Durability {
@@ -39,31 +36,13 @@ impl Durability {
     /// A second machine with the first's id must catch up with all that the first has applied.
     pub fn hand_over(&mut self, first: usize, second: usize) {
         self.applied.retain(|&(_, server), _| server != second);
-        self.blank.retain(|&(_, server), _| server != second);
         let own = self.applied.iter().filter(|((_, server), _)| *server == first);
         self.applied
             .extend(Vec::from_iter(own.map(|(&(group, _), &index)| ((group, second), index))));
     }
 
-    pub(super) fn forget_abandoned(&mut self, server: usize, cell: CellId, starts: &Starts) {
-        let key = (Group::Cell(cell), server);
-        if starts.is_abandoned(cell, self.blank.get(&key).copied().flatten()) {
-            self.applied.remove(&key);
-            self.blank.remove(&key);
-        }
-    }
-
-    pub(super) fn check_applied(
-        &mut self,
-        server: usize,
-        group: Group,
-        index: u64,
-        blank: Blank,
-    ) -> Checked {
+    pub(super) fn check_applied(&mut self, server: usize, group: Group, index: u64) -> Checked {
         let highest = self.applied.entry((group, server)).or_default();
-        if index > *highest || blank.is_none() {
-            self.blank.insert((group, server), blank);
-        }
         *highest = index.max(*highest);
         let logs = self.synced.range((group, 0)..=(group, usize::MAX));
         let disks = logs.filter(|&(_, &synced)| synced >= index).count();

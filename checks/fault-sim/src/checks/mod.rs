@@ -11,7 +11,6 @@ mod identity;
 mod limits;
 mod ownership;
 mod quiescence;
-mod starts;
 pub(crate) mod survival;
 
 use std::collections::BTreeSet;
@@ -97,7 +96,6 @@ pub(crate) struct Checks {
     /// What these cells hold no longer counts. Their answers to clients still do.
     pub written_off: BTreeSet<CellId>,
     pub ownership: ownership::Ownership,
-    starts: starts::Starts,
     limits: limits::Limits,
 }
 
@@ -111,7 +109,6 @@ impl Checks {
             seat_moves: SeatMoves::default(),
             written_off: BTreeSet::new(),
             ownership: ownership::Ownership::default(),
-            starts: starts::Starts::default(),
             limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
     }
@@ -140,7 +137,6 @@ impl World {
         }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
-            checks.starts.note_map(map);
         }
         if node.coordinator().is_some_and(|coordinator| coordinator.replica().joined()) {
             checks.current_disks.insert((server, Group::Coordinator));
@@ -160,7 +156,6 @@ impl World {
         if cell.replica().joined() {
             checks.current_disks.insert((server, group));
         }
-        checks.durability.forget_abandoned(server, status.id, &checks.starts);
         checks.durability.check_return(
             server,
             group,
@@ -170,12 +165,7 @@ impl World {
         if !checks.ownership.has_new_entries(server, &status) {
             return Ok(None);
         }
-        checks.durability.check_applied(
-            server,
-            group,
-            status.applied,
-            starts::blank(cell, &status),
-        )?;
+        checks.durability.check_applied(server, group, status.applied)?;
         let counted = cell.count_bytes();
         let fits = counted == status.bytes && counted <= status.capacity_bytes;
         ensure(fits, Promise::Capacity, || format!("server {server} holds {counted}: {status:?}"))?;
@@ -189,6 +179,6 @@ impl World {
             },
         )?;
         self.tally.moves += checks.limits.note_replica(self.now, &status)?;
-        checks.ownership.note(cell, &status, &self.clients.keys, &checks.starts)
+        checks.ownership.note(cell, &status, &self.clients.keys)
     }
 }

@@ -13,7 +13,6 @@ use huddle_wire::control::CellStatus;
 use huddle_wire::{CellId, MoveId};
 use rustc_hash::FxBuildHasher;
 
-use super::starts::{self, Blank, Starts};
 use super::{Checked, Promise, ensure};
 
 /// A step of a move that some cell has just applied.
@@ -48,8 +47,7 @@ pub(crate) struct Ownership {
     /// Whether a cell was written off. A pointer may then lead nowhere.
     has_lost_cell: bool,
     last_seen: BTreeMap<usize, (CellId, u64)>,
-    /// Of blank replicas, the one with the latest seats is noted.
-    digests: BTreeMap<(CellId, u64), (u64, Blank)>,
+    digests: BTreeMap<(CellId, u64), u64>,
     latest: BTreeMap<CellId, View>,
 }
 
@@ -86,29 +84,17 @@ impl Ownership {
         cell: &Cell,
         status: &CellStatus,
         keys: &[Bytes],
-        starts: &Starts,
     ) -> Checked<Option<MoveEvent>> {
-        let blank = starts::blank(cell, status);
-        if starts.is_abandoned(status.id, blank) {
-            return Ok(None);
-        }
         let view = View {
-            // Or a start that is yet to be abandoned would hide the next one's first entries.
-            applied: if blank.is_some() { 0 } else { status.applied },
+            applied: status.applied,
             keys: keys.iter().map(|key| cell.inspect(key)).collect(),
             released: cell.released_moves().collect(),
             cancelled: cell.cancelled_moves(),
             staged: cell.staged_moves().collect(),
         };
         let digest = FxBuildHasher.hash_one((&view.keys, &view.staged, status.bytes, status.moved));
-        let known = self.digests.entry((status.id, status.applied)).or_insert((digest, blank));
-        if starts.is_abandoned(status.id, known.1) {
-            *known = (digest, blank);
-        }
-        known.1 = known.1.zip(blank).map(|(known, own)| known.max(own));
-        ensure(known.0 == digest, Promise::ComingBack, || {
-            format!("replicas differ at {status:?}")
-        })?;
+        let known = self.digests.entry((status.id, status.applied)).or_insert(digest);
+        ensure(*known == digest, Promise::ComingBack, || format!("replicas differ at {status:?}"))?;
         let latest = self.latest.entry(status.id).or_default();
         if view.applied <= latest.applied && !latest.keys.is_empty() {
             return Ok(None);

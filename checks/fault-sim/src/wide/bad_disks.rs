@@ -29,9 +29,6 @@ pub(super) struct BadDisks {
     emptied_without_seat: BTreeSet<(usize, Group)>,
     /// For two servers that were restored at once, their group's third, until they have joined.
     pub thirds: BTreeMap<(usize, Group), usize>,
-    /// Those of them that have run an old program since they were restored, or that their third
-    /// had by then last heard running one.
-    pub ran_old_program: BTreeSet<(usize, Group)>,
     /// Whether each server's last answer to a hello said that its disk had ever caught up.
     said_trusted: BTreeMap<(usize, Group), bool>,
     /// The generation of seats in which each machine's present disk has claimed a life.

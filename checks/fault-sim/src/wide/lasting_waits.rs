@@ -4,11 +4,9 @@
 //! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
 
 use huddle_base::probe;
-use huddle_replica::Wait;
 use huddle_wire::Group;
 
 use crate::checks::survival::{groups, holders};
-use crate::folder::Backup;
 use crate::world::{MILLISECOND, World};
 
 impl World {
@@ -59,30 +57,6 @@ impl World {
         self.seat_in_transit(group).zip(seats).is_some_and(|((_, successor), seats)| {
             self.wide().bad_disks.lost_claims.contains(&(successor, group, seats.generation))
         })
-    }
-
-    /// Two backups were restored beside an old program, so their third can't tell whether they went on,
-    /// and has stopped them. The operator does as the guide says, and keeps the third's history.
-    pub fn empty_pair_that_the_third_has_stopped(&mut self) -> bool {
-        let Some(wide) = &self.wide else { return false };
-        let thirds = &wide.bad_disks.thirds;
-        let due = thirds.iter().find_map(|(&(_, group), &third)| {
-            let pair = Vec::from_iter(thirds.keys().filter(|it| it.1 == group).map(|it| it.0));
-            let ran_old = |&it: &usize| wide.bad_disks.ran_old_program.contains(&(it, group));
-            let replica = self.replica(third, group)?;
-            // One suspect gives this wait too, but must learn better from its partner.
-            let is_stopped = |&it: &usize| replica.exclusions().any(|(id, _)| id.0 as usize == it);
-            let has_stopped =
-                matches!(replica.wait()?, Wait::OldDisk(_)) && pair.iter().all(is_stopped);
-            (has_stopped && pair.len() == 2 && pair.iter().any(ran_old)).then_some((pair, third))
-        });
-        let Some((pair, third)) = due else { return false };
-        probe::hit("sim: the override ends the wait of a pair that its third has stopped");
-        self.wide_mut().bad_disks.thirds.retain(|key, _| !pair.contains(&key.0));
-        pair.into_iter().for_each(|server| drop(self.replace_anyway(server, Backup::default())));
-        self.crash_server(third, MILLISECOND);
-        self.servers[third].trusts_own_disk = true;
-        true
     }
 
     fn lasting_wait(&self, group: Group) -> Option<&'static str> {

@@ -14,7 +14,6 @@ mod repairs;
 mod revivals;
 mod stand_in;
 mod two_bad_disks;
-mod witnesses;
 mod write_offs;
 
 use std::collections::BTreeMap;

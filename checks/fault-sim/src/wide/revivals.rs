@@ -2,10 +2,9 @@
 //!
 //! - An old disk, an emptied former member and a third that never heard are the coordinator, and no
 //!   server that they can ask knows better.
-//! - Two old disks say that the third server is excluded, and it stays away. No witness that
-//!   knows of its return can be heard.
+//! - Two old disks meet the empty one of a successor, which has the third's seat.
 //!
-//! `journal/rejoining.md` shows that each looks like a history in which the group must serve. The
+//! `journal/rolled-back-disks.md` shows that each looks like a history in which the group must serve. The
 //! run's answers prove nothing from then on. What is still checked is the end: once everybody is
 //! heard, the older group has stopped, and every sound copy is as it was.
 
@@ -16,10 +15,8 @@ use huddle_base::probe;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::replica::ExclusionStage;
 use huddle_wire::{Group, Map, Seats};
 
-use super::witnesses::Witnesses;
 use crate::checks::entries::replicas;
 use crate::checks::survival::{answer_in, groups, holders, replica_message};
 use crate::checks::{Checked, Promise, ensure};
@@ -36,7 +33,6 @@ pub(super) struct Revivals {
     answered: BTreeSet<(usize, Group, usize)>,
     /// When each server last ran with a map that has each generation of the coordinator's seats.
     believed_at: BTreeMap<(usize, u64), Micros>,
-    pub witnesses: Witnesses,
     happened: Option<Revival>,
 }
 
@@ -64,7 +60,6 @@ impl World {
             wide.revivals.answered.retain(|&(asker, ..)| asker != machine);
         }
         self.forget_unsaved_forks(machine);
-        self.note_start_for_witnesses(machine);
     }
 
     /// A crash has taken all that the machine had from an older group, so its disk is merely old.
@@ -90,7 +85,6 @@ impl World {
 
     /// Notes a message that is about to reach a machine.
     pub fn note_message_for_revivals(&mut self, from: usize, to: usize, message: &PeerMessage) {
-        self.note_milestone_delivered(from, to, message);
         let Some((group, message)) = replica_message(message).filter(|_| self.wide.is_some())
         else {
             return;
@@ -160,19 +154,11 @@ impl World {
             && holders.iter().any(|&it| self.went_bad(it, group))
     }
 
-    /// Whether it was restored together with its partner, and has waited for the third in vain.
+    /// Whether it was restored together with its partner, and the third's seat has moved unheard.
     fn goes_on_with_two_old_disks(&self, machine: usize, group: Group, replica: &Replica) -> bool {
         let Some(third) = self.third_beside_two_old_disks(machine, group) else { return false };
-        let revivals = &self.wide().revivals;
-        let is_excluded = replica
-            .exclusions()
-            .any(|it| (it.0.0 as usize, it.1) == (third, ExclusionStage::Excluded));
-        let wait = self.scenario.timing.exclude_after.as_micros() as Micros * 98 / 100;
-        let has_waited = self.now >= revivals.started_at[&machine] + wait;
-        let is_replaced = !holders(replica.seats()).contains(&third);
-        let is_warned = !self.has_revival() && self.has_witness(machine, group, replica, third);
-        ((is_excluded && has_waited && !is_warned) || is_replaced)
-            && !revivals.answered.contains(&(machine, group, third))
+        !holders(replica.seats()).contains(&third)
+            && !self.wide().revivals.answered.contains(&(machine, group, third))
     }
 
     fn begin_revival(&mut self) {

@@ -1,7 +1,7 @@
 //! Two disks of one group go bad at once, in the ways that can be noticed.
 
 use huddle_base::probe;
-use huddle_wire::{Group, ServerId};
+use huddle_wire::Group;
 
 use crate::checks::survival::groups;
 use crate::folder::{Backup, Folder};
@@ -56,15 +56,6 @@ impl World {
             self.replace_anyway(server, self.servers[server].backup.clone());
             let thirds = thirds.iter().map(|&(group, third)| ((server, group), third));
             self.wide_mut().bad_disks.thirds.extend(thirds);
-            self.wide_mut().bad_disks.ran_old_program.retain(|it| it.0 != server);
-        }
-        for (group, third) in thirds {
-            for &server in servers {
-                let id = ServerId(server as u32);
-                if self.replica(third, group).is_some_and(|it| it.runs_old_program(id)) {
-                    self.wide_mut().bad_disks.ran_old_program.insert((server, group));
-                }
-            }
         }
     }
 

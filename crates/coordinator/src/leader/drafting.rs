@@ -76,8 +76,9 @@ impl Leader {
                 let servers = committed.map.servers.len() as u32;
                 self.next_homes = context.now + HOMES_GAP_PER_SERVER * servers;
             }
-            layout::follow_stage(&mut draft, context.now, &self.liveness, report, is_spread);
+            layout::follow_drain(&mut draft, report);
         }
+        layout::activate_cells(&mut draft, context.now, &self.liveness, is_spread);
         let (now, permits) = (context.now, &context.state.permits);
         let permits_taken = match permits.unaccounted(&committed.map) {
             true => u64::MAX,

@@ -231,8 +231,9 @@ impl Leader {
         {
             self.bids.accounting.record_usage(context.now, server.id, heartbeat.incarnation, usage);
         }
+        let is_seeded = heartbeat.seeded.is_some();
         self.liveness.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
-        if self.liveness.has_unlisted() {
+        if is_seeded || self.liveness.has_unlisted() {
             self.schedule_cycle_soon();
         }
     }
@@ -481,7 +482,7 @@ impl Leader {
         self.next_cycle = self.next_cycle.min(self.last_cycle + self.cycle_gap);
     }
 
-    /// A reply lets a new cell bootstrap, so it must describe the present: hence the lease, and
+    /// A reply lets a new cell's disks be seeded, so it must describe the present: hence the lease, and
     /// `unconfirmed`.
     fn reply(&self, context: &mut Context<'_>, heartbeat: &Heartbeat) {
         if !context.leased || self.is_outdated(context.now, context.state) {

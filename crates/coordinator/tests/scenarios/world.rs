@@ -121,9 +121,9 @@ impl World {
         let host = &mut self.hosts[host];
         host.coordinator = None;
         host.clock = Time::ZERO + seconds(self.lives * 7919 % 1000);
-        let mut config = huddle_replica::Config::new(me, HOSTS, self.lives);
-        config.may_bootstrap = true;
-        let replica = Replica::new(config, host.disk.open(), host.clock);
+        let config = huddle_replica::Config::new(me, HOSTS, self.lives);
+        let mut replica = Replica::new(config, host.disk.open(), host.clock);
+        replica.seed(host.clock, &huddle_wire::seeding::Seed::of_new_group(HOSTS));
         let (founders, settings) = (self.founders, self.settings.clone());
         let config = Config {
             me,
@@ -229,6 +229,15 @@ impl World {
         let disks = self.disks.entry(server).or_default();
         disks.extend(ready.iter().map(|&(group, _)| group));
         ready.retain(|_| !self.lagging.contains(&server));
+        let is_new = |cell| {
+            let entry = self.map.as_ref().and_then(|map| Some((map, map.cell(cell)?)));
+            entry.is_some_and(|(map, it)| map.lets_start_empty(it))
+        };
+        let seeded = ready.iter().find_map(|&(group, generation)| match group {
+            Group::Cell(cell) if is_new(cell) => Some((cell, generation)),
+            _ => None,
+        });
+        ready.retain(|it| seeded.is_none() || it.0 == Group::Coordinator);
         let (address, peer_address) = (format!("host{server}:1"), format!("host{server}:2"));
         let address = self.addresses.get(&server).cloned().unwrap_or(address);
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
@@ -240,6 +249,7 @@ impl World {
             wants_reply: false,
             map_version: self.map.as_ref().map_or(0, |map| map.version),
             ready,
+            seeded,
             disks: disks.iter().copied().collect(),
             vacated: self.replies.get(&server).is_some_and(|reply| reply.vacate),
         };

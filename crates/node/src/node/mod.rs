@@ -7,7 +7,6 @@
 
 mod collecting;
 mod countersigning;
-mod milestones;
 mod mirroring;
 mod override_starts;
 mod peers;
@@ -34,7 +33,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::countersigning::Countersigning;
-use self::milestones::Milestones;
 use self::mirroring::Holders;
 use self::override_starts::OverrideStarts;
 use self::vouching::UnansweredCalls;
@@ -71,7 +69,6 @@ pub struct Node {
     inviting: Witnesses,
     /// The grants that the last directive named. An overridden coordinator may know of too few.
     granted_as_told: u64,
-    milestones: Milestones,
     override_starts: OverrideStarts,
     mirror: Mirror,
     relay: Relay,
@@ -94,12 +91,11 @@ impl Node {
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
         let roll_call = RollCall::new(config.trust_own_disk);
-        let milestones = Milestones::new(storage.load_milestones());
         let mut override_starts = OverrideStarts::load(&*storage);
         if config.trust_own_disk {
             override_starts.begin(now, config.server.id, membership.incarnation(), &mut *storage);
         }
-        let duplicates = Duplicates::new(now, config.timing.exclude_after);
+        let duplicates = Duplicates::default();
         let mut replicas = Replicas::new(config, storage);
         replicas.follow_map(now, &membership);
         let mut node = Self {
@@ -115,7 +111,6 @@ impl Node {
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
             granted_as_told: u64::MAX,
-            milestones,
             override_starts,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -165,8 +160,6 @@ impl Node {
             self.replicas.advance_former_holders(now);
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
-            self.exchange_milestones(now);
-            self.await_excluded_peers(now);
             self.tell_override_start(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
@@ -318,23 +311,9 @@ impl Node {
         self.duplicates.expect(now, servers.filter(|server| server.id != me));
     }
 
-    /// Two old disks must not go on while they and the third only ignore each other's addresses.
-    fn await_excluded_peers(&mut self, now: Time) {
-        let until = self.duplicates.heard_by();
-        for group in self.replicas.seated_groups().into_iter().flatten() {
-            let Some(replica) = self.replicas.seated_replica(group) else { continue };
-            replica.await_excluded_peer(until);
-            // Only a greeting says where to answer, and the third may only just have begun to listen.
-            if now < until && until - now < HEARTBEAT_INTERVAL && replica.wants_milestone() {
-                self.membership.schedule_heartbeat_soon();
-            }
-        }
-    }
-
     fn advance_cell(&mut self, now: Time) {
         if self.stopping.is_none() {
             self.replicas.reclaim_seat(now);
-            self.replicas.empty_blank_fork(now, &self.membership);
         }
         let wall_clock = self.wall_clock;
         if let Some(cell) = self.cell_mut() {

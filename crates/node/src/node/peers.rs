@@ -23,7 +23,6 @@ impl Node {
         self.note_any_pause(now);
         let identity = &mut self.membership.identity;
         let relation = identity.classify_sender(now, sender, &mut *self.replicas.storage);
-        self.replicas.follow_format(identity.versions().active);
         match relation {
             Relation::Foreign => self.handle_refused_peer(sender),
             _ if !self.duplicates.admit(now, sender) => {}
@@ -190,15 +189,6 @@ impl Node {
             | PeerMessage::AskMapVersion { .. }
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
-            PeerMessage::Milestone { group, milestone: told, is_reply } => {
-                if is_reply {
-                    self.watch_milestone_rise(from, group, told);
-                }
-                let milestone = self.note_milestone(group, told);
-                if !is_reply && milestone != told {
-                    self.send(from, PeerMessage::Milestone { group, milestone, is_reply: true });
-                }
-            }
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
             PeerMessage::TellOverrideStart(start) => self.witness_override_start(from, start),
             PeerMessage::KnownOverrideStart(start) => self.handle_known_override_start(from, start),
@@ -278,7 +268,7 @@ impl Node {
             return;
         }
         self.membership.identity.note_answer(from);
-        self.replicas.update_bootstrap(&self.membership);
+        self.replicas.seed_new_cell(now, &self.membership);
         // The rest of the reply is about seats, which may differ under another map.
         if reply.map_version == self.membership.map_version() {
             if reply.map_version > 0 {

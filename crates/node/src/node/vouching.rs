@@ -48,7 +48,7 @@ impl Node {
         self.roll_call.set_cell(cell);
         // A cluster's first cells needn't wait for each other to start.
         let is_first = map.cell(cell).is_some_and(|entry| entry.founding_slots.is_some());
-        if is_first && self.membership.may_bootstrap(cell) && !map.is_rebuilt() {
+        if is_first && self.membership.is_surely_new(cell) && !map.is_rebuilt() {
             self.roll_call.extend_pass(now + PASS_SPAN);
         }
         let me = self.id();

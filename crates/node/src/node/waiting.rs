@@ -46,11 +46,6 @@ impl Node {
             )
         } else if self.is_left_behind() && has_joined {
             Some("an override has left its disk behind: stop it, and move its folder aside")
-        } else if misses_override && self.milestones.has_seen_cell_serve {
-            Some(
-                "--trust-own-disk is ignored, since the other two have saved writes while it \
-                 waited: to give those up, stop them, and first start once without it",
-            )
         } else if misses_override {
             Some(
                 "--trust-own-disk is ignored, since this folder is from before its cell's last \

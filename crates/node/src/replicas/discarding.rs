@@ -7,7 +7,6 @@ use huddle_base::{Time, probe};
 use huddle_wire::{Group, Map};
 
 use super::Replicas;
-use crate::membership::Membership;
 
 /// A disk that isn't released in this time is named in the status. Guessed: it takes one round trip.
 const RELEASE_WAIT: Duration = Duration::from_secs(10);
@@ -49,24 +48,6 @@ impl Replicas {
         } else {
             self.discard(group);
         }
-    }
-
-    /// A new cell's seats move whether or not its holders are ready, so a sound disk may pass for a
-    /// fork. One that has no command isn't worth keeping, and starts again as an empty one.
-    pub fn empty_blank_fork(&mut self, now: Time, membership: &Membership) {
-        let Some(seat) = self.seat.take_if(|seat| {
-            let replica = seat.cell.replica();
-            let mapped = || membership.map().and_then(|map| map.seats(Group::Cell(seat.id)));
-            // The disk may be all that knows of later seats.
-            replica.is_blank_fork() && mapped() == Some(replica.seats())
-        }) else {
-            return;
-        };
-        probe::hit("node: emptied a stopped disk that had no command");
-        let group = Group::Cell(seat.id);
-        drop(seat);
-        self.discard(group);
-        self.follow_map(now, membership);
     }
 
     /// The disks that have long waited to be released.

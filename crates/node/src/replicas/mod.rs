@@ -7,6 +7,7 @@
 //! that its successor can rely on that disk if another holder fails.
 
 mod discarding;
+mod new_cells;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use huddle_replica::{Event, Position, Replica};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
+use huddle_wire::seeding::Seed;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId};
 use rand::rngs::SmallRng;
@@ -36,6 +38,8 @@ const VACANCY_MAX: Duration = Duration::from_secs(10);
 pub(crate) struct Seat {
     pub id: CellId,
     pub cell: Cell,
+    /// Whether its replica is halted because the map calls the cell new.
+    pub is_unstarted: bool,
     vacating_since: Option<Time>,
 }
 
@@ -43,6 +47,7 @@ pub(crate) struct Seat {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct HeartbeatState {
     ready: [Option<(Group, u64)>; 2],
+    seeded: Option<(CellId, u64)>,
     vacated: bool,
     disk_count: usize,
 }
@@ -58,8 +63,6 @@ pub(crate) struct Replicas {
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
     config: Config,
-    /// The folder's, which may be ahead of the map's.
-    format_version: Option<FormatVersion>,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
     /// The seats that it gained below format 7, with their generations, until it has caught up.
@@ -91,7 +94,6 @@ impl Replicas {
             storage,
             unsupported_version: None,
             config,
-            format_version: None,
             had_map: false,
             disks,
             overridden,
@@ -110,25 +112,27 @@ impl Replicas {
         {
             return;
         }
-        self.follow_format(membership.identity.versions().active);
         self.follow_hosts(now, membership);
         let Some(map) = membership.map() else { return };
         let seated = map.cell_of(self.config.server.id);
         if let Some(seat) = self.seat.take_if(|seat| Some(seat.id) != seated) {
             probe::hit("node: lost a seat in a cell");
             self.sealed = seat.cell.is_sealed().then_some(seat.id).or(self.sealed);
-            let (group, replica) = (Group::Cell(seat.id), seat.cell.into_replica());
+            let (group, mut replica) = (Group::Cell(seat.id), seat.cell.into_replica());
+            if seat.is_unstarted {
+                replica.resume(now);
+            }
             // The coordinator has no disk of a written-off cell deleted, and can't see that one is empty.
             let is_empty = replica.last_index() == 0 && !self.has_history(group);
             self.former_seat = Some((seat.id, replica));
-            if is_empty && map.losses.cells.contains(&seat.id) {
+            if is_empty && (seat.is_unstarted || map.losses.cells.contains(&seat.id)) {
                 self.discard(group);
             }
         }
         self.follow_former_seat(now, map);
         if let Some(id) = seated {
             self.follow_seat(now, id, map);
-            self.update_bootstrap(membership);
+            self.seed_new_cell(now, membership);
         }
         self.had_map = true;
     }
@@ -142,6 +146,7 @@ impl Replicas {
     }
 
     fn follow_seat(&mut self, now: Time, id: CellId, map: &Arc<Map>) {
+        self.follow_start(now, map);
         if let Some(seat) = &mut self.seat {
             seat.cell.set_map(map.clone());
         } else {
@@ -150,7 +155,8 @@ impl Replicas {
                 (self.config.server.id, self.config.revocation_interval);
             let config = CellConfig { id, me, seed: self.random.random(), revocation_interval };
             let cell = Cell::new(config, replica, map.clone(), now);
-            self.seat = Some(Seat { id, cell, vacating_since: None });
+            self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });
+            self.follow_start(now, map);
         }
     }
 
@@ -166,19 +172,6 @@ impl Replicas {
         let mut replica = running.unwrap_or_else(|| self.open(now, Group::Cell(id), entry.seats));
         replica.set_seats(entry.seats);
         self.former_seat = Some((id, replica));
-    }
-
-    /// Tells the replicas of the folder's format version, before they get a message in it.
-    pub fn follow_format(&mut self, version: Option<FormatVersion>) {
-        let Some(version) = version.filter(|_| version != self.format_version) else { return };
-        self.format_version = Some(version);
-        let replicas = [
-            self.seat.as_mut().map(|seat| seat.cell.replica_mut()),
-            self.coordinator.as_mut().map(Coordinator::replica_mut),
-            self.former_host.as_mut(),
-            self.former_seat.as_mut().map(|(_, replica)| replica),
-        ];
-        replicas.into_iter().flatten().for_each(|replica| replica.set_format_version(version));
     }
 
     /// Closes its replicas for good, before any can write in a format that it doesn't know.
@@ -199,8 +192,9 @@ impl Replicas {
             Coordinator::new(self.coordinator_config(), self.open(now, Group::Coordinator, hosts))
         });
         coordinator.replica_mut().set_seats(hosts);
-        let may_found = membership.identity.may_found() && !self.has_history(Group::Coordinator);
-        coordinator.replica_mut().allow_bootstrap(may_found);
+        if membership.identity.may_found() && !self.has_history(Group::Coordinator) {
+            coordinator.replica_mut().seed(now, &Seed::of_new_group(hosts));
+        }
         self.coordinator = Some(coordinator);
     }
 
@@ -216,18 +210,8 @@ impl Replicas {
         }
     }
 
-    pub fn update_bootstrap(&mut self, membership: &Membership) {
-        let is_new = |seat: &Seat| {
-            membership.may_bootstrap(seat.id) && !self.has_history(Group::Cell(seat.id))
-        };
-        let is_new = self.seat.as_ref().is_some_and(is_new);
-        if let Some(seat) = &mut self.seat {
-            seat.cell.replica_mut().allow_bootstrap(is_new);
-        }
-    }
-
     /// Whether the storage has set aside a disk that may hold the group's data. The server then
-    /// doesn't bootstrap the group, but it still joins the other two if they do.
+    /// doesn't found the coordinator, but it still joins the other two if they do.
     fn has_history(&self, group: Group) -> bool {
         self.storage.has_kept_disk(group)
     }
@@ -241,9 +225,8 @@ impl Replicas {
         let mut disk = self.storage.open(Group::Coordinator);
         huddle_coordinator::write_rebuilt_state(map.clone(), &mut *disk.table);
         let position = Position { term: map.version, index: map.version };
-        let mut replica =
+        let replica =
             Replica::from_snapshot(self.replica_config(map.coordinator), disk, position, now);
-        replica.set_format_version(self.format_version.unwrap_or(map.format_version));
         self.coordinator = Some(Coordinator::new(self.coordinator_config(), replica));
     }
 
@@ -273,14 +256,11 @@ impl Replicas {
             trust_own_disk,
             is_new_holder: is_new && self.is_successor(group, seats),
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
-            doubts_bootstrap: group != Group::Coordinator,
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };
         self.disks.insert(group);
-        let mut replica = Replica::new(config, self.storage.open(group), now);
-        self.format_version.into_iter().for_each(|version| replica.set_format_version(version));
-        replica
+        Replica::new(config, self.storage.open(group), now)
     }
 
     /// Does without the operator's override, wherever it hasn't acted yet.
@@ -411,6 +391,7 @@ impl Replicas {
         let mut ready = caught_up.map(|(group, replica)| (group, replica.seats().generation));
         HeartbeatState {
             ready: [ready.next(), ready.next()],
+            seeded: self.seeded_cell(),
             vacated: self.seat.as_ref().is_some_and(Seat::is_vacated),
             disk_count: self.disks.len(),
         }
@@ -426,6 +407,7 @@ impl Replicas {
             newest_version: membership.identity.versions().supported.newest,
             ready: heartbeat_state.ready.into_iter().flatten().collect(),
             disks: self.disks.iter().copied().chain(guarded).collect(),
+            seeded: heartbeat_state.seeded,
             vacated: heartbeat_state.vacated,
             wants_reply: membership.awaits_reply(),
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),

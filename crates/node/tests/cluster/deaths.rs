@@ -93,7 +93,7 @@ fn a_server_dies_before_it_has_answered_a_planned_successor() {
 fn a_server_dies_just_as_a_seat_moves_in_a_cell_that_the_map_still_calls_new() {
     let mut shop = Shop::open(7, 3);
     shop.run(seconds(2));
-    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Report(_), .. }));
+    shop.loses = Box::new(crate::new_cells::tells_of_seed);
     shop.order(Order::AddCell).unwrap();
     shop.run(seconds(2));
     order_replacement(&mut shop, 4);
@@ -102,7 +102,11 @@ fn a_server_dies_just_as_a_seat_moves_in_a_cell_that_the_map_still_calls_new() {
     shop.kill(5);
 
     shop.loses = Box::new(|_| false);
-    shop.wait_until("the cell serves", |it| it.map().cells[1].stage == CellStage::Active);
+    shop.run(seconds(10));
+    assert_eq!(shop.map().cells[1].stage, CellStage::New);
+    order_replacement(&mut shop, 5);
+    shop.wait_until("the cell is active", |it| it.map().cells[1].stage == CellStage::Active);
+    shop.wait_until_ready();
 }
 
 #[test]

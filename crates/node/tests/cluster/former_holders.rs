@@ -113,7 +113,7 @@ fn an_old_disk_meets_only_a_former_holder_whose_disk_says_that_the_third_is_excl
 }
 
 #[test]
-fn a_successor_beside_an_excluded_server_joins_though_the_others_restart_first() {
+fn a_successor_beside_an_excluded_server_waits_for_it_if_the_others_restart_first() {
     let mut shop = with_exclusion_after_unheard_change();
     shop.kill(FORMER);
     set_faults(&mut shop, &[], &[]);
@@ -129,6 +129,10 @@ fn a_successor_beside_an_excluded_server_joins_though_the_others_restart_first()
     shop.run(seconds(2));
     shop.kill(FORMER);
     shop.start(FORMER);
+    set_faults(&mut shop, &[], &[]);
+    shop.run(seconds(20));
+    assert!(!try_write(&mut shop), "no holder has joined since it started");
+    shop.start(THIRD);
     assert_heals(&mut shop, false);
 }
 
@@ -160,21 +164,22 @@ fn a_server_that_has_answered_the_successor_forgets_the_change_before_the_third_
 }
 
 #[test]
-fn a_new_cell_waits_while_two_of_its_former_holders_could_revive_it() {
+fn a_new_cell_needs_no_word_from_its_former_holders() {
     let mut shop = Shop::open(8, 3);
     shop.run(seconds(2));
-    shop.loses = Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Report(_), .. }));
+    shop.loses = Box::new(crate::new_cells::tells_of_seed);
     shop.order(Order::AddCell).unwrap();
     shop.run(seconds(2));
     [FORMER, THIRD].into_iter().for_each(|server| shop.kill(server));
     shop.run(seconds(4));
     set_faults(&mut shop, &[], &[]);
     [FORMER, THIRD].into_iter().for_each(|server| replace(&mut shop, server));
+    shop.wait_until("the cell is active", |it| it.map().cells[1].stage == CellStage::Active);
+    shop.wait_until_ready();
+    [FORMER, THIRD].into_iter().for_each(|server| shop.start(server));
+    shop.write(ITEMS);
     shop.run(seconds(10));
-    assert_eq!(shop.map().cells[1].stage, CellStage::New);
-
-    shop.start(THIRD);
-    shop.wait_until("the cell serves", |it| it.map().cells[1].stage == CellStage::Active);
+    shop.read(ITEMS);
 }
 
 #[test]

@@ -216,58 +216,6 @@ fn a_second_override_that_never_heard_of_the_first_serves_only_once_that_is_left
     assert!(shop.map().losses.override_count(CellId(1)) > count);
 }
 
-#[test]
-fn of_two_overrides_that_reach_the_coordinator_at_once_only_one_ever_serves() {
-    let mut shop = Shop::open(10, 9);
-    shop.wipe(9);
-    kill_one_of_cell_1(&mut shop);
-    (4..6).for_each(|server| shop.kill(server));
-    // The two pairs never meet, and nobody hears of either override for now.
-    let are_apart = |packet: &Packet| match *packet {
-        Packet::Peer { from, to, .. } => [(from, to), (to, from)]
-            .iter()
-            .any(|(a, b)| (4..6).contains(&a.0) && [3, 9].contains(&b.0)),
-        _ => false,
-    };
-    shop.loses = Box::new(move |it| {
-        are_apart(it)
-            || matches!(
-                it,
-                Packet::Peer {
-                    message: PeerMessage::Overridden { .. } | PeerMessage::Milestone { .. },
-                    ..
-                }
-            )
-    });
-    shop.servers[9].borrowed_id = Some(ServerId(4));
-    let pairs = [[3, 9], [5, 4]];
-    let override_and_stop = |shop: &mut Shop, [trusted, other]: [u32; 2]| {
-        shop.run(seconds(4));
-        override_again(shop, trusted);
-        shop.start(other);
-        shop.run(seconds(15));
-        let count = shop.node(trusted).cell().unwrap().replica().override_count();
-        [trusted, other].into_iter().for_each(|server| shop.kill(server));
-        shop.servers[trusted as usize].trusts_own_disk = false;
-        count
-    };
-    // The first may raise the count by more than one.
-    let count = override_and_stop(&mut shop, pairs[0]);
-    assert!((0..count).any(|_| override_and_stop(&mut shop, pairs[1]) == count));
-
-    shop.run(seconds(4));
-    // From now on the coordinator takes either machine for server 4, but hears both leaders.
-    pairs.concat().into_iter().for_each(|server| shop.start(server));
-    shop.run(seconds(15));
-    shop.loses = Box::new(are_apart);
-    shop.run(seconds(40));
-    let now = shop.now;
-    let ready = [3, 5].map(|server| shop.node(server).is_ready(now));
-    assert!(ready[0] != ready[1], "which of the two serve: {ready:?}");
-    let loser = if ready[0] { 5 } else { 3 };
-    assert!(shop.node(loser).waits(now).iter().any(|it| it.contains("same number")));
-}
-
 fn serves(shop: &Shop) -> bool {
     shop.nodes().any(|(id, it)| id == 3 && it.is_ready(shop.now))
 }
@@ -414,15 +362,6 @@ fn lose_the_pair_that_served_beside_an_override() -> Shop {
     shop.start(4);
     shop.run(seconds(15));
     shop
-}
-
-#[test]
-fn an_override_lapses_when_a_witness_shows_that_the_other_two_still_save_writes() {
-    let mut shop = lose_the_pair_that_served_beside_an_override();
-    assert_eq!(shop.leader_of(CellId(1)), None, "the override has given up later writes");
-    shop.start(5);
-    shop.wait_until_ready();
-    shop.read(ITEMS);
 }
 
 #[test]

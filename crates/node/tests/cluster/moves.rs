@@ -109,10 +109,7 @@ fn a_move_ends_though_every_leader_dies_and_is_wiped_at_any_step() {
 #[test]
 fn a_new_cell_begins_though_two_of_its_seats_change_hands_first() {
     let mut shop = Shop::open(8, 3);
-    // Nothing of the new cell's is heard, so it can't begin yet.
-    shop.loses = Box::new(|packet| {
-        matches!(packet, Packet::Peer { message: PeerMessage::Cell { cell: CellId(1), .. }, .. })
-    });
+    shop.loses = Box::new(crate::new_cells::tells_of_seed);
     shop.order(Order::AddCell).unwrap();
     shop.run(seconds(1));
     for server in [3, 4] {

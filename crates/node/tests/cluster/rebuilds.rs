@@ -1,16 +1,14 @@
 //! A rebuilt coordinator forgets no cell that holds anything, and no limit that was confirmed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use huddle_node::init::Step;
 use huddle_router::{Change, Written};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, ServerId, Settings};
 
-use crate::harness::{Cluster, Packet};
+use crate::harness::Packet;
 use crate::recovery::{lose, order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
@@ -150,10 +148,7 @@ fn assert_cell_2_does_not_start_empty(mut shop: Shop) {
 fn override_without_the_start_of_cell_2() -> Shop {
     let mut shop = Shop::open(12, 6);
     shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { from, to, .. } => (6..9).contains(&from.0) && (6..9).contains(&to.0),
-        _ => false,
-    });
+    shop.loses = Box::new(crate::new_cells::tells_of_seed);
     order(&mut shop, Order::AddCell).unwrap();
     shop.run(seconds(3));
     [2, 3, 4, 5, 9, 10, 11].into_iter().for_each(|server| shop.kill(server));
@@ -206,67 +201,6 @@ fn the_recovery_waits_for_that_cell_and_one_that_is_added_later_starts() {
 
 fn says_it_may_have_started(shop: &Shop) -> bool {
     shop.nodes().flat_map(|(_, it)| it.waits(shop.now)).any(|it| it.contains("may have started"))
-}
-
-#[test]
-fn nor_does_one_of_the_first_cells_start_empty_if_the_revived_disk_calls_it_new() {
-    let mut shop = Shop::empty(Cluster::unfounded(6, 6, hashed()));
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { message, .. } => {
-            matches!(message, PeerMessage::Report(_) | PeerMessage::ReportWithGrants { .. })
-        }
-        _ => false,
-    });
-    shop.wait_until("it is founded", |it| matches!(it.init(Duration::ZERO), Step::Done(_)));
-    shop.run(seconds(5));
-    assert!(shop.leader_of(CellId(1)).is_some(), "set-up");
-    shop.kill(2);
-    [0, 1, 3, 4, 5].into_iter().for_each(|server| shop.wipe(server));
-    shop.loses = Box::new(|_| false);
-    shop.servers[2].trusts_own_disk = true;
-    (0..6).for_each(|server| shop.start(server));
-    shop.run(seconds(30));
-    assert_eq!(shop.map().cells[1].stage, CellStage::New, "it started again, empty");
-    assert!(says_it_may_have_started(&shop));
-
-    (3..6).for_each(|server| shop.kill(server));
-    write_off(&mut shop, &[1]);
-}
-
-#[test]
-fn the_disks_of_a_cell_that_a_rebuild_forgot_are_never_deleted() {
-    let mut shop = Shop::open(12, 6);
-    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 12);
-    // As beside a coordinator of 0.4, which didn't wait for other cells to hear of a new one.
-    let mut before = shop.map();
-    // It stays new. Servers that knew it to be active would refuse the rebuilt map.
-    shop.loses = Box::new(
-        |packet| matches!(packet, Packet::Peer { from, message: PeerMessage::Report(_), .. } if from.0 >= 6),
-    );
-    shop.order(Order::AddCell).unwrap();
-    shop.trade_for(seconds(5));
-    Arc::make_mut(&mut before).inherit_settings(&shop.map());
-    (6..9).for_each(|server| shop.kill(server));
-    shop.loses = Box::new(|_| false);
-    lose_coordinator(&mut shop);
-    shop.run(seconds(11));
-    let map = Arc::new(before.with_new_coordinator([3, 4, 5].map(ServerId), 7));
-    for host in 3..6 {
-        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
-    }
-
-    shop.start(6);
-    shop.run(seconds(10));
-    let reason = order(&mut shop, Order::AddCell).unwrap_err();
-    assert!(reason.contains("server 6"), "{reason}");
-    shop.kill(6);
-    shop.run(seconds(5));
-    order(&mut shop, Order::AddCell).unwrap();
-    (6..9).for_each(|server| shop.start(server));
-    shop.run(seconds(20));
-    for server in &shop.servers[6..9] {
-        assert!(server.folder.borrow().disks.contains_key(&Group::Cell(CellId(2))));
-    }
 }
 
 #[test]

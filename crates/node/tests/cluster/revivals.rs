@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_node::memory_folder::Folder;
 use huddle_router::{Change, Found, Options, Want};
 use huddle_store::memory_disk::MemoryDisk;
@@ -298,12 +299,21 @@ pub fn with_two_old_folders(shop: &mut Shop) {
     }
 }
 
+/// The two go on, as a pair could whose disks are of format 7.
+fn revive_two_old_folders(shop: &mut Shop) {
+    with_two_old_folders(shop);
+    planted::plant(Some(Bug::RestartedPairGoesOn));
+    (3..5).for_each(|server| shop.start(server));
+    shop.run(seconds(3));
+    assert!(shop.leader_of(CellId(1)).is_some(), "set-up");
+    planted::plant(None);
+}
+
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn the_last_sound_disk_is_kept_though_two_old_ones_gave_its_seat_away() {
     let mut shop = Shop::open(7, 6);
-    shop.loses = Box::new(is_milestone);
-    with_two_old_folders(&mut shop);
-    (3..5).for_each(|server| shop.start(server));
+    revive_two_old_folders(&mut shop);
     shop.wait_until("the spare has the seat", |it| it.map().cell_of(ServerId(6)).is_some());
     shop.wait_until_ready();
     shop.start(5);
@@ -315,9 +325,7 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_gave_its_seat_away() {
 /// Server 5 is down, with the last sound disk of cell 1. Servers 3, 6 and 7 have the seats.
 fn with_two_seats_moved() -> Shop {
     let mut shop = Shop::open(8, 6);
-    shop.loses = Box::new(is_milestone);
-    with_two_old_folders(&mut shop);
-    (3..5).for_each(|server| shop.start(server));
+    revive_two_old_folders(&mut shop);
     shop.wait_until("a spare has the seat", |it| it.map().cell_of(ServerId(5)).is_none());
     shop.wait_until_ready();
     let (leader, order) = (shop.coordinator_leader().unwrap(), Order::Replace(ServerId(4)));
@@ -332,6 +340,7 @@ fn with_two_seats_moved() -> Shop {
 
 /// As the guide says, under "A disk that is kept".
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
     for (chosen, has_run) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut shop = with_two_seats_moved();
@@ -357,6 +366,7 @@ fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
 
 /// Bug 173.
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn a_kept_disk_outlasts_a_start_without_the_override() {
     for (chosen, is_alone) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut shop = with_two_seats_moved();
@@ -381,20 +391,16 @@ fn a_kept_disk_outlasts_a_start_without_the_override() {
     }
 }
 
-pub fn is_milestone(packet: &Packet) -> bool {
-    matches!(packet, Packet::Peer { message: PeerMessage::Milestone { .. }, .. })
-}
-
 #[track_caller]
 fn assert_the_pair_waits(shop: &mut Shop) {
     shop.run(seconds(40));
     assert_eq!(shop.leader_of(CellId(1)), None, "two old disks serve");
     let now = shop.now;
-    assert!(shop.node(3).waits(now)[0].contains("got further"));
+    assert!(shop.node(3).waits(now)[0].contains("until server 5 answers"));
 }
 
 #[test]
-fn two_old_disks_wait_for_the_third_if_a_witness_is_up_even_after_a_power_cut() {
+fn two_old_disks_wait_for_the_third_even_after_a_power_cut() {
     let mut shop = Shop::open(6, 6);
     with_two_old_folders(&mut shop);
     (0..3).for_each(|server| shop.kill(server));
@@ -408,45 +414,23 @@ fn two_old_disks_wait_for_the_third_if_a_witness_is_up_even_after_a_power_cut() 
 }
 
 #[test]
-fn two_old_disks_that_went_on_stop_when_a_witness_is_heard() {
-    let mut shop = Shop::open(6, 6);
-    with_two_old_folders(&mut shop);
-    shop.loses = Box::new(is_milestone);
-    (3..5).for_each(|server| shop.start(server));
-    shop.run(seconds(10));
-    assert!(shop.leader_of(CellId(1)).is_some());
-    shop.loses = Box::new(|_| false);
-    assert_the_pair_waits(&mut shop);
-}
-
-#[test]
-fn two_old_disks_from_an_exclusion_that_still_holds_wait_until_the_override() {
+fn two_old_disks_from_an_exclusion_that_still_holds_wait_too() {
     let mut shop = Shop::open(6, 6);
     shop.kill(5);
     shop.run(seconds(10));
     let backups = [3, 4].map(|server| (server, back_up(&shop, server)));
     shop.write(ITEMS);
-    shop.run(seconds(2));
     (3..5).for_each(|server| shop.kill(server));
     for (server, backup) in backups {
         shop.servers[server as usize].folder.replace(backup);
         shop.start(server);
     }
     assert_the_pair_waits(&mut shop);
-
-    shop.kill(3);
-    shop.servers[3].trusts_own_disk = true;
-    shop.start(3);
-    shop.wait_until_ready();
-    shop.servers[3].trusts_own_disk = false;
-    (3..5).for_each(|server| shop.kill(server));
-    (3..5).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
 }
 
 #[test]
-fn two_old_disks_of_the_coordinator_wait_if_a_spare_is_up() {
-    let mut shop = Shop::open(4, 3);
+fn two_old_disks_of_the_coordinator_wait_though_no_other_server_is_up() {
+    let mut shop = Shop::open(3, 3);
     shop.kill(2);
     shop.run(seconds(10));
     let backups = [0, 1].map(|server| (server, back_up(&shop, server)));
@@ -486,11 +470,10 @@ fn a_late_greeting_confirms_no_seats() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
 fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     let mut shop = Shop::open(6, 6);
-    shop.loses = Box::new(is_milestone);
-    with_two_old_folders(&mut shop);
-    (3..5).for_each(|server| shop.start(server));
+    revive_two_old_folders(&mut shop);
     shop.wait_until_ready();
     let (leader, order) = (shop.coordinator_leader().unwrap(), Order::DrainCell(CellId(1)));
     shop.tell(

@@ -7,7 +7,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
-use huddle_wire::{CellId, Group, MoveBudget, MovePrice, ReadLimit, RequestId, ServerId};
+use huddle_wire::{CellId, MoveBudget, MovePrice, ReadLimit, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::overrides::kill_one_of_cell_1;
@@ -95,59 +95,6 @@ fn a_stray_rebuild_undoes_no_write_off_and_forgets_no_cell_that_was_added_since(
     }
     shop.restart_router(Options::default());
     shop.write(ITEMS);
-    shop.read(ITEMS);
-}
-
-#[test]
-fn the_disk_of_a_cell_that_a_stray_rebuild_added_unseats_no_cell_of_that_number() {
-    replace_beside_spares_with_stray_disks(0);
-}
-
-#[test]
-fn nor_does_one_of_a_cell_that_held_elections() {
-    replace_beside_spares_with_stray_disks(5);
-}
-
-/// The stray cell's servers restart `restarts` times while they are cut off.
-fn replace_beside_spares_with_stray_disks(restarts: usize) {
-    let mut shop = Shop::open(15, 9);
-    shop.wait_until("the spares are in the map", |it| it.map().servers.len() == 15);
-    cut_off(&mut shop, 6..12);
-    shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [6, 7, 8]).unwrap();
-    shop.run(seconds(5));
-    for host in 6..9 {
-        shop.tell(host, Control::Order { id: RequestId(1), order: Order::AddCell });
-    }
-    tell_first_hosts(&mut shop, Order::WriteOffCell(CellId(2)));
-    wait_for_recovery(&mut shop);
-    tell_first_hosts(&mut shop, Order::AddCell);
-    shop.wait_until("it has slots", |it| {
-        it.node(0).map().is_some_and(|map| map.homes.runs().any(|(_, home)| home == CellId(3)))
-    });
-    for _ in 0..restarts {
-        (9..12).for_each(|server| shop.kill(server));
-        (9..12).for_each(|server| shop.start(server));
-        shop.run(seconds(4));
-    }
-    end_the_cut(&mut shop);
-    assert!(shop.servers[9].folder.borrow().disks.contains_key(&Group::Cell(CellId(3))), "set-up");
-    shop.restart_router(Options::default());
-    shop.write(ITEMS);
-
-    let answer = order(&mut shop, Order::Replace(ServerId(12)));
-    shop.run(seconds(20));
-    assert!(shop.leader_of(CellId(3)).is_some(), "the cell is down");
-    shop.read(ITEMS);
-    let reason = answer.unwrap_err();
-    assert!(reason.contains("server 9 has a disk that may be of another cell"), "{reason}");
-
-    shop.wipe(9);
-    shop.start(9);
-    shop.run(seconds(10));
-    order(&mut shop, Order::Replace(ServerId(12))).unwrap();
-    shop.run(seconds(20));
-    assert!(shop.map().cells[3].seats.servers.contains(&ServerId(9)));
     shop.read(ITEMS);
 }
 

@@ -8,7 +8,7 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::{RequestId, ServerId};
 
 use crate::harness::{Cluster, Packet, Server};
-use crate::revivals::{back_up, is_milestone, with_two_old_folders};
+use crate::revivals::{back_up, with_two_old_folders};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 
@@ -32,7 +32,6 @@ fn add_machine(shop: &mut Shop, server: u32, folder: Folder) -> u32 {
 #[test]
 fn two_old_disks_hear_the_third_at_an_address_that_their_maps_lack() {
     let mut shop = Shop::open(6, 6);
-    shop.loses = Box::new(is_milestone);
     with_two_old_folders(&mut shop);
     shop.servers.push(Default::default());
     shop.servers[6].folder.replace(shop.servers[5].folder.take());
@@ -59,12 +58,10 @@ fn two_old_disks_hear_the_third_at_an_address_that_their_maps_lack() {
 #[test]
 fn the_third_hears_two_old_disks_at_addresses_that_its_map_lacks() {
     let mut shop = Shop::open(6, 6);
-    shop.loses = Box::new(is_milestone);
     with_two_old_folders(&mut shop);
     // Nobody else tells the third where they are.
-    shop.loses = Box::new(|it| {
-        is_milestone(it) || matches!(it, Packet::Peer { from: ServerId(..3), to: ServerId(5), .. })
-    });
+    shop.loses =
+        Box::new(|it| matches!(it, Packet::Peer { from: ServerId(..3), to: ServerId(5), .. }));
     for server in 3..5 {
         let folder = shop.servers[server as usize].folder.take();
         let machine = add_machine(&mut shop, server, folder);

@@ -1,16 +1,10 @@
-//! Witnesses and releases must hold up no sound group, and keep no disk without a reason.
+//! Confirmations and releases must hold up no sound group, and keep no disk without a reason.
 
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, ServerId};
 
-use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
-
-fn restart(shop: &mut Shop, servers: [u32; 2]) {
-    servers.into_iter().for_each(|server| shop.kill(server));
-    servers.into_iter().for_each(|server| shop.start(server));
-}
 
 #[track_caller]
 fn assert_both_groups_lead(shop: &mut Shop) {
@@ -18,38 +12,6 @@ fn assert_both_groups_lead(shop: &mut Shop) {
     let leaders = [shop.coordinator_leader(), shop.leader_of(CellId(0))];
     let now = shop.now;
     assert!(!leaders.contains(&None), "{:?}", shop.node(0).waits(now));
-}
-
-#[test]
-fn one_pair_of_backups_can_be_restored_with_the_override_again_and_again() {
-    let mut shop = Shop::open(4, 3);
-    shop.kill(2);
-    shop.run(seconds(10));
-    // Or it would take the dead server's seat.
-    shop.loses = Box::new(|it| {
-        use huddle_wire::peer::PeerMessage::Heartbeat;
-        matches!(it, crate::harness::Packet::Peer { from: ServerId(3), message: Heartbeat(_), .. })
-    });
-    let backups = [(); 3].map(|()| [0, 1].map(|server| back_up(&shop, server)));
-    for (round, backups) in backups.into_iter().enumerate() {
-        (0..2).for_each(|server| shop.kill(server));
-        for (server, backup) in (0..).zip(backups) {
-            shop.servers[server as usize].folder.replace(backup);
-            shop.servers[server as usize].trusts_own_disk = server == 0;
-            shop.start(server);
-        }
-        // The spare knows of the earlier starts with the option, so it must be given anew.
-        if round > 0 {
-            shop.run(seconds(2));
-            restart(&mut shop, [0, 1]);
-        }
-        shop.servers[0].trusts_own_disk = false;
-        assert_both_groups_lead(&mut shop);
-        restart(&mut shop, [0, 1]);
-        assert_both_groups_lead(&mut shop);
-        restart(&mut shop, [0, 1]);
-        assert_both_groups_lead(&mut shop);
-    }
 }
 
 #[test]
@@ -87,25 +49,6 @@ fn servers_that_were_once_readmitted_are_spares_after_a_drain() {
     shop.read(ITEMS);
 }
 
-#[test]
-fn after_a_rebuild_witnesses_of_the_old_coordinator_hold_nothing_up() {
-    let mut shop = Shop::open(6, 6);
-    shop.kill(2);
-    shop.run(seconds(10));
-    shop.start(2);
-    shop.wait_until_ready();
-    shop.run(seconds(2));
-    (0..3).for_each(|server| shop.kill(server));
-    shop.run(seconds(11));
-    crate::recovery::rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
-    shop.run(seconds(5));
-    shop.kill(5);
-    shop.run(seconds(10));
-    restart(&mut shop, [3, 4]);
-    shop.run(seconds(10));
-    assert!(shop.coordinator_leader().is_some());
-}
-
 /// Server 2 was replaced and switched off. Then all restart, and one has an empty folder.
 fn lose_a_disk_in_a_power_cut_after_a_retirement() -> Shop {
     let mut shop = Shop::open(4, 3);
@@ -132,7 +75,7 @@ fn the_retired_server_or_the_override_ends_that_wait() {
     for uses_override in [false, true] {
         let mut shop = lose_a_disk_in_a_power_cut_after_a_retirement();
         let now = shop.now;
-        assert!(shop.node(1).waits(now).iter().any(|it| it.contains("even a retired one")));
+        assert!(shop.node(1).waits(now).iter().any(|it| it.contains("start the other servers")));
         if uses_override {
             shop.kill(0);
             shop.servers[0].trusts_own_disk = true;

@@ -131,19 +131,6 @@ impl Receiver {
         }
     }
 
-    /// If the first page is due to be asked for again, makes that a new transfer. A giver of 0.3 that
-    /// has dropped the last one would begin it again, while its first page may still be on its way.
-    pub fn renumber_repeated_start(&mut self, now: Time) {
-        if let Activity::Requesting(request) = &mut self.activity
-            && let Pull::Page { transfer, number: 0 } = &mut request.pull
-            && request.attempts > 0
-            && now >= request.due
-        {
-            self.last_transfer += 1;
-            *transfer = self.last_transfer;
-        }
-    }
-
     /// Whether this answers the request that is under way.
     pub fn awaits(&self, peer: Seat, pulled: &Pulled) -> bool {
         let answered = match pulled {

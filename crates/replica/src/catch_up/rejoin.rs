@@ -2,8 +2,8 @@
 //!
 //! It can't tell whether its disk is old. But if an acknowledgement or a vote of its seat ever had
 //! an effect, one of the two peers was in the same quorum. So it asks both, and must then reach the
-//! later of their logs, and the higher of their terms. One answer is enough while the other peer is
-//! excluded from all quorums.
+//! later of their logs, and the higher of their terms. The answer of a peer that has joined is enough
+//! while the other is excluded from all quorums.
 //!
 //! Failing that, the new holder of a seat may rely on the disk of the former one: see
 //! `journal/seats.md`.
@@ -41,8 +41,6 @@ pub(crate) enum Phase {
     CatchingUp {
         answers: Answers,
         source: Seat,
-        /// Whether it must first copy the source's table, whatever its own log holds.
-        needs_table: bool,
         target: Position,
         needed: Position,
     },
@@ -85,7 +83,6 @@ pub(crate) struct Plan {
     pub target: Position,
     /// The peer to fetch from.
     pub source: Option<Seat>,
-    pub source_has_data: bool,
 }
 
 impl Answers {
@@ -112,14 +109,6 @@ impl Answers {
         Self::none(self.asked_at)
     }
 
-    /// Drops the answers of the other peers.
-    pub fn only_from(mut self, peers: [bool; 3]) -> Self {
-        for seat in (0..3).filter(|&seat| !peers[seat]) {
-            (self.by_seat[seat], self.joined[seat]) = (None, false);
-        }
-        self
-    }
-
     pub fn note(&mut self, peer: Seat, answer: Answer) {
         (self.by_seat[peer], self.joined[peer]) = (Some(answer.status), answer.has_joined);
     }
@@ -141,17 +130,8 @@ impl Answers {
         self.by_seat.into_iter().flatten().any(holds)
     }
 
-    /// The peer's answer, if it had joined.
-    pub fn of_joined(&self, peer: Seat) -> Option<ReplicaStatus> {
-        self.by_seat[peer].filter(|_| self.joined[peer])
-    }
-
     pub fn is_any_joined(&self) -> bool {
         self.joined.contains(&true)
-    }
-
-    pub fn is_any_rejoining(&self) -> bool {
-        (0..3).any(|seat| self.has_answered(seat) && !self.joined[seat])
     }
 
     /// Whether one of them is from a disk that isn't old, unless two are.
@@ -208,12 +188,11 @@ impl Answers {
     pub fn suffice(
         &self,
         own: ReplicaStatus,
-        may_bootstrap: bool,
         mut excluded_peers: impl Iterator<Item = Seat>,
     ) -> bool {
         let (known, trusted) = self.count(own);
         if known == 3 {
-            if trusted >= 2 || (may_bootstrap && self.with(own).all(|status| status.is_blank)) {
+            if trusted >= 2 {
                 return true;
             }
             probe::hit("replica: it waits, as two disks are empty");
@@ -227,9 +206,9 @@ impl Answers {
 
     /// A plan that also counts the earlier answers of peers that haven't answered again. It fetches
     /// nothing from those, so there is none unless a running replica is as far as they were.
-    pub fn plan_with_earlier(&self, own: ReplicaStatus, may_bootstrap: bool) -> Option<Plan> {
+    pub fn plan_with_earlier(&self, own: ReplicaStatus) -> Option<Plan> {
         let all = self.with_earlier();
-        if !all.suffice(own, may_bootstrap, std::iter::empty()) {
+        if !all.suffice(own, std::iter::empty()) {
             return None;
         }
         let (plan, running) = (all.plan(own.term), self.plan(own.term));
@@ -286,13 +265,7 @@ impl Answers {
         // seat's new holder is the worst, because it may not have yet what it names.
         let source =
             answers().max_by_key(|(_, it)| (it.leads && it.term == term, it.last, it.trusted));
-        let source_has_data = source.is_some_and(|(_, it)| !it.is_blank);
-        Plan { term, target, source: source.map(|(seat, _)| seat), source_has_data }
-    }
-
-    /// What is known of each disk, that of the seat's former holder too.
-    pub fn with_former(&self, own: ReplicaStatus) -> impl Iterator<Item = ReplicaStatus> + Clone {
-        self.with(own).chain(self.former.map(|it| it.status))
+        Plan { term, target, source: source.map(|(seat, _)| seat) }
     }
 
     fn with_earlier(&self) -> Self {

@@ -174,7 +174,6 @@ impl Sender {
         source: Source<'_>,
     ) -> Option<Pulled> {
         let Source { now, config, table, applied, .. } = source;
-        // A peer of 0.3 asks for the same transfer again after it has been fenced.
         let is_new = self.last_begun[peer].is_none_or(|begun| {
             transfer > begun.transfer || (begun.is_fenced && transfer != begun.transfer)
         });

@@ -16,7 +16,6 @@ use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::consensus::Vote;
 use crate::exclusion::Records;
-use crate::lineage::{self, NO_NAME};
 use crate::{Config, Seat};
 
 /// The table's key for the last entry applied to it.
@@ -40,7 +39,7 @@ pub(crate) struct HardState {
     pub trusted: bool,
     pub seats: Seats,
     /// For each peer's seat, a former holder that may not know that it has lost it: see
-    /// `replica::succession`. This and the rest are saved last, where earlier releases don't look.
+    /// `replica::succession`. This and the rest follow the exclusions: see [`SavedState::decode`].
     #[serde(skip)]
     pub contested_by: [Option<ServerId>; 3],
     #[serde(skip)]
@@ -48,9 +47,6 @@ pub(crate) struct HardState {
     /// The latest era in which this disk took entries.
     #[serde(skip)]
     pub written_era: Era,
-    /// Whether it took entries while it was unchecked: see `replica::untold_eras`.
-    #[serde(skip)]
-    pub wrote_unchecked: bool,
     /// Whether its history has turned out not to be the group's: see [`crate::lineage`].
     #[serde(skip)]
     pub is_forked: bool,
@@ -64,12 +60,10 @@ pub(crate) struct HardState {
     /// From when it lost its seat until it has caught up in another: see `replica::farewells`.
     #[serde(skip)]
     pub standing: Option<Standing>,
-    /// The seats that it last saw change hands. A coordinator of 0.3 doesn't name them.
+    /// Whether an earlier release found that a peer's disk may have gone on without this one. Only a
+    /// recovery can choose between them, so it takes no part.
     #[serde(skip)]
-    pub moved: [bool; 3],
-    /// The peers whose disks may have gone on without it: see `replica::old_programs`.
-    #[serde(skip)]
-    pub suspects: [bool; 3],
+    pub is_disputed: bool,
     /// Whether it was trusted until a change of seats, and hasn't caught up since. Only the override asks.
     #[serde(skip)]
     pub was_trusted: bool,
@@ -92,12 +86,10 @@ impl HardState {
             lineage: Lineage::default(),
             written_era: Era::default(),
             is_forked: false,
-            wrote_unchecked: false,
             floor: None,
             is_new_holder: false,
             standing: None,
-            moved: [false; 3],
-            suspects: [false; 3],
+            is_disputed: false,
             was_trusted: false,
             start: None,
             complete_at: None,
@@ -122,15 +114,6 @@ impl HardState {
             let former = Some(self.seats.servers[seat]).filter(|&it| it != seats.servers[seat]);
             self.contested_by[seat].or(former).filter(|_| keeps_seat)
         });
-        let moved = [0, 1, 2].map(|seat| self.seats.servers[seat] != seats.servers[seat]);
-        let moves_again = std::mem::replace(&mut self.moved, moved) == moved;
-        if keeps_seat
-            && !is_successor
-            && moves_again
-            && seats.generation == self.seats.generation + 1
-        {
-            self.carry_untold_era();
-        }
         (self.seats, self.floor, self.is_new_holder) = (seats, None, false);
     }
 
@@ -143,20 +126,6 @@ impl HardState {
             era: self.written_era,
         }
     }
-
-    /// A successor may die unheard, so two changes of one seat count as one: see `replica::untold_eras`.
-    fn carry_untold_era(&mut self) {
-        let (latest, generation) = (self.lineage.eras[0], self.seats.generation);
-        if self.lineage.lives != [0; 3] || latest.name == NO_NAME {
-            return;
-        }
-        if latest.generation < generation {
-            lineage::begin_era(&mut self.lineage, generation, latest.name);
-        }
-        if self.written_era.name != NO_NAME && self.written_era.generation < generation {
-            self.written_era = self.lineage.eras[0];
-        }
-    }
 }
 
 impl SavedState {
@@ -165,7 +134,7 @@ impl SavedState {
         let hard = &self.hard;
         let condition = match () {
             () if hard.is_forked => Condition::Stopped,
-            () if hard.suspects.contains(&true) => Condition::Disputed,
+            () if hard.is_disputed => Condition::Disputed,
             () if hard.trusted => Condition::Sound,
             () if last.index > 0 => Condition::Partial,
             () => Condition::Empty,
@@ -185,29 +154,38 @@ impl SavedState {
 
     pub fn encode(&self) -> Bytes {
         let hard = self.hard;
-        let past = (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked);
-        let all = (self, hard.contested_by, (past, hard.floor, hard.is_new_holder, hard.standing));
-        let latest = (hard.start, hard.complete_at);
-        postcard::to_stdvec(&(all, hard.moved, hard.suspects, hard.was_trusted, latest))
+        let past = (hard.lineage, hard.written_era, false, hard.is_forked);
+        let succession = (hard.floor, hard.is_new_holder, hard.standing);
+        let of_format_7 = (past, succession, [false; 3], [hard.is_disputed; 3], hard.was_trusted);
+        postcard::to_stdvec(&(self, hard.contested_by, of_format_7, hard.start, hard.complete_at))
             .expect("numbers always encode")
             .into()
     }
 
+    /// Each format has added to the end of the record, and so a record may end early.
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         let hard = &mut state.hard;
         if !rest.is_empty() {
             (hard.contested_by, rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        if rest.is_empty() {
+            return Some(state);
+        }
+        let (may_have_forked, suspects): (bool, [bool; 3]);
+        ((hard.lineage, hard.written_era, may_have_forked, hard.is_forked), rest) =
+            postcard::take_from_bytes(rest).ok()?;
+        ((hard.floor, hard.is_new_holder, hard.standing), rest) =
+            postcard::take_from_bytes(rest).ok()?;
+        (_, rest) = postcard::take_from_bytes::<[bool; 3]>(rest).unwrap_or_default();
+        (suspects, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (hard.was_trusted, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        hard.is_disputed = suspects.contains(&true);
         if !rest.is_empty() {
-            let past;
-            ((past, hard.floor, hard.is_new_holder, hard.standing), rest) =
-                postcard::take_from_bytes(rest).ok()?;
-            (hard.moved, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            (hard.suspects, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            (hard.was_trusted, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            (hard.start, hard.complete_at) = postcard::from_bytes(rest).unwrap_or_default();
-            (hard.lineage, hard.written_era, hard.wrote_unchecked, hard.is_forked) = past;
+            (hard.start, hard.complete_at) = postcard::from_bytes(rest).ok()?;
+        } else if hard.lineage.lives == [0; 3] && !may_have_forked {
+            // Below format 7 no peer was told of its eras, so any of them could pass for a fork.
+            (hard.lineage.eras, hard.written_era) = Default::default();
         }
         Some(state)
     }
@@ -265,7 +243,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let mut state = saved_state.map_or(empty, |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if let Some(seat) = state.seats.seat_left_by(config.me).filter(|_| state.trusted) {
-        // It may have lost its seat under a release that saved no standing.
+        // Formats 5 and 6 have no standing.
         let left_in = state.seats.generation.saturating_sub(1);
         state.standing.get_or_insert(state.standing_in(seat, left_in, exclusions));
     }
@@ -273,6 +251,7 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
         state.change_seats(config.me, config.seats, exclusions);
     }
     state.is_forked &= !config.trust_own_disk;
+    state.is_disputed &= !config.trust_own_disk;
     // The operator may have moved a former holder's disk here, however long ago it lost its seat.
     let was_sound = state.standing.is_some() || state.was_trusted || state.trusted;
     state.trusted |= config.trust_own_disk && was_sound && state.seats.seat_of(config.me).is_some();
@@ -307,4 +286,43 @@ fn continue_from(applied: Position, entries: Vec<LogEntry>) -> MemoryLog {
         log.restart_after(applied);
     }
     log
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ERA: Era = Era { count: 1, name: 7, generation: 0 };
+
+    /// A record as formats 6 and 7 have it when 0.5 writes them.
+    fn record(lives: [u64; 3], may_have_forked: bool, suspects: [bool; 3]) -> HardState {
+        let seats = Seats::new(0, [0, 1, 2].map(ServerId));
+        let first = ((3_u64, 1_u64, true, seats), Records::default(), [None::<ServerId>; 3]);
+        let mut lineage = Lineage { lives, ..Lineage::default() };
+        lineage.eras[0] = ERA;
+        let past = (lineage, ERA, may_have_forked, false);
+        let succession = (None::<Position>, true, None::<Standing>);
+        let bytes = postcard::to_stdvec(&(first, past, succession, [true; 3], suspects, false));
+        let state = SavedState::decode(&bytes.unwrap()).unwrap();
+        assert_eq!(SavedState::decode(&state.encode()), Some(state));
+        assert_eq!(
+            (state.hard.term, state.hard.trusted, state.hard.is_new_holder),
+            (3, true, true)
+        );
+        state.hard
+    }
+
+    #[test]
+    fn eras_that_no_peer_was_told_are_dropped_unless_the_disk_may_have_forked() {
+        let eras = |it: HardState| (it.lineage.eras[0], it.written_era);
+        assert_eq!(eras(record([0; 3], false, [false; 3])), Default::default());
+        assert_eq!(eras(record([0; 3], true, [false; 3])), (ERA, ERA));
+        assert_eq!(eras(record([1; 3], false, [false; 3])), (ERA, ERA));
+    }
+
+    #[test]
+    fn a_disk_that_suspected_a_peer_is_disputed() {
+        assert!(record([0; 3], false, [false, true, false]).is_disputed);
+        assert!(!record([0; 3], false, [false; 3]).is_disputed);
+    }
 }

@@ -1,7 +1,7 @@
 //! Connects the parts in [`crate::catch_up`] to the log, the table and Raft.
 //!
 //! Entries are dropped only where they conflict with a log that reaches the target, or with a
-//! peer's table. Such entries were never committed, or have no command: see `second_starts`.
+//! peer's table. Such entries were never committed.
 
 use huddle_base::probe;
 use huddle_store::LogEntry;
@@ -26,9 +26,6 @@ impl Replica {
         if self.receiver.is_idle() {
             return;
         }
-        if !self.format_version.is_at_least_0_4() {
-            self.receiver.renumber_repeated_start(self.now);
-        }
         let (synced, table_is_full) = (self.table.synced(), self.table_is_full());
         let (retry_wait, token_of) =
             (self.config.timing.renew, |source| self.fencing.outgoing_token(source));
@@ -41,8 +38,6 @@ impl Replica {
     }
 
     pub(super) fn handle_pulled(&mut self, peer: Seat, term: u64, pulled: Pulled) {
-        self.guards.note_echo(peer, &pulled);
-        self.note_witness_echo(peer, &pulled);
         if !self.receiver.awaits(peer, &pulled) {
             return;
         }
@@ -101,8 +96,7 @@ impl Replica {
         if !is_possible_page(&page, self.state.term) {
             return self.give_up_receiving();
         }
-        let needs_table = matches!(self.phase, Phase::CatchingUp { needs_table: true, .. });
-        if !needs_table && !self.lacks(page.applied) {
+        if !self.lacks(page.applied) {
             return self.pull_entries_instead(source, page.applied);
         }
         self.receiver.take_page(self.now, source, page, &mut *self.table);
@@ -126,9 +120,6 @@ impl Replica {
 
     fn note_table_replaced(&mut self, applied: Position) {
         probe::hit("replica: a snapshot replaces the table");
-        if let Phase::CatchingUp { needs_table, .. } = &mut self.phase {
-            *needs_table = false;
-        }
         self.applied = applied;
         self.note_written();
         self.checkpoints = Checkpoints::new(applied.index);
@@ -143,7 +134,6 @@ impl Replica {
 /// Sending them.
 impl Replica {
     pub(super) fn handle_pull(&mut self, peer: Seat, pull: Pull) {
-        self.note_pull_without_life(peer, pull);
         self.override_offers.note_disk(peer, false);
         if self.sender.is_out_of_order(peer, pull) {
             probe::hit("replica: a pull of an earlier transfer fences its sender");

@@ -1,6 +1,6 @@
 //! Excluding a silent peer, and readmitting it. The rules are in [`crate::exclusion`].
 
-use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage, Lineage};
+use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage};
 
 use super::Replica;
 use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
@@ -23,32 +23,19 @@ impl Replica {
             && self.writer.try_disk(self.now, self.config.timing)
     }
 
-    pub(super) fn handle_exclusions(
-        &mut self,
-        peer: Seat,
-        term: u64,
-        report: ExclusionReport,
-        lineage: Option<Lineage>,
-    ) {
+    pub(super) fn handle_exclusions(&mut self, peer: Seat, term: u64, report: ExclusionReport) {
         // A replaced server must learn that it was replaced before it learns of a readmission, or
         // it could form a quorum with the readmitted server.
         if report.seats != self.state.seats {
             return self.set_seats(report.seats);
         }
-        if lineage.is_some() != self.format_version.is_at_least_0_5() {
-            return;
-        }
-        // A welcome's token may yet show that this is no fork.
-        if self.awaits_first_life() && lineage.is_some_and(|it| self.is_left_behind_by(&it)) {
-            return;
-        }
-        if !self.may_have_forked(report.records, lineage) {
-            if !self.compare_pasts(term, report.records, lineage) {
+        if !self.may_have_forked(report.records, &report.lineage) {
+            if !self.compare_pasts(term, report.records, &report.lineage) {
                 return;
             }
             self.adopt_exclusions(report.records);
             self.exclusions.note_report(peer, term, report.records);
-            self.exclusions.note_peers_era(peer, lineage.unwrap_or_default().eras[0]);
+            self.exclusions.note_peers_era(peer, report.lineage.eras[0]);
         }
         if !report.is_reply {
             self.report_exclusions(peer, true);
@@ -59,9 +46,7 @@ impl Replica {
         if !self.is_seated() {
             return;
         }
-        if self.format_version.is_at_least_0_5() {
-            self.exclusions.note_own_era(self.state.lineage.eras[0]);
-        }
+        self.exclusions.note_own_era(self.state.lineage.eras[0]);
         for seat in self.peers() {
             if self.exclusions.stage(seat) != Stage::Included {
                 let disks = self.disks_beside(seat);
@@ -81,7 +66,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn set_exclusion_stage(&mut self, seat: Seat, stage: Stage) {
+    pub(super) fn has_excluded_peer(&self) -> bool {
+        self.peers().into_iter().any(|peer| self.exclusions.stage(peer) == Stage::Excluded)
+    }
+
+    fn set_exclusion_stage(&mut self, seat: Seat, stage: Stage) {
         self.adopt_exclusion(seat, self.exclusions.record_at(seat, stage));
     }
 
@@ -91,11 +80,8 @@ impl Replica {
         // The other replica may have heard the missing one, so that exclusion must be finished anew.
         let counts = is_present || self.exclusions.stage(seat) == Stage::Included;
         let stage = if counts { Stage::Included } else { Stage::Excluding };
-        // During an upgrade a peer would doubt its token, and wait for the missing one to vouch for it.
-        if self.format_version.is_at_least_0_5() {
-            let readmissions = term - term % OVERRIDE_TERM_GAP;
-            self.adopt_exclusion(seat, Exclusion { readmissions, stage });
-        }
+        let readmissions = term - term % OVERRIDE_TERM_GAP;
+        self.adopt_exclusion(seat, Exclusion { readmissions, stage });
         if is_present && self.exclusions.stage(seat) != Stage::Included {
             self.set_exclusion_stage(seat, Stage::Included);
         }
@@ -107,12 +93,8 @@ impl Replica {
 
     fn adopt_exclusion(&mut self, seat: Seat, record: Exclusion) {
         let is_news = self.exclusions.adopt(self.now, seat, record);
-        if !is_news || seat == self.seat {
-            return;
-        }
-        match self.exclusions.counts(seat) {
-            true => self.doubt_newcomer(seat),
-            false => self.forget_progress(seat),
+        if is_news && seat != self.seat && !self.exclusions.counts(seat) {
+            self.forget_progress(seat);
         }
     }
 
@@ -130,15 +112,12 @@ impl Replica {
     /// The report is sent only once the records are synced. A seat's new holder sends none before it
     /// may answer, since the readmission would hide that the former holder was excluded.
     pub(super) fn report_exclusions(&mut self, peer: Seat, is_reply: bool) {
-        if self.state.is_forked || self.reason_to_keep_quiet().is_some() || self.stays_excluded() {
+        if self.state.is_forked || self.reason_to_keep_quiet().is_some() {
             return;
         }
         let (seats, records) = (self.state.seats, self.exclusions.records());
-        let (report, lineage) = (ExclusionReport { seats, records, is_reply }, self.state.lineage);
-        let body = match self.format_version.is_at_least_0_5() {
-            true => Body::ExclusionsWithLineage { report, lineage: Box::new(lineage) },
-            false => Body::Exclusions(report),
-        };
+        let report = ExclusionReport { seats, records, lineage: self.state.lineage, is_reply };
+        let body = Body::Exclusions(Box::new(report));
         if let Some(message) = self.address(peer, self.state.term, body) {
             self.writer.hold(message);
         }

@@ -4,8 +4,7 @@
 //! Old disks go on without a seated server only by a [`PairStart`]. A successor that finds one in the
 //! exclusion of its former holder records a [`Departure`]. If the former holder was readmitted more
 //! often than that says, both disks were old, and the group stops. If its past is merely unknown to
-//! the group, its disk is kept. So it is if it was ever readmitted, and left before the upgrade had ended:
-//! its successor may have run a program that records none.
+//! the group, its disk is kept. So it is if it was ever readmitted, and left before departures were recorded.
 
 use huddle_base::{Time, probe};
 use huddle_wire::ServerId;
@@ -15,7 +14,7 @@ use huddle_wire::replica::{
 
 use super::Replica;
 use crate::catch_up::rejoin::Answers;
-use crate::{Event, lineage, third_seat};
+use crate::{Event, lineage};
 
 /// What a former holder has heard since it started.
 #[derive(Default)]
@@ -23,8 +22,6 @@ pub(super) struct Farewells {
     /// By seat.
     released_by: [Option<ServerId>; 3],
     next_at: Time,
-    /// Whether it has a seat again, and the last welcome was no reason to give up its disk.
-    pub keeps_disk: bool,
 }
 
 /// As a former holder.
@@ -44,8 +41,7 @@ impl Replica {
     }
 
     pub(super) fn farewell_timeout(&self) -> Time {
-        let may_ask = self.format_version.is_at_least_0_5() && !self.state.is_forked;
-        let is_due = may_ask && !self.is_seated() && !self.is_released();
+        let is_due = !self.state.is_forked && !self.is_seated() && !self.is_released();
         if is_due { self.farewells.next_at } else { Time::NEVER }
     }
 
@@ -70,24 +66,6 @@ impl Replica {
     pub(super) fn disproves(&self, theirs: &Lineage) -> bool {
         self.state.standing.is_some_and(|it| lineage::is_disproved(theirs, self.config.me, it))
     }
-
-    /// Whether it has got a seat again, and catching up could overwrite the last sound disk. During an
-    /// upgrade no peer can show otherwise.
-    pub(super) fn must_keep_disk(&self, theirs: Option<Lineage>) -> bool {
-        let known = theirs.unwrap_or_default();
-        let standing = self.state.standing.filter(|_| self.is_seated() && !self.state.trusted);
-        standing.is_some_and(|it| lineage::may_hide_departure(&known, it))
-    }
-
-    /// Whether it keeps its disk, and no peer needs its consent to a readmission. If it reported its
-    /// records it would be heard, and so be readmitted after each exclusion.
-    pub(super) fn stays_excluded(&self) -> bool {
-        // Its consent may have been lost, after it had itself finished the readmission.
-        let lacks_consent = |it| self.exclusions.is_readmitting_at(it, third_seat(self.seat, it));
-        self.farewells.keeps_disk
-            && self.counts_both_peers()
-            && !self.peers().into_iter().any(lacks_consent)
-    }
 }
 
 /// As a present holder.
@@ -110,9 +88,8 @@ impl Replica {
             self.peers().into_iter().all(|it| answers.has_answered(it)) && !answers.is_any_joined();
         let (record, known) = (self.exclusions.records()[self.seat], &mut self.state.lineage);
         let readmissions = record.readmissions;
-        // During an upgrade no peer can tell it of a pair's start, nor can a pair that is still starting.
-        let may_be_old = !self.format_version.is_at_least_0_5()
-            || is_starting
+        // A pair that is still starting can't tell it of that start.
+        let may_be_old = is_starting
             || known.pair_starts[self.seat].is_some_and(|it| it.readmissions == readmissions);
         if record.stage == Stage::Excluded && may_be_old && answers.include_a_sound_disk() {
             let (generation, seat) = (self.state.seats.generation, self.seat as u8);

@@ -72,9 +72,6 @@ impl Replica {
             RaftMessage::RequestVote { .. } if !self.may_vote() => {
                 return probe::hit("replica: a promise withholds a vote");
             }
-            RaftMessage::RequestVote { last, .. } if self.is_blank_candidate(peer, last) => {
-                return probe::hit("replica: a blank disk gets no vote");
-            }
             RaftMessage::Append { .. } if !self.has_room_for_entries() => {
                 return probe::hit("replica: entries are dropped for lack of room");
             }

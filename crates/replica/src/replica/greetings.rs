@@ -6,60 +6,15 @@
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::replica::{Incarnation, Lineage, ReplicaMessage, ReplicaStatus, Token};
-use huddle_wire::{Seats, ServerId};
+use huddle_wire::ServerId;
+use huddle_wire::replica::{Incarnation, Lineage, ReplicaMessage, ReplicaStatus, Token, Welcome};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answer, Phase};
 use crate::exclusion::Records;
-use crate::fencing::{self, Joined};
 use crate::log::memory_log::{NUMBER_MAX, is_possible};
 use crate::log::recovery::HardState;
 use crate::{Event, Seat, Wait};
-
-/// A welcome of either format.
-pub(super) struct Welcome {
-    pub incarnation: Incarnation,
-    pub token: Token,
-    pub seats: Seats,
-    pub answer: Answer,
-    pub exclusions: Records,
-    pub lineage: Option<Lineage>,
-}
-
-impl Welcome {
-    pub fn from_message(message: &ReplicaMessage) -> Option<Self> {
-        use ReplicaMessage::{Welcome, WelcomeWithLineage};
-        let (Welcome { incarnation, token, seats, status, exclusions }
-        | WelcomeWithLineage { incarnation, token, seats, status, exclusions, .. }) = *message
-        else {
-            return None;
-        };
-        let (lineage, has_joined) = match message {
-            WelcomeWithLineage { lineage, has_joined, .. } => (Some(**lineage), *has_joined),
-            _ => (None, status.leads || status.saw_seat_change || fencing::shows_joined(token)),
-        };
-        let answer = Answer { status, has_joined };
-        Some(Self { incarnation, token, seats, answer, exclusions, lineage })
-    }
-
-    fn into_message(self) -> ReplicaMessage {
-        let Self { incarnation, token, seats, exclusions, .. } = self;
-        let Answer { status, has_joined } = self.answer;
-        match self.lineage {
-            None => ReplicaMessage::Welcome { incarnation, token, seats, status, exclusions },
-            Some(lineage) => ReplicaMessage::WelcomeWithLineage {
-                incarnation,
-                token,
-                seats,
-                status,
-                exclusions,
-                lineage: Box::new(lineage),
-                has_joined,
-            },
-        }
-    }
-}
 
 impl Replica {
     pub(super) fn send_hellos(&mut self) {
@@ -87,11 +42,7 @@ impl Replica {
         if self.state.is_forked || (peer == self.seat && self.wanted_former_holder().is_none()) {
             return Time::NEVER;
         }
-        let wants_answer = matches!(self.phase, Phase::Asking(_))
-            || self.has_contested_seat()
-            || self.awaits_first_life()
-            || self.guards.wants_welcome(peer)
-            || self.hides_return_from(peer);
+        let wants_answer = matches!(self.phase, Phase::Asking(_)) || self.has_contested_seat();
         self.fencing.hello_due(peer, wants_answer)
     }
 
@@ -99,15 +50,6 @@ impl Replica {
         self.doubt_seats_if_new(peer, token);
         if self.fencing.welcomed(peer) != Some(incarnation) {
             self.fence(peer);
-            let is_upgrading = !self.format_version.is_at_least_0_5();
-            if is_upgrading {
-                self.fencing.remember(peer, incarnation);
-            }
-            let joined = match self.guards.is_unchecked || self.state.wrote_unchecked {
-                true => Joined::Unchecked,
-                false => Joined::Checked,
-            };
-            self.fencing.mark(peer, incarnation, (is_upgrading && self.joined()).then_some(joined));
         }
         self.fencing.note_hello(peer, incarnation, token);
         self.welcome(peer);
@@ -116,7 +58,7 @@ impl Replica {
     /// Answers the incarnation that last greeted from a seat.
     pub(super) fn welcome(&mut self, peer: Seat) {
         let Some(incarnation) = self.fencing.welcomed(peer) else { return };
-        if self.reason_to_keep_quiet().is_some() || self.awaits_emptying() {
+        if self.reason_to_keep_quiet().is_some() {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
@@ -128,7 +70,6 @@ impl Replica {
         status.last = status.last.max(self.state.floor.unwrap_or_default());
         let at_once = self.records_to_answer_with_at_once();
         let mut exclusions = at_once.unwrap_or(self.exclusions.records());
-        self.hide_return(peer, &mut exclusions);
         status.saw_seat_change = at_once.is_none() && self.fencing.is_first(peer);
         if self.state.is_forked {
             // Nothing on its disk belongs to the group's history.
@@ -140,11 +81,12 @@ impl Replica {
             incarnation,
             token: self.fencing.incoming_token(peer),
             seats: self.state.seats,
-            answer: Answer { status, has_joined: self.joined() },
+            status,
+            has_joined: self.joined(),
             exclusions,
-            lineage: self.format_version.is_at_least_0_5().then_some(lineage),
+            lineage,
         };
-        let welcome = Event::Send(self.server(peer), welcome.into_message());
+        let welcome = Event::Send(self.server(peer), ReplicaMessage::Welcome(Box::new(welcome)));
         if at_once.is_some() {
             probe::hit("replica: it answers a hello though its disk hangs");
             self.events.push_back(welcome);
@@ -159,20 +101,18 @@ impl Replica {
     /// itself, which has forgotten that, and was given an old map by a server with an old disk.
     pub(super) fn reason_to_keep_quiet(&self) -> Option<Wait> {
         let Phase::Asking(answers) = &self.phase else { return None };
-        let own_is_excused =
-            self.state.trusted || self.config.may_bootstrap || self.config.trust_own_disk;
+        let own_is_excused = self.state.trusted || self.config.trust_own_disk;
         if own_is_excused || answers.any(|it| it.overrides) {
             return None;
         }
         if self.doubts_seats {
             return Some(Wait::Confirmation);
         }
-        // With lives, the peers would have said that an earlier disk took the seat up.
+        // The peers would have said that an earlier disk took the seat up.
         let former = self.wanted_former_holder();
-        let may_be_new =
-            self.state.is_new_holder || (former.is_some() && self.format_version.is_at_least_0_5());
+        let may_be_new = self.state.is_new_holder || former.is_some();
         let lacks_floor = may_be_new && self.state.floor.is_none() && !self.is_seat_taken_up();
-        lacks_floor.then_some(former.map_or(Wait::SoundDisk, Wait::FormerDisk))
+        lacks_floor.then_some(former.map_or(Wait::SoundDisk, Wait::Answer))
     }
 
     /// A new token may be from a peer that has been restored since the seats were confirmed. Once this
@@ -193,83 +133,51 @@ impl Replica {
     }
 
     pub(super) fn handle_welcome(&mut self, peer: Seat, welcome: Welcome) {
-        let Welcome { incarnation, token, seats, answer, exclusions, lineage } = welcome;
-        let is_current = incarnation == self.fencing.incarnation()
-            && seats == self.state.seats
-            && lineage.is_some() == self.format_version.is_at_least_0_5();
-        if !is_current || !is_possible_status(answer.status) {
+        let Welcome { incarnation, token, seats, status, has_joined, exclusions, lineage } =
+            welcome;
+        let is_current = incarnation == self.fencing.incarnation() && seats == self.state.seats;
+        if !is_current || !is_possible_status(status) {
             return;
         }
         self.was_welcomed = true;
-        if peer != self.seat && self.refuse_superseded(peer, token) {
-            return probe::hit("replica: it ignores a superseded old program");
-        }
-        self.override_offers.note_disk(peer, !answer.status.trusted);
-        if peer != self.seat && self.suspect_old_disk(peer, answer.status, exclusions) {
-            return;
-        }
-        let shows_stand_in = peer != self.seat
-            && (self.guards.shows_stand_in(peer, token)
-                || self.may_have_missed_third(peer, token, exclusions, answer.status.last));
-        if shows_stand_in || fencing::is_marked(token) {
-            probe::hit("replica: its token shows a stand-in, and it rejoins");
-            return self.begin_incarnation();
-        }
-        let earns_first_life = self.earns_first_life(peer, token);
-        if peer != self.seat && !self.may_take_token(peer, token, answer.status.overrides) {
-            return;
-        }
-        if lineage.is_some_and(|it| self.disproves(&it)) && !answer.status.overrides {
+        self.override_offers.note_disk(peer, !status.trusted);
+        if self.disproves(&lineage) && !status.overrides {
             return self.send_farewell(self.server(peer));
         }
-        if peer != self.seat {
-            self.farewells.keeps_disk = self.must_keep_disk(lineage) && !answer.status.overrides;
-        }
-        if self.farewells.keeps_disk {
-            return probe::hit("replica: it keeps the disk of its former seat");
-        }
-        if let Some(lineage) = lineage.filter(|_| answer.status.trusted) {
+        if status.trusted {
             self.note_former_life(peer, &lineage);
         }
-        if !answer.has_joined {
+        if !has_joined {
             self.doubt_seats_if_new(peer, token);
         }
         // What is known of that seat's log may be from the process that superseded this sender.
         let may_be_superseded = !planted::is_on(Bug::IgnoreLaterLife)
-            && lineage.is_some_and(|it| it.lives[peer] < self.state.lineage.lives[peer]);
-        if peer != self.seat && (may_be_superseded || self.may_have_forked(exclusions, lineage)) {
+            && lineage.lives[peer] < self.state.lineage.lives[peer];
+        if peer != self.seat && (may_be_superseded || self.may_have_forked(exclusions, &lineage)) {
             self.fencing.note_token(peer, token);
             return self.report_exclusions(peer, true);
         }
-        if let Some(lineage) = lineage.filter(|_| earns_first_life) {
-            self.forget_untold_era(&lineage);
-        }
-        if !self.compare_pasts(answer.status.term, exclusions, lineage) {
+        if !self.compare_pasts(status.term, exclusions, &lineage) {
             return;
         }
         self.fencing.note_welcome(peer, token);
-        self.note_blank_peer(peer, answer.status);
         self.adopt_exclusions(exclusions);
         if peer != self.seat {
-            self.note_welcome_for_succession(peer, answer.status);
+            self.note_welcome_for_succession(peer, status);
         }
         // A leader has made sure that these seats are the group's present ones.
-        self.doubts_seats &= !answer.status.leads;
-        let shown_life = lineage.map(|it| it.lives[self.seat]);
+        self.doubts_seats &= !status.leads;
+        let shown_life = Some(lineage.lives[self.seat]);
         let ignores_it = planted::is_on(Bug::IgnoreLaterLife) && shown_life > self.life;
-        if earns_first_life {
-            return self.take_first_life();
-        }
         if self.life.is_some() && self.life != shown_life && !ignores_it {
             return self.send_claim(peer);
         }
         match &mut self.phase {
             Phase::Asking(answers) if peer == self.seat => {
-                answers.note_former(answer.status, exclusions);
+                answers.note_former(status, exclusions);
             }
             Phase::Asking(answers) | Phase::CatchingUp { answers, .. } if peer != self.seat => {
-                answers.note(peer, answer);
-                self.old_programs.shown_logs[peer] = (answer.status.last, self.now);
+                answers.note(peer, Answer { status, has_joined });
             }
             _ => {}
         }

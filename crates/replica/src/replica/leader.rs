@@ -132,7 +132,6 @@ impl Replica {
             return;
         }
         let is_first_answer = leases.note_pong(self.now, peer, sent, asked);
-        self.read_checks.note_pong(self.now, sent);
         if self.consensus.log().contains(last) {
             leases.note_held(peer, last.index);
             self.consensus.note_held(peer, last.index);
@@ -199,7 +198,7 @@ impl Replica {
                 ..self.plain_ping(peer)
             };
             self.watch_lag(peer, ping.grant.is_some());
-            self.send_ping(peer, ping);
+            self.send(peer, Body::Ping(ping));
         }
         self.leader_leases.iter_mut().for_each(|leases| leases.note_pinged(now, committed));
     }
@@ -211,17 +210,12 @@ impl Replica {
             let Some(leases) = &mut self.leader_leases else { return };
             if leases.take_question(now, peer, last_index) {
                 probe::hit("replica: a late follower is asked what it holds");
-                self.send_ping(peer, self.plain_ping(peer));
+                self.send(peer, Body::Ping(self.plain_ping(peer)));
             }
         }
     }
 
-    pub(super) fn send_ping(&mut self, peer: Seat, ping: Ping) {
-        self.pinged_at = self.pinged_at.max(ping.sent);
-        self.send(peer, Body::Ping(ping));
-    }
-
-    pub(super) fn plain_ping(&self, peer: Seat) -> Ping {
+    fn plain_ping(&self, peer: Seat) -> Ping {
         Ping {
             sent: self.now,
             committed: self.consensus.committed_index().min(self.consensus.matched_index(peer)),

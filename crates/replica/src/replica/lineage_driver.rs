@@ -13,14 +13,9 @@ use super::Replica;
 use crate::Seat;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
 use crate::exclusion::Records;
-use crate::lineage::{self, NO_NAME, Past};
+use crate::lineage::{self, Past};
 
 impl Replica {
-    /// Whether it must still claim a life, before answers count.
-    pub(super) fn must_claim(&self) -> bool {
-        self.format_version.is_at_least_0_5() && self.life.is_none()
-    }
-
     /// Supersedes every earlier process of its seat, and asks again. Until the peers know of that,
     /// such a process could still save a write that their answers lack.
     pub(super) fn claim_life(&mut self, answers: Answers) {
@@ -48,16 +43,19 @@ impl Replica {
     }
 
     pub(super) fn handle_claim(&mut self, peer: Seat, term: u64, lineage: Lineage) {
-        if self.compare_pasts(term, self.exclusions.records(), Some(lineage)) {
+        if self.compare_pasts(term, self.exclusions.records(), &lineage) {
             self.welcome(peer);
         }
     }
 
     /// A replica that has forked only keeps track of lives, so that its answers still count.
     pub(super) fn handle_after_fork(&mut self, peer: Seat, body: &Body) {
-        if let Body::Claim(theirs) | Body::ExclusionsWithLineage { lineage: theirs, .. } = body {
-            self.state.lineage.lives = lineage::merge(&self.state.lineage, theirs).lives;
-        }
+        let theirs = match body {
+            Body::Claim(lineage) => lineage,
+            Body::Exclusions(report) => &report.lineage,
+            _ => &self.state.lineage,
+        };
+        self.state.lineage.lives = lineage::merge(&self.state.lineage, theirs).lives;
         match *body {
             Body::Claim(_) => self.welcome(peer),
             Body::Pull(pull) => self.send(peer, Body::Pulled(Pulled::Refused(pull))),
@@ -67,31 +65,25 @@ impl Replica {
 
     /// Whether a peer that says this may have forked. Nothing is then taken from it until it has
     /// compared pasts itself, and has either stopped or taken over this replica's.
-    pub(super) fn may_have_forked(&self, records: Records, lineage: Option<Lineage>) -> bool {
+    pub(super) fn may_have_forked(&self, records: Records, lineage: &Lineage) -> bool {
         let (theirs, own) = (records[self.seat], self.exclusions.records()[self.seat]);
         (theirs.stage == Stage::Excluded && theirs.readmissions < own.readmissions)
-            || lineage
-                .is_some_and(|it| lineage::is_left_behind(it.eras[0], &it, &self.state.lineage))
+            || lineage::is_left_behind(lineage.eras[0], lineage, &self.state.lineage)
     }
 
     /// Takes in what a peer knows of the group's past. False if that has ended this incarnation.
-    pub(super) fn compare_pasts(
-        &mut self,
-        term: u64,
-        records: Records,
-        lineage: Option<Lineage>,
-    ) -> bool {
+    pub(super) fn compare_pasts(&mut self, term: u64, records: Records, lineage: &Lineage) -> bool {
         let missed =
             self.peers().into_iter().find(|&it| self.past().has_missed_return(it, records));
         // The override readmits without asking.
         let proven = missed.filter(|_| term / OVERRIDE_TERM_GAP <= self.override_count());
-        if self.is_seated() && self.has_forked(proven, lineage) {
+        if self.is_seated() && self.past().has_forked(proven, lineage) {
             probe::hit("replica: it has forked, and stops");
             self.state.is_forked = true;
             self.begin_incarnation();
             return false;
         }
-        let is_superseded = lineage.is_some_and(|theirs| self.merge_lineage(theirs));
+        let is_superseded = self.merge_lineage(lineage);
         let has_begun = self.life.is_some() || !matches!(self.phase, Phase::Asking(_));
         let must_rejoin = (is_superseded || missed.is_some()) && has_begun && self.is_seated();
         if must_rejoin {
@@ -105,9 +97,9 @@ impl Replica {
     }
 
     /// Says whether the peer knows of a later life in this replica's seat.
-    fn merge_lineage(&mut self, theirs: Lineage) -> bool {
+    fn merge_lineage(&mut self, theirs: &Lineage) -> bool {
         let own = self.state.lineage;
-        self.state.lineage = lineage::merge(&own, &theirs);
+        self.state.lineage = lineage::merge(&own, theirs);
         let has_later_life = theirs.lives[self.seat] > own.lives[self.seat];
         if theirs.taken_up >= self.state.seats.generation
             && (has_later_life || own.taken_up < theirs.taken_up)
@@ -118,21 +110,6 @@ impl Replica {
         has_later_life && !planted::is_on(Bug::IgnoreLaterLife)
     }
 
-    /// `missed` is a seat whose readmission this disk has missed.
-    fn has_forked(&self, missed: Option<Seat>, lineage: Option<Lineage>) -> bool {
-        let era = self.state.written_era;
-        let is_unknown = |theirs: Lineage| self.past().has_forked(missed, &theirs);
-        // A backup may have that mark too. Once the upgrade has ended, its era shows that.
-        let is_backup = |theirs: Lineage| era.name != NO_NAME && lineage::lists(&theirs, era);
-        let went_on_unchecked = self.state.wrote_unchecked && !lineage.is_some_and(is_backup);
-        (missed.is_some() && went_on_unchecked) || lineage.is_some_and(is_unknown)
-    }
-
-    /// Whether it took entries among seats that a peer with this lineage had left.
-    pub(super) fn is_left_behind_by(&self, theirs: &Lineage) -> bool {
-        lineage::is_left_behind(self.state.written_era, &self.state.lineage, theirs)
-    }
-
     fn past(&self) -> Past<'_> {
         let (lineage, era) = (&self.state.lineage, self.state.written_era);
         Past { lineage, era, records: self.exclusions.records() }
@@ -141,6 +118,5 @@ impl Replica {
     /// The disk has taken entries, or a table.
     pub(super) fn note_written(&mut self) {
         self.state.written_era = self.state.lineage.eras[0];
-        self.state.wrote_unchecked |= self.guards.is_unchecked;
     }
 }

@@ -4,8 +4,8 @@
 //! table. `peers` admits messages, `greetings`, `proposals`, `leader` and `follower` act on them, and `queries` only looks.
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
-//! `farewells` when its former holder's disk may be deleted, `milestones` what
-//! servers outside the group can prove, and `upgrade_guards`, `untold_eras`, `old_programs` and `witness_checks` have the rules for a cluster that still uses an earlier format.
+//! `farewells` when its former holder's disk may be deleted, and `seeding`
+//! halts it, and starts it again from a seed.
 
 mod catch_up_driver;
 mod exclusion_driver;
@@ -15,20 +15,14 @@ mod greetings;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
-mod milestones;
-mod old_programs;
 mod overriding;
 mod peers;
 mod proposals;
 mod queries;
 mod read_check_driver;
 mod rejoining;
-mod second_starts;
 mod seeding;
 mod succession;
-mod untold_eras;
-mod upgrade_guards;
-mod witness_checks;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,8 +30,7 @@ use std::time::Duration;
 use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
-use huddle_wire::replica::{Body, Exclusion, Milestone, Position, RaftMessage, ReplicaMessage};
-use huddle_wire::version::{FormatVersion, Supported};
+use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -64,11 +57,9 @@ use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
-use old_programs::OldPrograms;
 use overriding::OverrideOffers;
 use seeding::Halt;
 use succession::FormerLives;
-use upgrade_guards::UpgradeGuards;
 
 /// A disk counts as slow while a log write or a read has taken this many ping intervals. Guessed.
 const SLOW_DISK_PINGS: u32 = 2;
@@ -83,8 +74,6 @@ pub struct Replica {
     is_override_held: bool,
     is_override_withdrawn: bool,
     override_offers: OverrideOffers,
-    /// The cluster's, as far as the caller has said. It decides which messages may be sent.
-    format_version: FormatVersion,
     /// The time of the latest input.
     now: Time,
     random: SmallRng,
@@ -104,15 +93,7 @@ pub struct Replica {
     /// The life that this incarnation has claimed.
     life: Option<u64>,
     former_lives: FormerLives,
-    /// Where each peer's log ended in its last welcome, if it had no command.
-    blank_logs: [Option<Position>; 3],
-    guards: UpgradeGuards,
-    old_programs: OldPrograms,
     farewells: Farewells,
-    /// The latest milestone that the caller knows of.
-    witnessed: Milestone,
-    /// Until then it doesn't go on without an excluded peer, unless its partner has joined.
-    awaits_excluded_until: Time,
 
     consensus: Consensus,
     writer: LogWriter,
@@ -136,10 +117,7 @@ pub struct Replica {
     stragglers: Stragglers,
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
-    witness_checks: ReadChecks,
     lead_proofs: [Option<LeadProof>; 3],
-    /// When it last sent a ping, in any term.
-    pinged_at: Time,
     leader_progress: LeaderProgress,
     election_timer: ElectionTimer,
     resignation: Resignation,
@@ -162,9 +140,7 @@ impl Replica {
         config.trust_own_disk &= recovered.state.hard.trusted;
         let mut random = SmallRng::seed_from_u64(config.seed);
         let fencing = Fencing::new(&mut random);
-        let saved_seats = recovered.state_on_disk.map(|it| it.hard.seats);
         let mut replica = Self {
-            format_version: Supported::by_this_build().oldest,
             now,
             events: VecDeque::new(),
             seat: 0,
@@ -172,9 +148,7 @@ impl Replica {
             halt: None,
             state: recovered.state.hard,
             read_checks: ReadChecks::new(fencing.incarnation()),
-            witness_checks: ReadChecks::new(fencing.incarnation()),
             lead_proofs: [None; 3],
-            pinged_at: now,
             receiver: Receiver::new(fencing.incarnation()),
             follower_leases: FollowerLeases::new(fencing.incarnation()),
             fencing,
@@ -183,12 +157,7 @@ impl Replica {
             doubts_seats: config.doubts_seats,
             life: None,
             former_lives: FormerLives::default(),
-            blank_logs: [None; 3],
-            guards: UpgradeGuards::default(),
-            old_programs: OldPrograms::default(),
             farewells: Farewells::default(),
-            witnessed: Milestone::default(),
-            awaits_excluded_until: now,
             vouched_index: recovered.log.last().index,
             was_welcomed: false,
             has_known_leader: false,
@@ -219,7 +188,6 @@ impl Replica {
             is_override_withdrawn: false,
             override_offers: OverrideOffers::default(),
         };
-        saved_seats.into_iter().for_each(|it| replica.doubt_blank_disk_after(it));
         replica.begin_incarnation();
         replica
     }
@@ -238,11 +206,6 @@ impl Replica {
             lineage::starting_above(position.term, replica.state.seats.generation);
         replica.checkpoints.start(now, &mut *replica.table, replica.applied);
         replica
-    }
-
-    /// Changes [`Config::may_bootstrap`].
-    pub fn allow_bootstrap(&mut self, allowed: bool) {
-        self.config.may_bootstrap = allowed;
     }
 
     /// Says that the seats were still the group's when it last [needed](Replica::needs_confirmation)
@@ -267,24 +230,14 @@ impl Replica {
         self.read_delay = delay;
     }
 
-    /// Says which format version the cluster has reached. A lower one than before is ignored.
-    pub fn set_format_version(&mut self, version: FormatVersion) {
-        if version.is_at_least_0_5() && !self.format_version.is_at_least_0_5() {
-            self.drop_answers_without_eras();
-        }
-        self.format_version = self.format_version.max(version);
-    }
-
     /// Takes in a message from another replica of the group.
     pub fn handle_message(&mut self, now: Time, from: ServerId, message: ReplicaMessage) {
         self.now = now;
-        if self.is_halted() {
+        if self.is_silent() {
             return;
         }
-        self.advance_upgrade_guards();
         let Some((peer, term, body)) = self.admit(from, message) else { return };
         self.exclusions.note_heard(now, peer);
-        self.note_linked_without_life(peer);
         match body {
             _ if self.state.is_forked => self.handle_after_fork(peer, &body),
             Body::Claim(lineage) => self.handle_claim(peer, term, *lineage),
@@ -292,10 +245,7 @@ impl Replica {
             Body::Pulled(pulled) => self.handle_pulled(peer, term, pulled),
             // A seat's former holder and its successor only copy a disk.
             _ if peer == self.seat => {}
-            Body::Exclusions(report) => self.handle_exclusions(peer, term, report, None),
-            Body::ExclusionsWithLineage { report, lineage } => {
-                self.handle_exclusions(peer, term, report, Some(*lineage));
-            }
+            Body::Exclusions(report) => self.handle_exclusions(peer, term, *report),
             _ if !self.joined() || !self.exclusions.counts(peer) => {}
             // The peer may take this replica for a process that has superseded it.
             _ if !self.fencing.is_answered(peer) => {}
@@ -317,11 +267,10 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
-        if self.is_halted() {
+        if self.is_silent() {
             return self.advance_halted();
         }
         self.completeness.advance(now, self.may_read_until(), self.config.timing.lease);
-        self.advance_upgrade_guards();
         self.advance_succession();
         self.advance_farewells();
         self.write_log();
@@ -334,7 +283,6 @@ impl Replica {
             self.advance_follower();
         }
         self.advance_read_checks();
-        self.advance_witness_checks();
         self.send_owed_welcomes();
         self.advance_exclusions();
         let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
@@ -355,7 +303,7 @@ impl Replica {
 
     /// When to call [`Replica::advance`] next, unless an input comes or the disk progresses first.
     pub fn poll_timeout(&self) -> Time {
-        if self.is_halted() {
+        if self.is_silent() {
             return if self.has_unwritten() { self.now } else { Time::NEVER };
         }
         let role_timeout = match &self.leader_leases {
@@ -372,9 +320,7 @@ impl Replica {
             self.peers_timeout(),
             self.succession_timeout(),
             self.farewell_timeout(),
-            self.guards.solitude_ends,
-            self.read_check_timeout(),
-            self.witness_checks.timeout(),
+            self.read_checks.timeout(),
             self.resignation.timeout(),
             self.receiver.timeout(),
             self.sender.timeout(),
@@ -524,6 +470,10 @@ impl Replica {
     /// Whether too much of the table is only in memory to add more.
     fn table_is_full(&self) -> bool {
         self.table.unsynced_bytes() >= self.config.unsynced_table_bytes_max()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_halted() || self.state.is_disputed
     }
 
     /// Whether it has won an election. It may not [serve](Replica::leads) yet.

@@ -9,7 +9,6 @@ use huddle_wire::replica::{Body, ReplicaMessage, Token};
 use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
-use super::greetings::Welcome;
 use crate::catch_up::rejoin::Phase;
 use crate::log::memory_log::NUMBER_MAX;
 use crate::{Event, Seat};
@@ -33,11 +32,9 @@ impl Replica {
             return;
         }
         self.state.change_seats(self.config.me, seats, self.exclusions.records());
-        self.doubt_blank_disk_after(former);
         // In a generation that this replica never saw, another server may have had its seat.
         if seats.generation > former.generation + 1 || !self.joined() {
-            self.begin_incarnation();
-            return self.advance_untold_eras();
+            return self.begin_incarnation();
         }
         if seats.servers[self.seat] != self.config.me {
             self.begin_incarnation();
@@ -51,10 +48,8 @@ impl Replica {
                 probe::hit("replica: a peer's seat has a new holder");
                 self.fence(peer);
                 self.fencing.expect_successor(peer);
-                self.doubt_newcomer(peer);
             }
         }
-        self.advance_untold_eras();
     }
 
     /// Deals with greetings, and returns any other message that may be acted on, with its term.
@@ -70,7 +65,6 @@ impl Replica {
             _ => {}
         }
         let peer = self.identify(from, &message)?;
-        self.note_peer_heard();
         match message {
             ReplicaMessage::Hello { .. } | ReplicaMessage::Linked { .. }
                 if self.is_contested(peer) =>
@@ -99,9 +93,7 @@ impl Replica {
                 }
                 self.handle_hello(peer, incarnation, token);
             }
-            ReplicaMessage::Welcome { .. } | ReplicaMessage::WelcomeWithLineage { .. } => {
-                self.handle_welcome(peer, Welcome::from_message(&message)?);
-            }
+            ReplicaMessage::Welcome(welcome) => self.handle_welcome(peer, *welcome),
         }
         None
     }
@@ -114,16 +106,8 @@ impl Replica {
     /// the peer's seat is contested. All that could make a quorum waits for the peer's welcome.
     pub(super) fn address(&self, peer: Seat, term: u64, body: Body) -> Option<Event> {
         let token = self.fencing.outgoing_token(peer).filter(|_| !self.is_contested(peer))?;
-        if self.hides_return_from(peer) {
-            return None;
-        }
-        let may_precede_welcome = matches!(
-            body,
-            Body::Pull(_)
-                | Body::Pulled(_)
-                | Body::Exclusions(_)
-                | Body::ExclusionsWithLineage { .. }
-        );
+        let may_precede_welcome =
+            matches!(body, Body::Pull(_) | Body::Pulled(_) | Body::Exclusions(_));
         (may_precede_welcome || self.fencing.is_answered(peer))
             .then(|| Event::Send(self.server(peer), ReplicaMessage::Linked { token, term, body }))
     }
@@ -141,10 +125,12 @@ impl Replica {
 
     /// The sender's seat. Whichever of the two knows newer seats tells the other.
     fn identify(&mut self, from: ServerId, message: &ReplicaMessage) -> Option<Seat> {
-        if let ReplicaMessage::Hello { seats, .. }
-        | ReplicaMessage::Welcome { seats, .. }
-        | ReplicaMessage::WelcomeWithLineage { seats, .. }
-        | ReplicaMessage::Unseated(seats) = *message
+        let their_seats = match message {
+            ReplicaMessage::Hello { seats, .. } | ReplicaMessage::Unseated(seats) => Some(*seats),
+            ReplicaMessage::Welcome(welcome) => Some(welcome.seats),
+            _ => None,
+        };
+        if let Some(seats) = their_seats
             && (seats.servers.contains(&from) || self.state.seats.servers.contains(&from))
         {
             self.set_seats(seats);
@@ -180,7 +166,6 @@ impl Replica {
     /// Forgets all that a seat has said so far, and refuses whatever it still has under way.
     pub(super) fn fence(&mut self, peer: Seat) {
         self.fencing.fence(peer, &mut self.random);
-        self.old_programs.shown_at[peer] = None;
         self.sender.note_fenced(peer);
         self.exclusions.forget(self.now, peer);
         self.forget_progress(peer);

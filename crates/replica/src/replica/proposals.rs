@@ -78,7 +78,6 @@ impl Replica {
         if let Some(applied_index) = report
             && !log_hangs
             && self.receiver.is_idle()
-            && self.format_version.is_at_least_0_5()
         {
             self.send(leader, Body::Behind { applied_index });
         }
@@ -97,7 +96,6 @@ impl Replica {
         let (delay, timing) = (self.checkpoints.delay(self.now), self.config.timing);
         if delay >= timing.renew * SLOW_DISK_PINGS
             && self.table.unsynced_bytes() >= self.config.crowded_table_bytes() / 4
-            && self.format_version.is_at_least_0_5()
         {
             self.send(leader, Body::SlowCheckpoint { delay, is_crowded: self.table_is_crowded() });
         }
@@ -115,10 +113,8 @@ impl Replica {
         }
     }
 
-    /// Never before 0.5, whose followers don't say that their checkpoints are slow too.
     pub(super) fn table_is_crowded(&self) -> bool {
-        self.format_version.is_at_least_0_5()
-            && self.table.unsynced_bytes() >= self.config.crowded_table_bytes()
+        self.table.unsynced_bytes() >= self.config.crowded_table_bytes()
     }
 
     /// This leader is about to ping a follower.

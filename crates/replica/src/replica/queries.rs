@@ -8,9 +8,7 @@ use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use crate::catch_up::rejoin::Phase;
-
-/// Where the seats' generation lies in a quorum stamp. Guessed: above any term that elections reach.
-const STAMP_GENERATION_SHIFT: u32 = 44;
+use crate::log::recovery::FIRST_CALLER_KEY;
 
 impl Replica {
     /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
@@ -26,15 +24,6 @@ impl Replica {
             None => self.follower_leases.may_read_until(self.applied.index)?,
         };
         Some(if planted::is_on(Bug::ReadOnExpiredLease) { Time::NEVER } else { until })
-    }
-
-    /// For reads that use no clock: if a leader and one other replica give the same stamp after a
-    /// read began, no later leader had been elected by then. The term alone wouldn't do, because a
-    /// server that has lost its seat may not know it. One that may have had a stand-in gives none, since
-    /// a leader of an earlier release makes no check of its own.
-    pub fn quorum_stamp(&self) -> Option<u64> {
-        let generation = self.state.seats.generation << STAMP_GENERATION_SHIFT;
-        (self.joined() && !self.guards.suspects_stand_in()).then_some(generation ^ self.state.term)
     }
 
     /// The entries above both `after_index` and [`Replica::applied`]. They may yet be dropped.
@@ -93,9 +82,14 @@ impl Replica {
         matches!(self.phase, Phase::Joined)
     }
 
-    /// Whether it has stopped as a fork, though its disk has never had a command.
-    pub fn is_blank_fork(&self) -> bool {
-        self.state.is_forked && self.status().is_blank
+    /// Whether it holds no command, applied or not. It may have leaders' empty first entries.
+    pub fn is_blank(&self) -> bool {
+        let mut is_empty = true;
+        self.table.scan(FIRST_CALLER_KEY, &mut |_, _| {
+            is_empty = false;
+            false
+        });
+        is_empty && self.unapplied(0).all(|entry| entry.command.is_empty())
     }
 
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what
@@ -122,6 +116,11 @@ impl Replica {
         let stages = self.exclusions.records().map(|record| record.stage);
         let all = self.state.seats.servers.into_iter().zip(stages);
         all.filter(|&(_, stage)| stage != ExclusionStage::Included)
+    }
+
+    /// How often each seat has been readmitted, as far as this replica knows.
+    pub fn readmissions(&self) -> [u64; 3] {
+        self.exclusions.records().map(|it| it.readmissions)
     }
 
     /// The number that its hellos carry, and that the answers must.

@@ -1,8 +1,6 @@
 //! Making and answering the checks that let a replica read without a clock. The rules, and why they
 //! are safe, are in [`crate::read_checks`].
 
-use std::time::Duration;
-
 use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
 
@@ -14,9 +12,7 @@ impl Replica {
     /// have done. None if that is unlikely to succeed. A lease makes it likely, and proves nothing.
     pub fn request_read_check(&mut self, now: Time) -> Option<ReadCheck> {
         let has_lease = self.may_read(now);
-        let may_check = (self.format_version.is_at_least_0_4() || self.leads())
-            && self.has_known_leader
-            && (has_lease || !self.resignation.has_begun());
+        let may_check = self.has_known_leader && (has_lease || !self.resignation.has_begun());
         let check = may_check.then(|| self.read_checks.request())?;
         (has_lease || !self.read_checks.are_failing(now)).then_some(check)
     }
@@ -54,23 +50,7 @@ impl Replica {
             // The other two may have committed entries that this one has not acknowledged.
             self.vouched_index = self.vouched_index.max(self.last_index());
         }
-        if self.now < self.read_check_timeout() {
-            return;
-        }
         let Some(ReadCheck(check)) = self.read_checks.take_due(self.now) else { return };
-        if self.format_version.is_at_least_0_4() {
-            self.peers().into_iter().for_each(|peer| self.send(peer, Body::AskLogEnd { check }));
-        } else if self.leads() {
-            self.read_checks.note_sent_as_ping(self.now);
-            self.peers().into_iter().for_each(|peer| self.send_ping(peer, self.plain_ping(peer)));
-        }
-    }
-
-    /// A pong names its ping only by its time, so a check that goes as a ping needs a new one.
-    pub(super) fn read_check_timeout(&self) -> Time {
-        match self.format_version.is_at_least_0_4() {
-            true => self.read_checks.timeout(),
-            false => self.read_checks.timeout().max(self.pinged_at + Duration::from_micros(1)),
-        }
+        self.peers().into_iter().for_each(|peer| self.send(peer, Body::AskLogEnd { check }));
     }
 }

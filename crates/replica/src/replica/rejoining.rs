@@ -1,15 +1,14 @@
 //! Takes a replica from its start to joining. The rules are in [`crate::catch_up::rejoin`].
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
+use huddle_base::probe;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
 
 use super::Replica;
 use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
-use crate::log::recovery::FIRST_CALLER_KEY;
-use crate::{Seat, Wait, consensus, third_seat};
+use crate::{Seat, Wait, consensus};
 
 impl Replica {
     /// Leaves every quorum, and begins to rejoin as if the process had just started.
@@ -19,9 +18,6 @@ impl Replica {
             return;
         }
         self.fencing = Fencing::new(&mut self.random);
-        self.guards.note_new_incarnation();
-        self.old_programs.shown_at = [None; 3];
-        self.old_programs.tokens = Default::default();
         self.former_lives = Default::default();
         self.exclusions = Exclusions::new(self.now, self.config.timing, self.exclusions.records());
         match self.state.seats.seat_of(self.config.me) {
@@ -49,23 +45,14 @@ impl Replica {
         if self.config.trust_own_disk && self.may_read(self.now) {
             self.config.trust_own_disk = false;
         }
-        if matches!(self.phase, Phase::CatchingUp { .. } | Phase::Joined) && self.is_stopped() {
-            probe::hit("replica: the third has stopped it, and it leaves");
-            self.begin_incarnation();
-        }
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
-        let Phase::CatchingUp { answers, source, needs_table, target, needed } = self.phase else {
+        let Phase::CatchingUp { source, target, needed, .. } = self.phase else {
             return;
         };
         if !self.receiver.is_idle() {
             return;
-        }
-        if needs_table {
-            probe::hit("replica: its blank disk copies the table");
-            self.receiver.request_table(self.now, source);
-            return self.advance_receiver();
         }
         if self.log().last() < target {
             probe::hit("replica: it pulls entries");
@@ -81,15 +68,6 @@ impl Replica {
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();
         if self.writer.is_synced() && !self.has_unwritten() {
-            let had_both_answers = self.peers().into_iter().all(|peer| answers.has_answered(peer));
-            let is_unchecked = self.life.is_none() && !had_both_answers && self.has_excluded_peer();
-            if is_unchecked && self.must_claim() {
-                // The upgrade has ended since it made its plan, which didn't wait for the third.
-                return self.begin_incarnation();
-            }
-            if is_unchecked {
-                self.note_unchecked_join();
-            }
             self.phase = Phase::Joined;
             self.restart_consensus();
             if self.campaigns_first() {
@@ -100,23 +78,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn table_is_empty(&self) -> bool {
-        let mut is_empty = true;
-        self.table.scan(FIRST_CALLER_KEY, &mut |_, _| {
-            is_empty = false;
-            false
-        });
-        is_empty
-    }
-
     /// What this replica tells a peer that is rejoining.
     pub(super) fn status(&self) -> ReplicaStatus {
         ReplicaStatus {
             term: self.state.term,
             last: self.log().last(),
             trusted: self.state.trusted,
-            is_blank: self.table_is_empty()
-                && self.unapplied(0).all(|entry| entry.command.is_empty()),
             overrides: self.config.trust_own_disk && !self.is_override_held,
             leads: self.is_leader() && self.may_read(self.now),
             saw_seat_change: false,
@@ -126,39 +93,18 @@ impl Replica {
 
     /// What keeps it from taking part, once its peers have had time to answer.
     pub fn wait(&self) -> Option<Wait> {
-        let suspect = self.peers().into_iter().find(|&it| self.is_suspect(it));
-        let suspect = suspect.map(|it| Wait::OldDisk(self.server(it)));
         let answers = match &self.phase {
             Phase::Forked => return Some(Wait::Forked),
-            Phase::Asking(_) if self.farewells.keeps_disk => return Some(Wait::KeptDisk),
+            Phase::Asking(_) if self.state.is_disputed => return Some(Wait::SoundDisk),
             Phase::Asking(answers) if answers.are_overdue(self.now, self.config.timing) => answers,
-            Phase::Joined if self.superseded_peer().is_some() => {
-                return self.superseded_peer().map(Wait::Superseded);
-            }
             Phase::Joined if self.leader().is_none() => {
-                let former = self.state.contested_by.into_iter().flatten().next();
-                let voucher = self.peers().into_iter().find(|&it| self.guards.wants_welcome(it));
-                let voucher = voucher.map(|it| Wait::Answer(self.server(it)));
-                return suspect.or(former.map(Wait::FormerHolder)).or(voucher);
+                return self.state.contested_by.into_iter().flatten().next().map(Wait::Answer);
             }
             _ => return None,
         };
-        let silent = self
-            .peers()
-            .into_iter()
-            .find(|&peer| !answers.has_answered(peer) || self.guards.awaits_echo(peer));
-        let silent = silent.map(|peer| {
-            let is_excluded = self.exclusions.stage(peer) == Stage::Excluded;
-            let has_partner = answers.has_answered(third_seat(self.seat, peer));
-            match is_excluded && has_partner && self.is_behind_milestone(peer, answers) {
-                true => Wait::LastSoundDisk(self.server(peer)),
-                false => Wait::Answer(self.server(peer)),
-            }
-        });
-        let third = (self.held_back_by(self.last()))
-            .filter(|&it| answers.has_answered(third_seat(self.seat, it)))
-            .map(|it| Wait::HeldBack(self.server(it)));
-        self.reason_to_keep_quiet().or(suspect).or(third).or(silent).or(Some(Wait::SoundDisk))
+        let silent = self.peers().into_iter().find(|&peer| !answers.has_answered(peer));
+        self.reason_to_keep_quiet()
+            .or(Some(silent.map_or(Wait::SoundDisk, |it| Wait::Answer(self.server(it)))))
     }
 
     /// Whether it can't go on before [`Replica::confirm_seats`], unless a leader answers it.
@@ -174,11 +120,6 @@ impl Replica {
     /// Says that the cluster has given up each history with fewer overrides than `count`.
     pub fn set_history(&mut self, count: u64) {
         self.history = count;
-    }
-
-    /// Says that a peer which is up may go unheard `until` then. A restarted pair waits that long.
-    pub fn await_excluded_peer(&mut self, until: Time) {
-        self.awaits_excluded_until = until;
     }
 
     /// Keeps the operator's override from acting, or lets it act.
@@ -218,27 +159,20 @@ impl Replica {
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
             return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         }
-        let floor = self.overrides_known().saturating_mul(OVERRIDE_TERM_GAP);
+        let floor = self.override_floor.saturating_mul(OVERRIDE_TERM_GAP);
         // On a history that an earlier override left behind, this one must begin a new one. Without
         // one it waits, since its claim would supersede a machine that has its id in the new history.
-        let judge = |replica: &Self, answers: Answers| {
-            let plan = (replica.safe_plan(answers, own))
-                .filter(|plan| replica.held_back_by(plan.target.max(own.last)).is_none())
-                .filter(|plan| plan.term / OVERRIDE_TERM_GAP >= replica.history)
-                .filter(|plan| plan.term >= floor || !replica.config.trust_own_disk);
-            let is_overridden = answers.are_overridden(replica.now, own, replica.config.timing);
-            (plan.is_some() || is_overridden).then_some(plan)
-        };
-        if judge(self, answers).is_none() || self.waits_for_blank_disk(&answers, own) {
+        let safe_plan = (self.safe_plan(answers, own))
+            .filter(|plan| plan.term / OVERRIDE_TERM_GAP >= self.history)
+            .filter(|plan| plan.term >= floor || !self.config.trust_own_disk);
+        let is_overridden = answers.are_overridden(self.now, own, self.config.timing);
+        if safe_plan.is_none() && !is_overridden {
             return;
         }
-        if self.must_claim() {
+        if self.life.is_none() {
             return self.claim_life(answers);
         }
-        let answers = if self.life.is_some() { answers } else { self.echoed(answers) };
-        let Some(safe_plan) = judge(self, answers) else { return };
         if let Some(plan) = safe_plan {
-            self.note_plan_without_life(&answers, own);
             return self.follow_plan(plan, self.seat_change_entry());
         }
         let plan = answers.plan(own.term);
@@ -259,30 +193,22 @@ impl Replica {
                 && if plan.target > own.last { plan.target >= entry } else { !self.lacks(entry) }
         };
         let timing = self.config.timing;
-        let has_lives = self.format_version.is_at_least_0_5();
-        // Only with lives would the peers have said that an earlier disk took the seat up.
-        let is_first_disk = has_lives && self.state.floor.is_some();
+        // The peers would have said that an earlier disk took the seat up.
+        let is_first_disk = self.state.floor.is_some();
         // If both partners have restarted, both disks may be old, and the third may no longer be excluded.
-        let has_waited = answers.is_any_joined()
-            || (answers.have_waited(self.now, timing.exclude_after)
-                && self.now >= self.awaits_excluded_until);
+        let is_partner_sound = answers.is_any_joined() || planted::is_on(Bug::RestartedPairGoesOn);
         // Two disks must record that a seat is taken up, or one empty disk could hide it.
-        let may_do_without = has_waited && (!is_first_disk || answers.has_former());
-        let is_excluded = |&peer: &Seat| {
-            self.exclusions.stage(peer) == Stage::Excluded
-                && !self.is_behind_milestone(peer, &answers)
-        };
+        let may_do_without = is_partner_sound && (!is_first_disk || answers.has_former());
         let is_absent =
-            |&peer: &Seat| answers.were_seeded_without(own, peer) && self.readmissions()[peer] == 0;
-        let excluded_peers = self
-            .peers()
-            .into_iter()
-            .filter(|it| (may_do_without || is_absent(it)) && is_excluded(it));
-        let suffice = answers.suffice(own, self.config.may_bootstrap, excluded_peers);
+            |peer: Seat| answers.were_seeded_without(own, peer) && self.readmissions()[peer] == 0;
+        let excluded_peers = self.peers().into_iter().filter(|&peer| {
+            self.exclusions.stage(peer) == Stage::Excluded && (may_do_without || is_absent(peer))
+        });
+        let suffice = answers.suffice(own, excluded_peers);
         if let Some(plan) = suffice.then(|| answers.plan(own.term)).filter(is_recent) {
             return Some(plan);
         }
-        let with_earlier = answers.plan_with_earlier(own, self.config.may_bootstrap);
+        let with_earlier = answers.plan_with_earlier(own);
         if let Some(plan) = with_earlier.filter(is_recent) {
             probe::hit("replica: it relies on an answer from before it asked again");
             return Some(plan);
@@ -302,7 +228,7 @@ impl Replica {
     }
 
     fn follow_plan(&mut self, plan: Plan, needed: Position) {
-        let (Plan { term, target, source, .. }, needs_table) = (plan, self.needs_table_for(&plan));
+        let Plan { term, target, source } = plan;
         let Phase::Asking(answers) = self.phase else {
             unreachable!("a plan follows from answers")
         };
@@ -313,7 +239,7 @@ impl Replica {
             self.promise_for_one_lease();
         }
         let source = source.unwrap_or(self.seat);
-        self.phase = Phase::CatchingUp { answers, source, needs_table, target, needed };
+        self.phase = Phase::CatchingUp { answers, source, target, needed };
     }
 
     pub(super) fn restart_consensus(&mut self) {

@@ -22,7 +22,7 @@ use huddle_wire::replica::{ExclusionStage as Stage, Lineage, ReplicaMessage, Rep
 use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
-use crate::catch_up::rejoin::{Answers, Phase};
+use crate::catch_up::rejoin::Answers;
 use crate::{Event, Seat, third_seat};
 
 /// What a seat's new holder has heard, in this incarnation, of its former holder's lives.
@@ -40,7 +40,7 @@ impl FormerLives {
         self.shown.is_some_and(|it| it < self.latest)
     }
 
-    /// Whether they would show that. A stand-in from during an upgrade has claimed no life.
+    /// Whether they would show that. Disks of formats 5 and 6 have no life.
     pub fn are_known(self) -> bool {
         self.shown > Some(0)
     }
@@ -73,7 +73,7 @@ impl Replica {
         if self.config.trust_own_disk || self.state.is_forked {
             self.state.contested_by = [None; 3];
         }
-        // It may have caught up under a release that kept no record of that.
+        // Disks of formats 5 and 6 have no record of that.
         if self.state.trusted {
             self.take_up_seat();
         }
@@ -135,17 +135,6 @@ impl Replica {
 
     pub(super) fn is_seat_taken_up(&self) -> bool {
         self.state.lineage.taken_up >= self.state.seats.generation
-    }
-
-    /// Answers from during the upgrade name no era. A claim that rested on them would show that the
-    /// seat is taken up, and so make a fork of each peer whose era it lacks.
-    pub(super) fn drop_answers_without_eras(&mut self) {
-        let is_successor = self.state.seats.change.is_some_and(|it| it.successor == self.config.me);
-        if let Phase::Asking(answers) = &mut self.phase
-            && is_successor
-        {
-            *answers = answers.without_any();
-        }
     }
 
     pub(super) fn take_up_seat(&mut self) {

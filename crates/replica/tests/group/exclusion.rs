@@ -1,5 +1,8 @@
 //! One server has been dead for a while, and the other two restart, with good disks or bad.
 
+use huddle_replica::Wait;
+use huddle_wire::ServerId;
+
 use crate::group::Group;
 
 /// How long a server must have been dead, by `docs/promises.md`.
@@ -28,21 +31,42 @@ fn two_joined(group: &Group) -> bool {
 }
 
 #[test]
-fn either_survivor_or_both_may_restart_again_and_again() {
+fn either_survivor_may_restart_again_and_again() {
     for dead in 0..3 {
         let mut group = with_dead(dead);
         let [first, second] = [(dead + 1) % 3, (dead + 2) % 3];
-        for restarted in [&[first][..], &[second], &[first, second], &[second], &[first]] {
-            restarted.iter().for_each(|server| group.start(*server));
-            // Both disks may be old, so the third gets the time to say that it isn't excluded.
-            if restarted.len() == 2 {
-                group.run(group.timing.exclude_after.as_millis() as u64);
-            }
+        for restarted in [first, second, second, first] {
+            group.start(restarted);
             assert_serves_within_two_seconds(&mut group);
         }
         group.start(dead);
         group.settle();
     }
+}
+
+/// Their disks may both be old. Nothing is lost whether the third returns or is given up.
+#[test]
+fn both_survivors_that_restart_wait_for_the_third_or_a_recovery() {
+    for (dead, returns) in (0..3).flat_map(|dead| [(dead, false), (dead, true)]) {
+        let mut group = with_dead(dead);
+        let (pair, saved) = ([(dead + 1) % 3, (dead + 2) % 3], group.checker.last_applied());
+        pair.into_iter().for_each(|server| group.start(server));
+        assert_both_wait_for(&mut group, dead);
+        if returns {
+            group.start(dead);
+        } else {
+            group.recover(&pair);
+        }
+        assert_serves_within_two_seconds(&mut group);
+        assert!(group.checker.is_applied(saved));
+    }
+}
+
+#[track_caller]
+fn assert_both_wait_for(group: &mut Group, dead: usize) {
+    group.run(30_000);
+    let waits = [1, 2].map(|step| group.replica((dead + step) % 3).wait());
+    assert_eq!(waits, [Some(Wait::Answer(ServerId(dead as u32))); 2]);
 }
 
 #[test]
@@ -72,6 +96,8 @@ fn a_survivor_may_restart_empty_or_with_a_disk_from_before_or_after_the_exclusio
         group.start(1);
         if both_restart {
             group.start(0);
+            assert_both_wait_for(&mut group, 2);
+            group.start(2);
         }
         group.wait_until("it joins", |group| group.joined(1));
         assert!(group.replica(1).last_index() >= group.checker.applied());
@@ -207,6 +233,12 @@ fn beside_an_exclusion_a_spare_waits_until_the_replaced_survivor_has_saved_the_c
         assert!(!group.joined(spare));
 
         group.servers[1].sync_millis = 2;
+        if !third_returns {
+            // Neither of the other two has joined since it started.
+            group.run(20_000);
+            assert_eq!(group.replica(0).wait(), Some(Wait::Answer(ServerId(2))));
+            group.start(2);
+        }
         group.write(1);
     }
 }

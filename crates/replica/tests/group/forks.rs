@@ -2,17 +2,28 @@
 
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
+use huddle_wire::ServerId;
 use huddle_wire::replica::{Body, Era, Lineage, ReplicaMessage};
-use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 
 use crate::group::Group;
 
 /// Servers 0 and 1 have disks from when server 2 was excluded. It has since saved writes with them.
-pub fn with_two_old_disks(format_version: FormatVersion) -> Group {
-    let mut group = Group::started_in(format_version);
+fn with_two_old_disks() -> Group {
+    let mut group = Group::started();
     group.crash(2);
     group.run(10_000);
     let backups = [0, 1].map(|server| group.servers[server].disk.image());
+    restore_after_its_return(group, backups)
+}
+
+/// The same, but the disks are from the instant when a recovery let them start without server 2.
+pub fn with_two_seeded_backups() -> Group {
+    let mut group = Group::started();
+    let backups = group.recover_without_server_2();
+    restore_after_its_return(group, backups)
+}
+
+fn restore_after_its_return(mut group: Group, backups: [Image; 2]) -> Group {
     group.start(2);
     group.settle();
     group.write(5);
@@ -50,26 +61,27 @@ fn last_on_disk(group: &Group, server: usize) -> u64 {
 
 #[test]
 fn two_old_disks_wait_for_a_third_that_is_cut_off_for_a_moment() {
-    let mut group = with_two_old_disks(WIRE_VERSION);
+    let mut group = with_two_old_disks();
     group.run(5000);
     group.heal();
     group.settle();
     group.write(1);
 }
 
-// Expected to fail: bug 9.
 #[test]
-#[should_panic(expected = "lost write")]
 fn two_old_disks_serve_no_old_value_while_the_third_is_away() {
-    with_two_old_disks(WIRE_VERSION).run(10_000);
+    let mut group = with_two_old_disks();
+    group.run(120_000);
+    assert_eq!([0, 1].map(|it| group.replica(it).wait()), [Some(Wait::Answer(ServerId(2))); 2]);
+    group.heal();
+    group.settle();
+    group.write(1);
 }
 
 #[test]
 fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log() {
-    for (format_version, restarts) in
-        [(WIRE_VERSION, false), (WIRE_VERSION, true), (FormatVersion(6), false)]
-    {
-        let mut group = with_two_old_disks(format_version);
+    for restarts in [false, true] {
+        let mut group = with_two_seeded_backups();
         group.crash(2);
         let sound_last = last_on_disk(&group, 2);
         go_on_apart(&mut group, &[0, 1]);
@@ -99,9 +111,7 @@ fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log()
 #[test]
 fn one_old_disk_from_a_restart_beside_an_exclusion_is_not_taken_for_a_fork() {
     let mut group = Group::started();
-    group.crash(2);
-    group.run(10_000);
-    (0..2).for_each(|server| group.start(server));
+    group.recover_without_server_2();
     group.write(5);
     let backup = group.servers[0].disk.image();
     group.start(2);
@@ -116,20 +126,9 @@ fn one_old_disk_from_a_restart_beside_an_exclusion_is_not_taken_for_a_fork() {
 
 #[test]
 fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
-    revive_beside_two_successors(WIRE_VERSION, Group::end_upgrade);
-    revive_beside_two_successors(FormatVersion(6), Group::end_upgrade);
-}
-
-#[test]
-fn they_do_so_during_an_upgrade_too() {
-    revive_beside_two_successors(FormatVersion(6), |_| {});
-}
-
-fn revive_beside_two_successors(format_of_backup: FormatVersion, upgrade: fn(&mut Group)) {
-    let mut group = Group::started_in(format_of_backup);
+    let mut group = Group::started();
     group.write(5);
     let backup = group.servers[0].disk.image();
-    upgrade(&mut group);
     let successors = [1, 2].map(|seat| {
         group.crash(seat);
         let successor = group.hand_over_by(seat, Position::default());
@@ -142,11 +141,9 @@ fn revive_beside_two_successors(format_of_backup: FormatVersion, upgrade: fn(&mu
     // Server 1 never heard that it was replaced, and server 2 has forgotten it.
     successors.into_iter().for_each(|server| group.crash(server));
     group.wipe(2);
-    group.format_version = format_of_backup;
     restore(&mut group, 0, backup);
     (1..3).for_each(|server| group.start(server));
     go_on_apart(&mut group, &[0, 1, 2]);
-    upgrade(&mut group);
 
     successors.into_iter().for_each(|server| group.start(server));
     group.run(1000);
@@ -212,8 +209,10 @@ fn sound_disks_do_not_fork_on_an_era_in_which_nobody_joined() {
         group.heal();
         group.run(10_000);
         group.write(1);
-        (0..2).for_each(|server| group.start(server));
-        group.write(1);
+        for server in 0..2 {
+            group.start(server);
+            group.write(1);
+        }
         group.start(2);
         group.settle();
 
@@ -229,9 +228,7 @@ fn two_old_disks_stop_even_if_the_real_group_has_had_many_power_cuts() {
     let mut unnoticed = Vec::new();
     for power_cuts in (0..9).chain([12, 40]) {
         let mut group = Group::started();
-        group.crash(2);
-        group.run(10_000);
-        let backups = [0, 1].map(|server| group.servers[server].disk.image());
+        let backups = group.recover_without_server_2();
         group.start(2);
         group.settle();
         for _ in 0..power_cuts {
@@ -275,7 +272,7 @@ fn a_sound_disk_does_not_fork_on_a_claim_that_only_it_has_heard() {
 #[test]
 fn two_old_disks_that_gave_the_thirds_seat_away_stop_and_do_not_release_it() {
     for later_replacements in 0..2 {
-        let mut group = with_two_old_disks(WIRE_VERSION);
+        let mut group = with_two_seeded_backups();
         group.crash(2);
         group.heal();
         go_on_apart(&mut group, &[0, 1]);
@@ -299,8 +296,8 @@ fn two_sound_disks_that_restarted_and_gave_the_thirds_seat_away_release_it() {
     group.crash(2);
     group.run(10_000);
     (0..2).for_each(|server| group.start(server));
-    group.write(5);
     group.hand_over(2);
+    group.write(5);
     group.settle();
     group.start(2);
     group.wait_until("it is released", |group| group.replica(2).is_released());
@@ -310,7 +307,7 @@ fn two_sound_disks_that_restarted_and_gave_the_thirds_seat_away_release_it() {
 #[test]
 fn two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined() {
     for millis in [0, 10, 150, 700] {
-        let mut group = with_two_old_disks(WIRE_VERSION);
+        let mut group = with_two_old_disks();
         group.crash(2);
         group.heal();
         group.run(millis);
@@ -325,7 +322,7 @@ fn two_old_disks_do_not_release_a_third_whose_seat_moved_before_they_had_joined(
 
 #[test]
 fn two_old_disks_that_gave_the_thirds_seat_away_stop_though_its_successor_never_came() {
-    let mut group = with_two_old_disks(WIRE_VERSION);
+    let mut group = with_two_seeded_backups();
     group.crash(2);
     group.heal();
     go_on_apart(&mut group, &[0, 1]);

@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use huddle_replica::{Config, Position, ProposeError, ReadCheck, Replica, Timing};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{SeatChange, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -39,8 +38,6 @@ pub struct Group {
     pub swallowed: Vec<Packet>,
     /// What spares are started with.
     pub timing: Timing,
-    /// What every server is started with.
-    pub format_version: FormatVersion,
     under_way: BTreeMap<u64, Vec<Packet>>,
     /// The term and the true end of the last promise to a third party.
     promise: (u64, u64),
@@ -50,13 +47,9 @@ impl Group {
     /// Three new servers that haven't started.
     pub fn unstarted(seed: u64) -> Self {
         let seats = Seats::new(0, [0, 1, 2].map(ServerId));
-        let config = |me| Config {
-            may_bootstrap: true,
-            log_bytes_max: LOG_BYTES_MAX,
-            ..Config::new(me, seats, 0)
-        };
+        let config = |me| Config { log_bytes_max: LOG_BYTES_MAX, ..Config::new(me, seats, 0) };
         Self {
-            servers: seats.servers.map(config).map(Server::new).into(),
+            servers: seats.servers.map(config).map(Server::of_new_group).into(),
             absent: None,
             seats,
             checker: Checker::default(),
@@ -68,7 +61,6 @@ impl Group {
             cuts: BTreeSet::new(),
             swallowed: Vec::new(),
             timing: Timing::default(),
-            format_version: WIRE_VERSION,
             under_way: BTreeMap::new(),
             promise: (0, 0),
         }
@@ -76,28 +68,15 @@ impl Group {
 
     /// A group that server 0 leads, in which all three may read.
     pub fn started() -> Self {
-        Self::started_in(WIRE_VERSION)
-    }
-
-    /// The same, in a cluster that uses this format.
-    pub fn started_in(format_version: FormatVersion) -> Self {
         let mut group = Self::unstarted(1);
-        group.format_version = format_version;
         (0..3).for_each(|server| group.start(server));
         group.settle();
         assert_eq!(group.leader(), Some(0));
         group
     }
 
-    pub fn end_upgrade(&mut self) {
-        self.format_version = WIRE_VERSION;
-        let machines = self.servers.iter_mut().chain(&mut self.absent);
-        let running = machines.filter_map(|it| it.replica.as_mut());
-        running.for_each(|replica| replica.set_format_version(WIRE_VERSION));
-    }
-
     pub fn start(&mut self, server: usize) {
-        self.servers[server].start(self.random.random(), self.format_version);
+        self.servers[server].start(self.random.random());
     }
 
     pub fn crash(&mut self, server: usize) {
@@ -164,9 +143,7 @@ impl Group {
         let config = Config::new(self.seats.servers[seat], self.seats, 0);
         let timing = self.timing;
         self.servers.push(Server::new(Config { log_bytes_max: LOG_BYTES_MAX, timing, ..config }));
-        self.servers[spare].config.is_new_holder = !self.format_version.is_at_least_0_5();
         self.start(spare);
-        self.servers[spare].config.is_new_holder = false;
         spare
     }
 
@@ -260,7 +237,6 @@ impl Group {
             group.seated().into_iter().all(|server| group.may_read(server) && is_current(server))
         });
         self.seated().into_iter().for_each(|server| self.checker.check_table(self.replica(server)));
-        self.servers.iter_mut().for_each(|server| server.config.may_bootstrap = false);
     }
 
     /// Returns how many simulated milliseconds it took.

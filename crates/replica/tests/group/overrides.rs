@@ -116,7 +116,8 @@ fn assert_the_held_override_is_not_used(has_greeted: bool) {
     let backup = group.servers[1].disk.image();
     group.crash(0);
     group.run(10_000);
-    (1..3).for_each(|server| group.crash(server));
+    group.crash(1);
+    group.cut(0, 2);
     group.servers[0].config.trust_own_disk = true;
     group.start(0);
     group.replica_mut(0).hold_override(true);
@@ -125,7 +126,7 @@ fn assert_the_held_override_is_not_used(has_greeted: bool) {
     }
     group.run(1000);
     group.isolate(0);
-    (1..3).for_each(|server| group.start(server));
+    group.start(1);
     group.write(5);
 
     group.crash(1);

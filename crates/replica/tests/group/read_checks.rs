@@ -3,7 +3,6 @@
 
 use huddle_replica::READ_CHECK_TIMEOUT;
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::version::FormatVersion;
 
 use crate::group::Group;
 
@@ -164,30 +163,28 @@ fn a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches
 }
 
 #[test]
-fn during_an_upgrade_an_old_disk_and_a_replaced_server_lose_no_write() {
-    for format_version in [5, 6].map(FormatVersion) {
-        let mut group = Group::started_in(format_version);
-        group.crash(2);
-        group.run(10_000);
-        let old_disk = group.servers[0].disk.image();
-        let spare = group.replace(1);
-        group.isolate(1);
-        group.run(5000);
-        if group.leader().is_some() {
-            group.write(5);
-        }
-
-        group.heal();
-        group.isolate(spare);
-        group.crash(0);
-        group.servers[0].disk.restore(old_disk);
-        group.start(0);
-        // Neither has joined, so they first wait 6 s for the third.
-        group.run(11_000);
-
-        group.heal();
-        group.start(2);
-        group.settle();
-        group.write(1);
+fn an_old_disk_and_a_replaced_server_lose_no_write() {
+    let mut group = Group::started();
+    group.crash(2);
+    group.run(10_000);
+    let old_disk = group.servers[0].disk.image();
+    let spare = group.replace(1);
+    group.isolate(1);
+    group.run(5000);
+    if group.leader().is_some() {
+        group.write(5);
     }
+
+    group.heal();
+    group.isolate(spare);
+    group.crash(0);
+    group.servers[0].disk.restore(old_disk);
+    group.start(0);
+    // Neither has joined, so they first wait 6 s for the third.
+    group.run(11_000);
+
+    group.heal();
+    group.start(2);
+    group.settle();
+    group.write(1);
 }

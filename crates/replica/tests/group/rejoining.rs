@@ -1,7 +1,6 @@
 //! Servers that restart with their own disk, an old one or none, and servers that take over a seat.
 
 use huddle_wire::replica::{Body, Pull, Pulled, RaftMessage, ReplicaMessage};
-use huddle_wire::version::FormatVersion;
 
 use crate::group::Group;
 
@@ -154,8 +153,6 @@ fn two_empty_disks_wait_for_the_override() {
     group.write(300);
     for server in [1, 2] {
         group.wipe(server);
-        // An old map may still call the group new.
-        group.servers[server].config.may_bootstrap = true;
         group.start(server);
     }
     group.run(10_000);
@@ -232,7 +229,7 @@ fn a_spare_takes_the_seat_of_a_leader_that_still_runs() {
     group.settle();
     group.write(5);
     assert!(group.may_read(spare) && !group.may_read(0));
-    assert_ne!(group.replica(0).quorum_stamp(), group.replica(1).quorum_stamp());
+    assert!(!group.joined(0));
 
     // The others remember the change, although their own maps are old.
     group.crash(spare);
@@ -351,19 +348,6 @@ fn a_first_page_that_waited_out_a_long_pause_is_not_joined_to_later_ones() {
     group.servers[2].paused = false;
     group.run(1);
     group.deliver(old_page);
-    group.settle();
-}
-
-#[test]
-fn beside_a_giver_of_0_3_no_transfer_is_begun_twice() {
-    let mut group = Group::started_in(FormatVersion(5));
-    group.write(500);
-    group.run(6000);
-    group.wipe(2);
-    group.start(2);
-    let pulls = group.run_losing(3000, (2, 0), is_pull);
-    assert!(pulls.len() > 2 && pulls.windows(2).all(|pair| pair[0] != pair[1]), "{pulls:?}");
-    group.heal();
     group.settle();
 }
 

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use huddle_base::{UnixMillis, WallClock};
 use huddle_replica::{Judgement, Position, Replica, Wait};
+use huddle_store::memory_disk::Image;
 use huddle_wire::ServerId;
 use huddle_wire::seeding::{Condition, DiskSurvey, Seed};
 
-use crate::forks::{go_on_apart, with_two_old_disks};
+use crate::forks::{go_on_apart, with_two_seeded_backups};
 use crate::group::Group;
 
 impl Group {
@@ -59,6 +60,22 @@ impl Group {
         let (seed, judgement) = self.plan_recovery(servers);
         servers.iter().for_each(|&server| self.seed(server, &seed));
         judgement.is_whole
+    }
+
+    /// Server 2 is lost with its disk, and the other two start again without it. Returns their disks
+    /// as they were before either had joined, which may do without it once more.
+    pub fn recover_without_server_2(&mut self) -> [Image; 2] {
+        self.wipe(2);
+        let (seed, judgement) = self.plan_recovery(&[0, 1]);
+        assert!(judgement.is_whole);
+        for server in 0..2 {
+            let now = self.servers[server].now;
+            self.replica_mut(server).seed(now, &seed);
+        }
+        self.run(100);
+        let images = [0, 1].map(|server| self.servers[server].disk.image());
+        (0..2).for_each(|server| self.seed(server, &seed));
+        images
     }
 
     /// Starts a server that a recovery has left behind, on an empty disk.
@@ -155,7 +172,7 @@ fn a_successor_beside_an_old_disk_is_whole_only_with_the_former_holder() {
 
 #[test]
 fn two_histories_are_told_apart_before_and_after_they_meet() {
-    let mut group = with_two_old_disks(huddle_wire::version::WIRE_VERSION);
+    let mut group = with_two_seeded_backups();
     go_on_apart(&mut group, &[0, 1]);
     let expected = Judgement { latest: Some(2), is_whole: false, rivals: vec![0, 1] };
     assert_eq!(group.judge(&[0, 1, 2]), expected);
@@ -231,6 +248,7 @@ fn nobody_joins_without_the_log_that_was_chosen() {
 fn a_group_that_starts_from_a_table_outlasts_a_power_cut_at_any_moment() {
     for millis in 0..30 {
         let mut group = Group::unstarted(millis);
+        (0..3).for_each(|server| group.wipe(server));
         let seed = Seed::new(group.seats, None, Position { term: 7, index: 7 }, []);
         for round in 0..2 {
             for server in &mut group.servers {
@@ -238,11 +256,9 @@ fn a_group_that_starts_from_a_table_outlasts_a_power_cut_at_any_moment() {
                 server.is_unchecked = true;
                 server.config.seed = u64::from(server.config.me.0) * 2 + round;
                 let (config, disk) = (server.config.clone(), server.disk.open());
-                let mut replica =
-                    Replica::from_seeded_table(config, disk, &seed, server.now, |it| {
-                        it.put(b"first", b"value".to_vec());
-                    });
-                replica.set_format_version(group.format_version);
+                let replica = Replica::from_seeded_table(config, disk, &seed, server.now, |it| {
+                    it.put(b"first", b"value".to_vec());
+                });
                 server.replica = Some(replica);
             }
             group.run(millis);

@@ -5,7 +5,7 @@ use huddle_replica::{Config, Event, ReadCheck, Replica};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
 use huddle_wire::ServerId;
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::version::FormatVersion;
+use huddle_wire::seeding::Seed;
 
 use crate::checker::{Checker, apply};
 
@@ -17,12 +17,8 @@ pub struct Server {
     /// Reads that wait for a check, each with what had been applied anywhere when it arrived.
     pub reads: Vec<(ReadCheck, u64)>,
     pub paused: bool,
-    /// The peers whose handshakes show a program from before 0.5.
-    pub old_peers: Vec<ServerId>,
     /// Whether it is known to have another history than the checker's.
     pub is_unchecked: bool,
-    /// Whether entries without a command leave its table as it is, as they do a cell's.
-    pub skips_empty_entries: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
     /// The most messages that it takes in a millisecond.
@@ -49,9 +45,7 @@ impl Server {
             inbox: Vec::new(),
             reads: Vec::new(),
             paused: false,
-            old_peers: Vec::new(),
             is_unchecked: false,
-            skips_empty_entries: false,
             sync_millis: 2,
             table_stalled: false,
             reads_max: usize::MAX,
@@ -66,11 +60,21 @@ impl Server {
         }
     }
 
-    pub fn start(&mut self, seed: u64, format_version: FormatVersion) {
+    /// One whose disk has been seeded.
+    pub fn of_new_group(config: Config) -> Self {
+        let server = Self::new(config.clone());
+        let seed = Seed::of_new_group(config.seats);
+        let mut replica = Replica::new(config, server.disk.open(), Time::ZERO);
+        replica.seed(Time::ZERO, &seed);
+        replica.halt(Time::ZERO);
+        server.disk.sync(server.disk.unsynced());
+        server
+    }
+
+    pub fn start(&mut self, seed: u64) {
         self.crash();
         (self.config.seed, self.config.defers_leader_syncs) = (seed, true);
-        let mut replica = Replica::new(self.config.clone(), self.disk.open(), self.now);
-        replica.set_format_version(format_version);
+        let replica = Replica::new(self.config.clone(), self.disk.open(), self.now);
         self.replica = Some(replica);
     }
 
@@ -116,7 +120,6 @@ impl Server {
         }
         self.wake_ups += 1;
         for (from, message) in self.inbox.drain(..self.inbox.len().min(self.reads_max)) {
-            replica.note_program(from, self.old_peers.contains(&from));
             replica.handle_message(now, from, message);
         }
         replica.advance(now);
@@ -125,9 +128,7 @@ impl Server {
             if !self.is_unchecked {
                 checker.note_applied(&entry);
             }
-            if !(self.skips_empty_entries && entry.command.is_empty()) {
-                apply(replica.table_mut(), &entry);
-            }
+            apply(replica.table_mut(), &entry);
         }
         self.has_backlog = replica.applied() == limit_index;
         replica.advance(now);

@@ -21,7 +21,7 @@ fn an_old_disk_beside_a_successor_waits_for_the_former_holder() {
         group.isolate(2);
         group.start(0);
         group.run(20_000);
-        assert_eq!(group.replica(successor).wait(), Some(Wait::FormerDisk(ServerId(2))));
+        assert_eq!(group.replica(successor).wait(), Some(Wait::Answer(ServerId(2))));
 
         // It hears the former holder's answer, and nothing else from it.
         group.cuts.remove(&(successor, 2));
@@ -56,7 +56,7 @@ fn a_successor_does_not_take_a_thawed_leaders_log_for_all_that_was_saved() {
     let thawed = &mut group.servers[0];
     (thawed.replica, thawed.clock_rate, thawed.is_unchecked) = (frozen, 1000, true);
     group.run(20_000);
-    assert_eq!(group.replica(successor).wait(), Some(Wait::FormerDisk(ServerId(2))));
+    assert_eq!(group.replica(successor).wait(), Some(Wait::Answer(ServerId(2))));
 
     group.servers[0].is_unchecked = false;
     group.start(2);

@@ -14,9 +14,7 @@ use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::recovery::vouchers_needed;
-use huddle_wire::replica::{
-    Exclusion, ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus, Token,
-};
+use huddle_wire::replica::{Exclusion, ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Group, Map, Seats, ServerId};
 
 use super::{Checked, Promise, Violation};
@@ -31,27 +29,16 @@ pub(crate) struct Survival {
     started_at: BTreeMap<usize, Micros>,
     /// Since when a server's present process has taken part in a group, or did until it was replaced.
     joined_at: BTreeMap<(usize, Group), Micros>,
+    /// The groups in which a server's present process has ever taken part.
+    has_joined: BTreeSet<(usize, Group)>,
     /// The latest generation of seats in which any of its processes has.
     joined_in: BTreeMap<(usize, Group), u64>,
     /// The latest answer to a hello, by asker, group and answerer: to whom, and what it said.
     answers: BTreeMap<(usize, Group, usize), (Incarnation, ReplicaStatus)>,
-    /// Those of them that came in a format without lives.
-    without_lives: BTreeSet<(usize, Group, usize)>,
-    /// By the same key, the token of the last welcome.
-    tokens: BTreeMap<(usize, Group, usize), LastToken>,
     /// The last life that each server has claimed.
     lives: BTreeMap<(usize, Group), u64>,
     seat_moves: BTreeMap<Group, SeatMove>,
     map: Option<Arc<Map>>,
-}
-
-struct LastToken {
-    /// The asker's. Its own restart changes its tokens too, and that raises no doubt.
-    incarnation: Incarnation,
-    /// With the sender's readmissions as the asker counts them. After one, the token counts as new.
-    token: (Token, Option<u64>),
-    heard_at: Micros,
-    changed_at: Option<Micros>,
 }
 
 struct SeatMove {
@@ -65,6 +52,7 @@ impl World {
         if let Some(death) = &mut self.death {
             death.survival.started_at.insert(server, self.now);
             death.survival.joined_at.retain(|&(at, _), _| at != server);
+            death.survival.has_joined.retain(|&(at, _)| at != server);
         }
     }
 
@@ -73,43 +61,16 @@ impl World {
         let Some(death) = &mut self.death else { return };
         let Some((group, message)) = replica_message(message) else { return };
         let asker = self.servers[to].node.as_ref().and_then(|node| replica_of(node, group));
-        // With lives, only the answer to a claim counts, and none from before its sender's own claim.
+        // Only the answer to a claim counts, and none from before its sender's own claim.
         let lives =
             [asker.and_then(Replica::life), death.survival.lives.get(&(from, group)).copied()];
-        let shows_lives = match message {
-            ReplicaMessage::WelcomeWithLineage { lineage, .. } => {
-                lives[0].is_some() && lives.iter().flatten().all(|it| lineage.lives.contains(it))
-            }
-            _ => true,
-        };
-        if let ReplicaMessage::Welcome { incarnation, token, status, seats, exclusions, .. }
-        | ReplicaMessage::WelcomeWithLineage {
-            incarnation,
-            token,
-            status,
-            seats,
-            exclusions,
-            ..
-        } = *message
-            && asker.is_some_and(|it| (it.incarnation(), it.seats()) == (incarnation, seats))
-            && (shows_lives || asker.is_some_and(|it| it.joined() && it.life().is_none()))
-            && !asker.is_some_and(|it| precedes_readmission(exclusions, it, to))
+        if let (ReplicaMessage::Welcome(welcome), Some(asker)) = (message, asker)
+            && (asker.incarnation(), asker.seats()) == (welcome.incarnation, welcome.seats)
+            && lives[0].is_some()
+            && lives.iter().flatten().all(|it| welcome.lineage.lives.contains(it))
+            && !precedes_readmission(welcome.exclusions, asker, to)
         {
-            death.survival.answers.insert((to, group, from), (incarnation, status));
-            let readmissions =
-                asker.and_then(|it| Some(it.readmissions()[seats.seat_of(ServerId(from as u32))?]));
-            death.survival.note_token(
-                (to, group, from),
-                incarnation,
-                (token, readmissions),
-                self.now,
-            );
-            match message {
-                ReplicaMessage::Welcome { .. } => {
-                    death.survival.without_lives.insert((to, group, from))
-                }
-                _ => death.survival.without_lives.remove(&(to, group, from)),
-            };
+            death.survival.answers.insert((to, group, from), (welcome.incarnation, welcome.status));
         }
         self.aim_death_at_copy(group, message);
     }
@@ -123,6 +84,7 @@ impl World {
             let Some(replica) = replica_of(node, group) else { continue };
             survival.lives.extend(replica.life().map(|life| ((server, group), life)));
             if replica.joined() {
+                survival.has_joined.insert((server, group));
                 survival.joined_at.entry((server, group)).or_insert(self.now);
                 survival.joined_in.insert((server, group), replica.seats().generation);
             } else if holders(replica.seats()).contains(&server) {
@@ -228,25 +190,6 @@ impl World {
 }
 
 impl Survival {
-    fn note_token(
-        &mut self,
-        key: (usize, Group, usize),
-        incarnation: Incarnation,
-        token: (Token, Option<u64>),
-        now: Micros,
-    ) {
-        let last = self.tokens.get(&key).filter(|it| it.incarnation == incarnation);
-        let changed_at =
-            last.and_then(|it| if it.token == token { it.changed_at } else { Some(now) });
-        self.tokens.insert(key, LastToken { incarnation, token, heard_at: now, changed_at });
-    }
-
-    /// For a replica without a life: whether `dead` hasn't answered `server` since its partner's token changed.
-    fn lacks_voucher(&self, group: Group, [server, partner]: [usize; 2], dead: usize) -> bool {
-        let [partner, dead] = [partner, dead].map(|it| self.tokens.get(&(server, group, it)));
-        partner.zip(dead).is_some_and(|(partner, dead)| partner.changed_at >= Some(dead.heard_at))
-    }
-
     /// Takes the map if it is the latest, and returns the groups in which a seat has moved.
     fn note_map(&mut self, map: &Arc<Map>, now: Micros) -> Vec<Group> {
         if self.map.as_ref().is_some_and(|known| known.version >= map.version) {
@@ -256,7 +199,7 @@ impl Survival {
         let moved = groups(map).filter_map(|(group, seats)| {
             let mut pairs = holders(before.seats(group)?).into_iter().zip(holders(seats));
             let (former, successor) = pairs.find(|(former, successor)| former != successor)?;
-            self.seat_moves.remove(&group);
+            self.has_joined.remove(&(successor, group));
             // What it was told in a seat that it had earlier says nothing of what was saved since.
             self.answers.retain(|&(asker, it, _), _| (asker, it) != (successor, group));
 
@@ -280,13 +223,8 @@ pub(crate) fn replica_message(message: &PeerMessage) -> Option<(Group, &ReplicaM
 
 /// If a message answers a hello: whose, and what it says.
 pub(crate) fn answer_in(message: &ReplicaMessage) -> Option<(Incarnation, ReplicaStatus)> {
-    match *message {
-        ReplicaMessage::Welcome { incarnation, status, .. }
-        | ReplicaMessage::WelcomeWithLineage { incarnation, status, .. } => {
-            Some((incarnation, status))
-        }
-        _ => None,
-    }
+    let ReplicaMessage::Welcome(welcome) = message else { return None };
+    Some((welcome.incarnation, welcome.status))
 }
 
 pub(crate) fn groups(map: &Map) -> impl Iterator<Item = (Group, Seats)> {

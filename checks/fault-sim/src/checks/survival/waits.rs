@@ -12,6 +12,7 @@ use crate::world::World;
 pub(super) enum Wait {
     NewCell,
     RestartBeforeExclusion,
+    RestartedPair,
     Readmission,
     TwoBadDisks,
     Confirmation,
@@ -24,6 +25,7 @@ impl Wait {
         match self {
             Self::NewCell => "sim: a new cell waits for a dead server",
             Self::RestartBeforeExclusion => "sim: a restart waits for a dead server",
+            Self::RestartedPair => "sim: two restarts wait for a dead server",
             Self::Readmission => "sim: a readmission waits for a dead server",
             Self::TwoBadDisks => "sim: two bad disks wait for a dead server",
             Self::Confirmation => "sim: an empty disk waits for a coordinator that waits",
@@ -61,33 +63,20 @@ impl World {
         if exclusions.iter().any(|(holder, _)| holder.0 as usize != dead) {
             return Some(Wait::Readmission);
         }
-        if exclusions.iter().any(|&(_, stage)| stage == ExclusionStage::Excluded) {
-            return None;
-        }
         let survival = &self.death.as_ref()?.survival;
+        if exclusions.iter().any(|&(_, stage)| stage == ExclusionStage::Excluded) {
+            let has_restarted = |&it: &usize| !survival.has_joined.contains(&(it, group));
+            return survivors.iter().all(has_restarted).then_some(Wait::RestartedPair);
+        }
         if exclusions.is_empty() && survival.is_handed_over(group, survivors) {
             return None;
-        }
-        let [one, other] = survivors;
-        let says_so = |server| {
-            let wait = huddle_replica::Wait::Answer(ServerId(dead as u32));
-            self.replica(server, group)
-                .is_some_and(|it| it.joined() && it.life().is_none() && it.wait() == Some(wait))
-        };
-        if [[one, other], [other, one]]
-            .iter()
-            .any(|&it| survival.lacks_voucher(group, it, dead) && says_so(it[0]))
-        {
-            return Some(Wait::RestartBeforeExclusion);
         }
         // The dead server never answered a survivor's latest start, or took entries with it.
         let longest = replicas().map(Replica::last).max()?;
         let still_needs_dead = |server| {
             let Some(replica) = self.replica(server, group) else { return true };
             // Only the answer to a claim counts.
-            let key = (server, group, dead);
-            let is_void = survival.without_lives.contains(&key);
-            let answer = survival.answers.get(&key).filter(|_| !is_void);
+            let answer = survival.answers.get(&(server, group, dead));
             !replica.joined()
                 && answer
                     .is_none_or(|&(to, said)| to != replica.incarnation() || said.last > longest)

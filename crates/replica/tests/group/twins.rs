@@ -1,11 +1,8 @@
-//! During an upgrade, a disk that is only behind stops like one that has forked (bug 127).
-//!
-//! Each such history has a twin, in which that disk has the only copy of confirmed writes.
-//! A cure must leave the twin stopped.
+//! A disk that is only behind catches up. Each such history has a twin, in which that disk has the
+//! only copy of confirmed writes, and must stop.
 
 use huddle_replica::{Position, Wait};
 use huddle_store::memory_disk::Image;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{SeatChange, Seats, ServerId};
 
 use crate::forks::go_on_apart;
@@ -43,7 +40,7 @@ fn give_seat_back(group: &mut Group) {
 }
 
 fn with_sound_disk_in_its_old_seat() -> Group {
-    let mut group = Group::started_in(FormatVersion(6));
+    let mut group = Group::started();
     (0..3).for_each(|server| group.start(server));
     group.write(5);
     group.settle();
@@ -52,12 +49,10 @@ fn with_sound_disk_in_its_old_seat() -> Group {
     group
 }
 
-/// Server 0's backup is from after it and server 1 had restarted, while server 2 was excluded.
+/// Server 0's backup is from after it and server 1 had started without server 2.
 fn with_backup_from_a_pairs_restart() -> Group {
-    let mut group = Group::started_in(FormatVersion(6));
-    group.crash(2);
-    group.run(10_000);
-    (0..2).for_each(|server| group.start(server));
+    let mut group = Group::started();
+    group.recover_without_server_2();
     group.write(5);
     let backup = group.servers[0].disk.image();
     group.start(2);
@@ -67,32 +62,24 @@ fn with_backup_from_a_pairs_restart() -> Group {
     group
 }
 
-// Expected to fail: bug 127.
 #[test]
-#[should_panic(expected = "a sound disk has stopped")]
 fn a_replaced_server_that_gets_its_seat_back_catches_up() {
     let mut group = with_sound_disk_in_its_old_seat();
     assert_ne!(group.replica(2).wait(), Some(Wait::Forked), "a sound disk has stopped");
     group.settle();
 }
 
-// Expected to fail: bug 127.
 #[test]
-#[should_panic(expected = "one old disk has stopped")]
-fn a_backup_from_a_pairs_restart_catches_up_before_the_upgrade_ends() {
+fn a_backup_from_a_pairs_restart_catches_up() {
     let mut group = with_backup_from_a_pairs_restart();
     assert_ne!(group.replica(0).wait(), Some(Wait::Forked), "one old disk has stopped");
     group.settle();
 }
 
-// Expected to fail: bug 127.
 #[test]
-#[should_panic(expected = "the whole group has stopped")]
 fn a_group_goes_on_with_such_a_backup_when_its_excluded_partner_returns() {
-    let mut group = Group::started_in(FormatVersion(6));
-    group.crash(2);
-    group.run(10_000);
-    (0..2).for_each(|server| group.start(server));
+    let mut group = Group::started();
+    group.recover_without_server_2();
     group.write(5);
     let backup = group.servers[0].disk.image();
     group.start(2);
@@ -114,11 +101,9 @@ fn tell_of_two_changes(group: &mut Group, changes: [Seats; 2]) {
     group.run(100);
 }
 
-// Expected to fail: bug 127.
 #[test]
-#[should_panic(expected = "a sound disk has stopped")]
 fn a_holder_goes_on_when_two_seats_move_before_it_hears_the_first_successor() {
-    let mut group = Group::started_in(FormatVersion(6));
+    let mut group = Group::started();
     (0..3).for_each(|server| group.start(server));
     group.write(5);
     group.crash(2);
@@ -129,28 +114,6 @@ fn a_holder_goes_on_when_two_seats_move_before_it_hears_the_first_successor() {
     });
     tell_of_two_changes(&mut group, changes);
     assert_ne!(group.replica(0).wait(), Some(Wait::Forked), "a sound disk has stopped");
-}
-
-#[test]
-fn a_backup_that_went_on_with_former_members_stops_though_it_hears_of_each_change_in_turn() {
-    let mut group = Group::started_in(FormatVersion(6));
-    group.write(5);
-    let backup = group.servers[0].disk.image();
-    let changes = [2, 1].map(|seat| {
-        group.crash(seat);
-        group.hand_over_by(seat, Position::default());
-        group.settle();
-        group.seats
-    });
-    group.write(5);
-    [0, 3, 4].into_iter().for_each(|server| group.crash(server));
-    restore(&mut group, 0, backup);
-    group.wipe(1);
-    (1..3).for_each(|server| group.start(server));
-    go_on_apart(&mut group, &[0, 1, 2]);
-    group.crash(2);
-    tell_of_two_changes(&mut group, changes);
-    assert_eq!(group.replica(0).wait(), Some(Wait::Forked));
 }
 
 #[test]
@@ -167,7 +130,7 @@ fn the_other_two_go_on_and_either_server_catches_up_once_it_is_emptied() {
 
 #[test]
 fn a_replaced_server_that_went_on_with_two_backups_keeps_its_log_when_it_gets_its_seat_back() {
-    let mut group = Group::started_in(FormatVersion(6));
+    let mut group = Group::started();
     group.write(5);
     group.settle();
     let backups = images_of_pair(&group);
@@ -188,10 +151,8 @@ fn a_replaced_server_that_went_on_with_two_backups_keeps_its_log_when_it_gets_it
 
 #[test]
 fn a_backup_that_went_on_with_another_keeps_its_log_when_that_one_gets_its_own_disk_back() {
-    let mut group = Group::started_in(FormatVersion(6));
-    group.crash(2);
-    group.run(10_000);
-    let backups = images_of_pair(&group);
+    let mut group = Group::started();
+    let backups = group.recover_without_server_2();
     group.start(2);
     group.settle();
     group.write(5);
