@@ -18,6 +18,8 @@ NAME = "fixture"
 COORDINATORS = (0, 1, 3)
 SERVERS_MAX = 9
 PATIENCE_SECONDS = 120
+# After this long a dead server is excluded, and a dead cell may be written off.
+SILENCE_SECONDS = 12
 
 
 def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> None:
@@ -31,6 +33,11 @@ def wait_until(what: str, holds: Callable[[], object], pause: float = 0.05) -> N
             pass
         time.sleep(pause)
     raise TimeoutError(f"gave up waiting until {what}")
+
+
+def call(client: redis.Redis, *words: object) -> Any:
+    execute: Callable[..., Any] = client.execute_command
+    return execute(*words)
 
 
 def release(program: Path) -> str:
@@ -103,7 +110,10 @@ class Cluster:
 
     def stop_all(self, how: signal.Signals = signal.SIGKILL) -> None:
         self.stop(self.servers, how)
-        end([self.gateways.pop(gateway) for gateway in list(self.gateways)], how)
+        self.stop_gateways(self.gateways, how)
+
+    def stop_gateways(self, gateways: Iterable[int], how: signal.Signals) -> None:
+        end([self.gateways.pop(gateway) for gateway in list(gateways)], how)
 
     def send(self, servers: Iterable[int], what: signal.Signals) -> None:
         for server in servers:
@@ -132,7 +142,7 @@ class Cluster:
 
     def call(self, *words: object, database: int = 0, gateway: int = 0) -> Any:
         with self.connect(database, gateway) as client:
-            return client.execute_command(*words)
+            return call(client, *words)
 
     def command(self, program: Path, *words: str) -> subprocess.CompletedProcess[str]:
         gateway = f"--gateway=127.0.0.1:{self.gateway_port(0)}"

@@ -19,15 +19,13 @@ from pathlib import Path
 from typing import Any
 
 import redis
-from local_cluster import NAME, Cluster, release, wait_until
+from local_cluster import NAME, SILENCE_SECONDS, Cluster, release, wait_until
 from sample import Sample
 
 FIXTURES = Path(__file__).resolve().parents[2] / "huddle/tests/fixtures"
 # The tests keep these ports silent, since the fixtures' maps name them.
 FIRST_PORT = 7800
 CHECKPOINT_WAIT_SECONDS = 8
-# After this long a dead server is excluded, and a dead cell may be written off.
-SILENCE_SECONDS = 12
 ITEMS = [f"item:{number}" for number in range(120)]
 
 

@@ -2,12 +2,11 @@
 
 import shlex
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
 import redis
-from local_cluster import Cluster
+from local_cluster import Cluster, call
 
 # In the year 2100.
 FAR_MILLIS = 4_102_444_800_000
@@ -125,7 +124,7 @@ class Sample:
                 for words in filter(None, map(shlex.split, text.split("; "))):
                     sender, words = (other, words[1:]) if words[0] == "other" else (client, words)
                     try:
-                        sender.execute_command(*(key if word == "@" else word for word in words))
+                        call(sender, *(key if word == "@" else word for word in words))
                     except redis.ResponseError:
                         # A write that fails is in the log too.
                         if not key.endswith(("refused", "hash-counters", "too-large")):
@@ -135,14 +134,13 @@ class Sample:
         """Every named key, as the program that wrote it gives it."""
         clients = {database: self.cluster.connect(database) for database in [*DATABASES, FLUSHED_DATABASE]}
         return [
-            {"database": number, "key": key, **read_key(clients[number].execute_command, key)}
-            for number, key in sorted(self.named)
+            {"database": number, "key": key, **read_key(clients[number], key)} for number, key in sorted(self.named)
         ]
 
 
-def read_key(call: Callable[..., Any], key: str) -> dict[str, Any]:
-    kind = call("TYPE", key)
+def read_key(client: redis.Redis, key: str) -> dict[str, Any]:
+    kind = call(client, "TYPE", key)
     if kind == "none":
         return {"type": kind}
-    reply = call({"string": "MGET", "hash": "HGETALL", "set": "SMEMBERS"}[kind], key)
-    return {"type": kind, "contents": reply, "expiry": call("PEXPIRETIME", key)}
+    reply = call(client, {"string": "MGET", "hash": "HGETALL", "set": "SMEMBERS"}[kind], key)
+    return {"type": kind, "contents": reply, "expiry": call(client, "PEXPIRETIME", key)}

@@ -12,6 +12,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,9 +41,18 @@ pub struct Ports<'a> {
     pub http: &'a mut HttpRequests,
 }
 
+#[derive(Clone, Default, PartialEq)]
+enum Awaited {
+    #[default]
+    Answers,
+    Stop(Peer),
+    OwnRelease,
+}
+
 /// What callers are told, and what their calls show.
+#[derive(Default)]
 struct Wait {
-    reason: RefCell<String>,
+    awaited: RefCell<Awaited>,
     has_met_own_release: Cell<bool>,
 }
 
@@ -58,8 +68,7 @@ pub async fn wait_for_earlier_release(
     let hosts = config.coordinators.iter().map(|host| (host.id, host.peer_address.clone()));
     let others = in_map.map(|it| (it.id, it.peer_address)).chain(hosts).filter(|it| it.0 != server);
 
-    let (reason, has_met_own_release) = (reason(None).into(), false.into());
-    let wait = Rc::new(Wait { reason, has_met_own_release });
+    let wait = Rc::<Wait>::default();
     let (cluster, versions) = (accept_config.cluster.clone(), Versions::of_this_build());
     let me =
         Welcome { cluster, cluster_id: None, server, versions, generation: Default::default() };
@@ -72,7 +81,8 @@ pub async fn wait_for_earlier_release(
 }
 
 async fn call_until_stopped(others: BTreeSet<Peer>, security: &Security, wait: &Wait) {
-    let (mut earlier, mut next_log) = (None, Instant::now() + CALL_INTERVAL);
+    tracing::info!("{}", wait.awaited.borrow());
+    let (mut earlier, mut next_log) = (None, Instant::now());
     loop {
         // One that still runs is enough. In a large cluster all would otherwise keep calling all.
         earlier = find_earlier(earlier, security, wait).await;
@@ -82,9 +92,9 @@ async fn call_until_stopped(others: BTreeSet<Peer>, security: &Security, wait: &
         if earlier.is_none() && wait.has_met_own_release.get() {
             return tracing::info!("no server of an earlier release answers: upgrading the folder");
         }
-        let reason = reason(earlier.as_ref());
-        if wait.reason.replace(reason.clone()) != reason || Instant::now() >= next_log {
-            tracing::warn!("{reason}");
+        let awaited = earlier.clone().map_or(Awaited::OwnRelease, Awaited::Stop);
+        if wait.awaited.replace(awaited.clone()) != awaited || Instant::now() >= next_log {
+            tracing::warn!("{awaited}");
             next_log = Instant::now() + LOG_INTERVAL;
         }
         sleep(CALL_INTERVAL).await;
@@ -114,18 +124,24 @@ async fn find_earlier(
     None
 }
 
-fn reason(earlier: Option<&Peer>) -> String {
-    let awaited = match earlier {
-        Some((id, address)) => format!(
-            "server {id} at {address} still runs the earlier release. The two can't talk: stop all \
-             gateways and servers, and then start them all on this release"
-        ),
-        None => "no other server of its cluster answers yet: start them on this release".to_owned(),
-    };
-    format!(
-        "this server waits to upgrade its folder, because {awaited}. The folder is untouched, so \
-         this server can also go back to the earlier release"
-    )
+impl fmt::Display for Awaited {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let reason = match self {
+            Self::Answers => "it is still asking the other servers which release they run",
+            Self::Stop((id, address)) => &format!(
+                "server {id} at {address} still runs the earlier release. The two can't talk: stop \
+                 all gateways and servers, and then start them all on this release"
+            ),
+            Self::OwnRelease => {
+                "no other server of its cluster answers yet: start them on this release"
+            }
+        };
+        write!(
+            formatter,
+            "this server waits to upgrade its folder, because {reason}. The folder is untouched, so \
+             this server can also go back to the earlier release"
+        )
+    }
 }
 
 async fn refuse_calls(
@@ -141,7 +157,7 @@ async fn refuse_calls(
         // It sees only callers that speak a version of this release.
         let screen = move |_: &Hello| {
             wait.has_met_own_release.set(true);
-            Err(wait.reason.borrow().clone())
+            Err(wait.awaited.borrow().to_string())
         };
         handshakes.begin(call, me.clone(), screen, async |_, _| {});
     }
@@ -151,7 +167,7 @@ async fn answer_http(requests: &mut HttpRequests, wait: &Wait) {
     while let Some((request, reply)) = requests.recv().await {
         _ = reply.send(match request.path.as_str() {
             "/health" => Response::text(200, "ok"),
-            _ => Response::text(503, &wait.reason.borrow()),
+            _ => Response::text(503, &wait.awaited.borrow().to_string()),
         });
     }
     // There is no HTTP port.
