@@ -62,6 +62,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
+| [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
 | [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |
 | [scanning](scanning.md) | How is every key listed while items move? |

@@ -2,7 +2,6 @@
 
 use huddle_gateway::status::Status;
 use huddle_launch::{Gateway, Target};
-use huddle_server::parse_bytes;
 use huddle_wire::CellId;
 use huddle_wire::recovery::vouchers_needed;
 
@@ -35,7 +34,7 @@ enum Order {
     },
     /// Set what one server may hold; less than any has ever held is refused
     Capacity {
-        #[arg(value_parser = parse_bytes)]
+        #[arg(value_parser = huddle_base::bytes_from::<u64, 1>)]
         bytes: u64,
     },
     /// Set the load that placement may steer onto one server: auto, off, items a second, or a

@@ -65,6 +65,9 @@ fn from_file(text: &str, options: &[&Arg], given: &ArgMatches) -> anyhow::Result
                 (toml::Value::Boolean(true), ArgAction::SetTrue) => format!("--{long}"),
                 (toml::Value::Boolean(false), ArgAction::SetTrue) => continue,
                 (_, ArgAction::SetTrue) => bail!("{key:?} must be true or false"),
+                (toml::Value::String(text), _) if text.starts_with('~') => {
+                    bail!("{key:?} begins with ~, which only a shell expands: give the whole path")
+                }
                 (toml::Value::String(text), _) => format!("--{long}={text}"),
                 (toml::Value::Integer(number), _) => format!("--{long}={number}"),
                 (toml::Value::Float(number), _) => format!("--{long}={number}"),

@@ -6,6 +6,9 @@ use huddle_gateway::status::{Cell, HeldBack, Server, Status};
 use huddle_launch::Target;
 use huddle_wire::usage::{MeasuredCosts, Visits};
 
+/// Guessed: no clock that is kept in time is off by so much.
+const SHOWN_SKEW_MILLIS_MIN: i64 = 500;
+
 /// The options of `huddle status`.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle status --gateway 127.0.0.1:6379")]
@@ -147,7 +150,12 @@ fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> 
         };
         writeln!(output, "{}server {id} at {address} is {state}", std::mem::take(&mut gap))?;
     }
-    for Server { id, waits, .. } in &status.servers {
+    for Server { id, waits, clock_skew_ms, .. } in &status.servers {
+        if clock_skew_ms.abs() >= SHOWN_SKEW_MILLIS_MIN {
+            let (seconds, gap) = (clock_skew_ms.abs() as f64 / 1e3, std::mem::take(&mut gap));
+            let side = if *clock_skew_ms > 0 { "ahead of" } else { "behind" };
+            writeln!(output, "{gap}server {id}: its CLOCK is {seconds:.1} s {side} its cell's")?;
+        }
         for wait in waits {
             writeln!(output, "{}server {id}: {wait}", std::mem::take(&mut gap))?;
         }

@@ -1,4 +1,4 @@
-//! The small tools that every layer shares: time, averages, a token bucket and seeded hash tables,
+//! The small tools that every layer shares: time, averages, sizes, a token bucket and seeded hash tables,
 //! and the probes and planted bugs with which the tests are tested.
 //!
 //! Nothing here knows of a message or does I/O.
@@ -7,10 +7,12 @@ mod averages;
 pub mod planted;
 pub mod probe;
 mod seeded;
+mod sizes;
 mod time;
 mod token_bucket;
 
 pub use averages::{DecayingAverage, RunningMedian, decay};
 pub use seeded::{Seeded, SeededMap, SeededSet};
+pub use sizes::{bytes_from, parse_bytes};
 pub use time::*;
 pub use token_bucket::TokenBucket;

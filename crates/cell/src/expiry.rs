@@ -3,8 +3,8 @@
 //! Clocks differ, and can be set back. So no replica ever tells a reader that an item has expired
 //! on the strength of its own clock. An item expires only by a delete in the log, which the leader
 //! proposes, and which reaches followers, copies and moves as any other delete does. Once anybody
-//! has seen the key absent, the item is gone for good. A wrong clock can only make that happen early
-//! or late.
+//! has seen the key absent, the item is gone for good. The clock is the one on which the cell's
+//! servers agree, which the node supplies.
 //!
 //! Nor does a replica serve an item that is *due*: one whose expiry has passed on its own clock. A
 //! follower sends the reader to the leader. The leader deletes the item at once, and holds the read

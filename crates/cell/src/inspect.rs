@@ -37,6 +37,7 @@ impl Cell {
         let offering = self.leader.as_ref().map(|leader| leader.open_moves(&self.context));
         let open_moves = offering.unwrap_or(self.context.state.outgoing.len());
         CellStatus {
+            clock_skew_millis: 0,
             id: self.context.state.id,
             ready: totals.phase != Phase::Unfounded
                 && replica.may_read(now)

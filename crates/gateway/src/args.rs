@@ -53,6 +53,7 @@ pub struct Args {
     pub mirrors: huddle_client::Mirrors,
     /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
+    #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: usize,
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
@@ -78,6 +79,7 @@ pub struct Args {
     pub max_clients: usize,
     /// Memory for all unfinished commands and unsent replies; beyond it, the greediest are closed
     #[arg(long, value_name = "BYTES", default_value_t = 256 << 20)]
+    #[arg(value_parser = huddle_base::bytes_from::<usize, { 1 << 20 }>)]
     pub buffer_bytes: usize,
 
     // Gains an error in place of a transaction that others can see half done, as 11% of racing

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut options = Options::default();
     options.router = args.router_options();
     (options.cluster, options.cluster_id) = (args.cluster.clone(), args.cluster_id);
-    options.security = Security::load(args.certs.as_deref())?;
+    options.security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let gateway = Arc::new(Gateway::new(args, passwords));
     let runtime = Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(serve(gateway, options, tls.transpose()?))
@@ -69,6 +69,8 @@ async fn serve(
     tls: Option<TlsAcceptor>,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
+    // While this lives, a closed terminal or a rotation of logs ends nothing.
+    let _hangups = signal(SignalKind::hangup())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let Args { listen, http, .. } = &gateway.args;
     // A quarter of the files, at least, are kept for the routers, so that a flood can't cut them off.

@@ -69,6 +69,7 @@ fn fuzz_hello_and_frames() {
     let hello = |caller, port| {
         let (cluster, server) = (Some(me.cluster.clone()), Some(me.server));
         framed(&Greeting(Hello {
+            proof: Some([7; 32]),
             generation: None,
             cluster,
             cluster_id: me.cluster_id,

@@ -64,6 +64,8 @@ pub struct Hello {
     pub address_hash: u64,
     /// The caller's generation. A router that is starting has none, nor has an operator's tool.
     pub generation: Option<Generation>,
+    /// What shows that the caller has the cluster's password. [`connect`] fills it in.
+    pub proof: Option<[u8; 32]>,
 }
 
 impl Hello {
@@ -78,6 +80,7 @@ impl Hello {
             versions: Versions::of_this_build(),
             address_hash: 0,
             generation: None,
+            proof: None,
         }
     }
 }
@@ -119,7 +122,10 @@ pub async fn connect(
         let descriptor = socket.as_raw_fd();
         let mut connection = security.connect(socket).await?;
         connection.writer.socket = Some(descriptor);
-        connection.writer.send(&Greeting(hello.clone())).await?;
+        connection
+            .writer
+            .send(&Greeting(Hello { proof: security.proof(), ..hello.clone() }))
+            .await?;
         let answer: Result<Welcome, String> = receive_greeting(&mut connection.reader).await?;
         Ok((connection, answer.map_err(Error::Refused)?))
     };

@@ -1,6 +1,7 @@
 //! A shared secret, read from a file so that it is never on a command line.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fmt, fs, io};
 
 use ring::digest::{Digest, SHA256, digest};
@@ -8,17 +9,26 @@ use subtle::ConstantTimeEq;
 
 /// A password that can be checked but not read: only its digest is kept.
 #[derive(Clone)]
-pub struct Password(Digest);
+pub struct Password(Arc<Digest>);
 
 impl Password {
     /// Reads a password from `path`. A byte order mark and a final line ending aren't part of it.
     pub fn load(path: &Path) -> io::Result<Self> {
-        Ok(Self(digest(&SHA256, &read_password(path)?)))
+        Ok(Self(digest(&SHA256, &read_password(path)?).into()))
     }
 
     /// Whether `offered` is the password. The time taken says nothing of how close it was.
     pub fn admits(&self, offered: &[u8]) -> bool {
-        digest(&SHA256, offered).as_ref().ct_eq(self.0.as_ref()).into()
+        digest(&SHA256, offered).as_ref().ct_eq((*self.0).as_ref()).into()
+    }
+
+    /// What shows a server that the caller has the password. No gateway takes it for one.
+    pub(crate) fn proof(&self) -> [u8; 32] {
+        (*self.0).as_ref().try_into().expect("SHA-256 has 32 bytes")
+    }
+
+    pub(crate) fn admits_proof(&self, proof: &[u8; 32]) -> bool {
+        proof.ct_eq((*self.0).as_ref()).into()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Plain TCP or mutual TLS.
+//! Plain TCP, with or without a password, or mutual TLS.
 //!
 //! Under TLS both ends show a certificate signed by the cluster's own authority, and whoever has
 //! one is a member. Certificates carry one fixed name, so servers can change address freely.
@@ -14,9 +14,9 @@ use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Connection;
 use crate::pem::{certificates, private_key, unusable};
 use crate::sockets::tune;
+use crate::{Connection, Password};
 
 /// In a folder of certificates: the cluster's authority.
 pub const AUTHORITY_FILE: &str = "ca.pem";
@@ -37,6 +37,8 @@ pub enum Security {
     /// Not at all.
     #[default]
     Plain,
+    /// By a password, which a caller shows in its handshake. Whoever can read the network sees all.
+    Password(Password),
     /// By TLS, with a certificate at both ends.
     Mutual {
         /// For calls that this process makes.
@@ -47,9 +49,15 @@ pub enum Security {
 }
 
 impl Security {
-    /// Mutual TLS with the certificates in `folder`, or plain TCP without one.
-    pub fn load(folder: Option<&Path>) -> io::Result<Self> {
-        let Some(folder) = folder else { return Ok(Self::Plain) };
+    /// Mutual TLS with the certificates in `folder`, or else plain TCP, with the password in that
+    /// file if there is one.
+    pub fn load(folder: Option<&Path>, password_file: Option<&Path>) -> io::Result<Self> {
+        let Some(folder) = folder else {
+            return Ok(password_file
+                .map(Password::load)
+                .transpose()?
+                .map_or(Self::Plain, Self::Password));
+        };
         let roots = roots(&folder.join(AUTHORITY_FILE))?;
         let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
         let key = private_key(&folder.join(KEY_FILE))?;
@@ -82,6 +90,21 @@ impl Security {
         Ok(Connection::new(reader, writer))
     }
 
+    /// What a caller shows in its handshake.
+    pub(crate) fn proof(&self) -> Option<[u8; 32]> {
+        if let Self::Password(password) = self { Some(password.proof()) } else { None }
+    }
+
+    /// Refuses a caller that lacks the password, if there is one.
+    pub fn admit(&self, proof: Option<[u8; 32]>) -> Result<(), String> {
+        match self {
+            Self::Password(password) if !proof.is_some_and(|it| password.admits_proof(&it)) => {
+                Err("this cluster has a password: give the same --password-file".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// What a [`Listener`](crate::Listener) for members needs.
     pub fn acceptor(&self) -> Option<TlsAcceptor> {
         let Self::Mutual { acceptor, .. } = self else { return None };
@@ -91,7 +114,11 @@ impl Security {
 
 impl fmt::Debug for Security {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(if matches!(self, Self::Plain) { "Plain" } else { "Mutual" })
+        formatter.write_str(match self {
+            Self::Plain => "Plain",
+            Self::Password(_) => "Password",
+            Self::Mutual { .. } => "Mutual",
+        })
     }
 }
 

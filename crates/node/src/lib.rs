@@ -28,6 +28,7 @@
 //! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
 //! sockets, threads and files (`huddle-server`).
 
+mod agreed_time;
 mod collector;
 mod collector_calls;
 mod config;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use huddle_base::bytes_from;
 use huddle_node::{Config, Host};
 use huddle_wire::{Placement, ServerEntry, ServerId, Settings};
 
@@ -61,7 +62,8 @@ pub struct Args {
     /// Serve /metrics, /health and /ready here
     #[arg(long, value_parser = parse_address, value_name = "HOST:PORT")]
     pub http: Option<String>,
-    /// A file with the bearer token that /metrics asks for
+    /// A file with the password for /metrics. Without --certs or --insecure, gateways and other
+    /// servers need it too
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
     // Gains privacy, and keeps strangers out. Off because it needs certificates, and cost 37 to 41%
@@ -105,7 +107,7 @@ pub struct SettingsArgs {
     #[arg(long, value_parser = parse_placement, value_name = "adaptive|hash")]
     pub placement: Option<Placement>,
     /// Bytes of keys, values and pointers that one server may hold [default: 4GiB]
-    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub capacity: Option<u64>,
     /// Items that the whole cluster may move in any 60 seconds: auto (7500 for each server in a
     /// cell, and at least 60000) or a number [default: auto]
@@ -120,10 +122,10 @@ pub struct SettingsArgs {
     #[arg(long, value_name = "auto|off|N|Nx")]
     pub read_limit: Option<huddle_wire::ReadLimit>,
     /// Memory for co-access evidence in one cell; no more than 64MiB is used [default: 1MiB]
-    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub evidence_bytes: Option<u64>,
     /// Bytes a second that one cell takes in by moves; a quarter of it while it serves reads [default: 16MiB]
-    #[arg(long, value_parser = parse_bytes, value_name = "BYTES")]
+    #[arg(long, value_parser = bytes_from::<u64, 1>, value_name = "BYTES")]
     pub inbound_rate: Option<u64>,
 }
 
@@ -248,24 +250,4 @@ fn parse_placement(text: &str) -> Result<Placement, &'static str> {
         "hash" => Ok(Placement::Hash),
         _ => Err("expected adaptive or hash"),
     }
-}
-
-/// Reads a positive number of bytes, such as `65536`, `500MB` or `4GiB`.
-pub fn parse_bytes(text: &str) -> Result<u64, &'static str> {
-    const EXPECTED: &str = "expected a positive number of bytes, such as 65536, 500MB or 4GiB";
-    let (digits, unit) = text.split_at(text.bytes().take_while(u8::is_ascii_digit).count());
-    let factor: u64 = match unit.to_ascii_lowercase().as_str() {
-        "" | "b" => 1,
-        "kb" => 1_000,
-        "mb" => 1_000_000,
-        "gb" => 1_000_000_000,
-        "tb" => 1_000_000_000_000,
-        "kib" => 1 << 10,
-        "mib" => 1 << 20,
-        "gib" => 1 << 30,
-        "tib" => 1 << 40,
-        _ => return Err(EXPECTED),
-    };
-    let bytes = digits.parse().ok().and_then(|number: u64| number.checked_mul(factor));
-    bytes.filter(|&bytes| bytes > 0).ok_or(EXPECTED)
 }

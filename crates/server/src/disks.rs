@@ -20,10 +20,6 @@ use crate::folder::Folder;
 use crate::own_limits::{Conflict, OwnLimits};
 use crate::readers::Published;
 
-/// Address space for a table is sized for at least this, since an operator may raise the capacity.
-/// Guessed.
-const TABLE_BYTES_MIN: u64 = 256 << 30;
-
 /// The disks in one data folder.
 pub struct Disks {
     folder: Folder,
@@ -140,7 +136,7 @@ impl Storage for Disks {
         let options = Options {
             folder: path.clone(),
             owner: self.folder.disk_owner(group),
-            table_bytes_max: self.capacity_bytes.max(TABLE_BYTES_MIN),
+            table_bytes_max: if group == Group::Coordinator { 0 } else { self.capacity_bytes },
             on_progress: Arc::new(move || wake.notify_one()),
             on_failure: Arc::new(move |error| match error {
                 DiskError::Damaged(_) => restart(error),

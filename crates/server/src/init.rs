@@ -38,6 +38,9 @@ pub struct Args {
     /// Use mutual TLS, with the certificates that `huddle certs` put in this folder
     #[arg(long, value_name = "DIR")]
     pub certs: Option<PathBuf>,
+    /// A file with the servers' password, if they have one and no certificates
+    #[arg(long, value_name = "FILE")]
+    pub password_file: Option<PathBuf>,
     /// How long the servers must have run, so that a cluster that they belonged to has called them
     #[arg(long, value_name = "SECONDS", default_value_t = LISTEN_TIME.as_secs())]
     pub listen_for: u64,
@@ -51,7 +54,7 @@ pub struct Args {
 
 /// Founds the cluster, and prints its id.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let security = Security::load(args.certs.as_deref())?;
+    let security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let listen_time = Duration::from_secs(args.listen_for);
     let mut init = Init::new(args.seeds, args.cluster, security, listen_time);
     let started_at = Instant::now();

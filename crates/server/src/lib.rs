@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-pub use args::{Args, SettingsArgs, default_threads, parse_bytes};
+pub use args::{Args, SettingsArgs, default_threads};
 use huddle_net::{Password, Security, clock, http};
 use huddle_node::Node;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -86,10 +86,13 @@ fn runtime() -> tokio::runtime::Builder {
 async fn serve(args: Args) -> anyhow::Result<()> {
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
     let mut config = args.config(seed)?;
+    // While this lives, a closed terminal or a rotation of logs ends nothing.
+    let _hangups = signal(SignalKind::hangup())?;
     restart::prepare()?;
     let is_local = huddle_net::is_loopback(&args.listen)?;
     let scope = if is_local { CpuScope::Process } else { CpuScope::Machine };
-    let security = Security::load(args.certs.as_deref())?;
+    let guard = args.password_file.as_deref().filter(|_| !args.insecure);
+    let security = Security::load(args.certs.as_deref(), guard)?;
     let password = args.password_file.as_deref().map(Password::load).transpose()?;
 
     let data_port = retry_while_held(|| Ok(huddle_net::listen(&args.listen)?)).await?;

@@ -104,6 +104,9 @@ impl Handshakes {
             self.running.pop_front().inspect(|oldest| oldest.abort());
         }
         self.running.push_back(spawn_local(async move {
+            let screen = |hello: &Hello| {
+                accept_config.security.admit(hello.proof).and_then(|()| screen(hello))
+            };
             match huddle_net::accept(call, &me, port, screen).await {
                 Ok((connection, hello)) if accept_config.has_room_for(hello.caller) => {
                     spawn_local(serve(connection, hello));

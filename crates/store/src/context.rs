@@ -36,6 +36,8 @@ pub(crate) struct Context {
     pub current: PathBuf,
     /// The size at which the log begins a new file.
     pub log_file_bytes: u64,
+    /// The address space of the table that was opened last, beyond which its file can't grow.
+    pub map_bytes: AtomicU64,
     /// How many commits each has made durable, over all incarnations. Each append to the log is one.
     pub log_commits: AtomicU64,
     pub table_commits: AtomicU64,
@@ -59,6 +61,7 @@ impl Context {
             options,
             current,
             log_file_bytes,
+            map_bytes: Default::default(),
             log_commits: 0.into(),
             table_commits: 0.into(),
             table_steps: Arc::default(),

@@ -192,4 +192,6 @@ pub struct CellStatus {
     pub open_moves: u32,
     /// Items that this process has served.
     pub items_served: u64,
+    /// How far this server's time of day is ahead of the one on which its cell agrees.
+    pub clock_skew_millis: i64,
 }

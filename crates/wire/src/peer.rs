@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
@@ -38,6 +39,10 @@ pub enum PeerMessage {
     Greeting { server: ServerEntry, map_version: u64 },
     /// To a server with an empty folder: the sender's cluster is founded, and it may join.
     Invitation { server: ServerEntry },
+    /// To the other servers of a cell: what is the time of day?
+    AskTimeOfDay { asked_at: Time },
+    /// The answer.
+    TimeOfDay(TimeOfDay),
     /// A newer map than the receiver had.
     Map(Arc<Map>),
     /// Is the sender's `cell` still part of the cluster?
@@ -99,6 +104,17 @@ pub struct Caller {
     pub cell: CellId,
     /// Which map it has.
     pub map_version: u64,
+}
+
+/// A server's time of day, in microseconds since 1970 began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeOfDay {
+    /// From the question.
+    pub asked_at: Time,
+    /// By its own clock.
+    pub own_micros: i64,
+    /// As its cell last agreed, carried forward by its monotonic clock.
+    pub agreed_micros: Option<i64>,
 }
 
 impl PeerMessage {

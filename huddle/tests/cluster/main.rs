@@ -8,6 +8,7 @@ mod bad_input;
 mod benchmark;
 mod cluster_mode;
 mod commands;
+mod defaults;
 mod disks;
 mod domains;
 mod failing_disks;

@@ -22,7 +22,7 @@ fn make_certificates(dir: PathBuf) -> PathBuf {
 }
 
 fn is_admitted(address: &str, port: Port, certificates: Option<&Path>) -> bool {
-    let security = Security::load(certificates).unwrap();
+    let security = Security::load(certificates, None).unwrap();
     let hello = Hello::from_router(port);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(huddle_net::connect(address, &security, &hello)).is_ok()
@@ -135,7 +135,7 @@ fn only_a_server_of_its_own_cluster_can_show_a_server_that_its_release_is_outdat
     let address = cluster.manifest.servers[0].peer_address.clone();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let call = |certificates: Option<&Path>, hello: &Hello| {
-        let security = Security::load(certificates).unwrap();
+        let security = Security::load(certificates, None).unwrap();
         runtime.block_on(huddle_net::connect(&address, &security, hello)).map(|it| it.1)
     };
     let router = Hello::from_router(Port::Peer);

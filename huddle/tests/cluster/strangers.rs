@@ -21,7 +21,7 @@ fn start() -> TestCluster {
 
 /// The first record that a member sends, as anybody on the network may see it.
 fn recorded_hello(cluster: &TestCluster) -> Vec<u8> {
-    let security = Security::load(Some(&cluster.scratch.path().join("certs"))).unwrap();
+    let security = Security::load(Some(&cluster.scratch.path().join("certs")), None).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     std::thread::spawn(move || {

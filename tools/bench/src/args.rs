@@ -56,6 +56,7 @@ pub struct Args {
     pub trust_clocks: bool,
     /// Memory for each of those routers' hints [default: the library's choice].
     #[arg(long, value_name = "BYTES", requires = "direct")]
+    #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: Option<usize>,
     /// The certificates for those routers, if the cluster uses TLS.
     #[arg(long, value_name = "DIR", requires = "direct")]
@@ -126,7 +127,7 @@ pub struct Args {
     pub load_only: bool,
     /// The size of every value.
     #[arg(long, value_name = "BYTES", default_value_t = 2048)]
-    #[arg(value_parser = between(VALUE_BYTES_MIN, VALUE_BYTES_MAX))]
+    #[arg(value_parser = value_bytes)]
     pub value_bytes: usize,
     /// Use only the trace's first N queries.
     #[arg(long, value_name = "N", value_parser = between(1, usize::MAX))]
@@ -190,6 +191,10 @@ pub enum ReadsFrom {
     Leader,
     /// Any replica.
     Any,
+}
+
+fn value_bytes(text: &str) -> Result<usize, String> {
+    huddle_base::parse_bytes(text, VALUE_BYTES_MIN as u64..=VALUE_BYTES_MAX as u64)
 }
 
 fn between(least: usize, most: usize) -> RangedU64ValueParser<usize> {

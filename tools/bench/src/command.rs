@@ -154,7 +154,8 @@ fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
 fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let cluster = gateway.cluster()?;
     let mut options = Options::default();
-    options.security = huddle_net::Security::load(args.certs.as_deref())?;
+    options.security =
+        huddle_net::Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
     let mirrors = args.mirrors.or_else(|| cluster.mirrors.as_ref()?.parse().ok());
     options.router.mirrors = mirrors.unwrap_or(options.router.mirrors);

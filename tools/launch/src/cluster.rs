@@ -42,7 +42,7 @@ impl Cluster {
     /// Checks the options, locks the folder and takes the ports, but starts nothing.
     pub fn prepare(options: &Options) -> anyhow::Result<Self> {
         huddle_net::raise_open_file_limit();
-        Security::load(options.certs.as_deref())?;
+        Security::load(options.certs.as_deref(), None)?;
         options.password_file.as_deref().map(huddle_net::read_password).transpose()?;
         // A folder is made only once everything else is known to be in order.
         let held = options.dir.exists().then(|| lock(&options.dir)).transpose()?;
@@ -211,7 +211,8 @@ impl Cluster {
     fn init(&self) -> anyhow::Result<Init> {
         let Manifest { cluster, coordinators, servers, .. } = &self.manifest;
         let seeds = coordinators.iter().map(|&id| servers[id as usize].peer_address.clone());
-        let security = Security::load(self.options.certs.as_deref())?;
+        let security =
+            Security::load(self.options.certs.as_deref(), self.options.password_file.as_deref())?;
         Ok(Init::new(seeds.collect(), Some(cluster.clone()), security, Duration::ZERO))
     }
 

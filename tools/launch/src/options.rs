@@ -36,7 +36,7 @@ pub struct Options {
     /// Threads that answer reads in each server [default: its share of the cores, up to 8]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// A file with the password for clients, operator commands and HTTP
+    /// A file with the password for clients, operator commands, HTTP and the servers' own ports
     #[arg(long, value_name = "FILE")]
     pub password_file: Option<PathBuf>,
     // Gains privacy, and keeps strangers out. Off because it needs certificates, and cost 37 to 41%

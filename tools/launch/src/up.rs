@@ -51,6 +51,8 @@ pub fn stop_signals() -> anyhow::Result<Receiver<()>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let (mut interrupt, mut terminate) = {
         let _inside = runtime.enter();
+        // The handler stays, so a closed terminal doesn't end the cluster.
+        drop(signal(SignalKind::hangup())?);
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
     };
     let (report, stop) = mpsc::channel();

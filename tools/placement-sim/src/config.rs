@@ -50,6 +50,7 @@ pub struct Config {
     pub mirrors: huddle_router::Mirrors,
     /// Memory for co-access evidence in one cell.
     #[arg(long, default_value_t = Settings::default().evidence_bytes)]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub evidence_bytes: u64,
     /// Replay the trace this often, shuffled [default: once, in order].
     #[arg(long)]
@@ -63,6 +64,7 @@ pub struct Config {
     pub routers: usize,
     /// The size of every value.
     #[arg(long, default_value_t = 2048)]
+    #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
     pub value_bytes: u64,
     /// Give each server one core, on which a visit takes this long. The read limit auto then works
     /// as in a real cluster, and the JSON has the 99th percentile of queries' waits.

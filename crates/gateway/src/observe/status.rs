@@ -125,6 +125,9 @@ pub struct Server {
     pub items_served: u64,
     pub staged_bytes: u64,
     pub open_moves: u32,
+    /// How far its time of day is ahead of the one on which its cell agrees.
+    #[serde(default)]
+    pub clock_skew_ms: i64,
     /// Why its replicas take no part or may not grow, a sentence for each.
     #[serde(default)]
     pub waits: Vec<String>,
@@ -230,6 +233,7 @@ impl Server {
             items_served: replica.items_served,
             staged_bytes: replica.staged_bytes,
             open_moves: replica.open_moves,
+            clock_skew_ms: replica.clock_skew_millis,
             waits: state.waits.clone(),
         })
     }

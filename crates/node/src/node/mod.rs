@@ -28,7 +28,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{Map, RouterId, ServerId};
+use huddle_wire::{Group, Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -36,6 +36,7 @@ use self::countersigning::Countersigning;
 use self::mirroring::Holders;
 use self::override_starts::OverrideStarts;
 use self::vouching::UnansweredCalls;
+use crate::agreed_time::AgreedTime;
 use crate::collector::Collector;
 use crate::duplicates::Duplicates;
 use crate::fence::Fence;
@@ -78,7 +79,7 @@ pub struct Node {
     heartbeat_state: HeartbeatState,
     stopping: Option<Stopping>,
     advanced_at: Time,
-    wall_clock: WallClock,
+    time_of_day: AgreedTime,
     to_self: VecDeque<PeerMessage>,
     outputs: VecDeque<Output>,
 }
@@ -119,7 +120,7 @@ impl Node {
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
-            wall_clock: WallClock::default(),
+            time_of_day: AgreedTime::default(),
             to_self: VecDeque::new(),
             outputs: VecDeque::new(),
         };
@@ -127,11 +128,28 @@ impl Node {
         node
     }
 
-    /// Says what the time of day is, from now on. Only expiries depend on it. Say so before each
+    /// Says what this machine's time of day is, from now on. Only expiries depend on it. Say so before each
     /// request too: a machine that was frozen wakes with another offset between its two clocks.
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.wall_clock = wall_clock;
-        self.cell_mut().into_iter().for_each(|cell| cell.set_wall_clock(wall_clock));
+        self.time_of_day.set_own(wall_clock);
+        self.tell_time_of_day();
+    }
+
+    fn tell_time_of_day(&mut self) {
+        let agreed = self.time_of_day.clock();
+        self.cell_mut().into_iter().for_each(|cell| cell.set_wall_clock(agreed));
+    }
+
+    /// The other two servers of its cell.
+    fn cell_peers(&self) -> Vec<ServerId> {
+        let seats = self
+            .replicas
+            .seat
+            .as_ref()
+            .zip(self.map())
+            .and_then(|(seat, map)| map.seats(Group::Cell(seat.id)));
+        let servers = seats.map(|seats| seats.servers).filter(|all| all.contains(&self.id()));
+        servers.into_iter().flatten().filter(|&server| server != self.id()).collect()
     }
 
     /// Takes a reading of the process's CPU clocks. Give one several times a second. A cluster that
@@ -191,7 +209,7 @@ impl Node {
         let timeouts = [
             (!self.to_self.is_empty()).then_some(self.advanced_at),
             exit.filter(|&exit| exit > self.advanced_at),
-            self.cell().map(Cell::poll_timeout),
+            self.cell().map(|cell| cell.poll_timeout().min(self.time_of_day.poll_timeout())),
             self.cell().map(|_| self.roll_call.poll_timeout()),
             self.collector.poll_timeout(),
             self.countersigning_timeout(),
@@ -315,9 +333,13 @@ impl Node {
         if self.stopping.is_none() {
             self.replicas.reclaim_seat(now);
         }
-        let wall_clock = self.wall_clock;
+        if self.cell().is_some()
+            && let Some(question) = self.time_of_day.poll_question(now)
+        {
+            self.cell_peers().into_iter().for_each(|peer| self.send(peer, question.clone()));
+        }
+        self.tell_time_of_day();
         if let Some(cell) = self.cell_mut() {
-            cell.set_wall_clock(wall_clock);
             cell.advance(now);
         }
         self.collect_outputs();

@@ -192,6 +192,13 @@ impl Node {
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
             PeerMessage::TellOverrideStart(start) => self.witness_override_start(from, start),
             PeerMessage::KnownOverrideStart(start) => self.handle_known_override_start(from, start),
+            PeerMessage::AskTimeOfDay { asked_at } => {
+                self.send(from, self.time_of_day.answer(now, asked_at))
+            }
+            PeerMessage::TimeOfDay(answer) => {
+                self.time_of_day.handle_answer(now, &self.cell_peers(), from, answer);
+                self.tell_time_of_day();
+            }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),

@@ -181,7 +181,10 @@ impl Node {
     }
 
     pub(super) fn may_serve(&self, now: Time) -> bool {
-        self.roll_call.has_pass(now) && !self.awaits_reconciling() && !self.is_left_behind()
+        self.time_of_day.is_settled()
+            && self.roll_call.has_pass(now)
+            && !self.awaits_reconciling()
+            && !self.is_left_behind()
     }
 
     /// Whether it holds back because its cell was overridden, and may have items that it gave away.

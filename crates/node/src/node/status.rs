@@ -21,7 +21,10 @@ impl Node {
     /// What the server says of itself.
     pub fn status(&self, now: Time) -> ServerStatus {
         let mut cell = self.cell().map(|cell| cell.status(now));
-        cell.iter_mut().for_each(|cell| cell.ready &= self.may_serve(now));
+        if let Some(cell) = &mut cell {
+            cell.ready &= self.may_serve(now);
+            cell.clock_skew_millis = self.time_of_day.skew_millis();
+        }
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
     }
 

@@ -21,15 +21,15 @@ use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 use crate::harness::Packet;
 use crate::shop::{ITEMS, Shop, key};
 
-const HOUR_MILLIS: i64 = 3_600_000;
+pub const HOUR_MILLIS: i64 = 3_600_000;
 /// Items that the shop doesn't stock.
-const CARTS: Range<u32> = 1000..1020;
+pub const CARTS: Range<u32> = 1000..1020;
 
-fn set_for(key: Bytes, value: impl Into<Bytes>, millis: i64) -> Change {
+pub fn set_for(key: Bytes, value: impl Into<Bytes>, millis: i64) -> Change {
     Change::run(key, vec![Operation::set(value, Expiry::Set(Deadline::AfterMillis(millis)))])
 }
 
-fn run_all(shop: &mut Shop, changes: Vec<Change>) -> Vec<Value> {
+pub fn run_all(shop: &mut Shop, changes: Vec<Change>) -> Vec<Value> {
     let values = |written| match written {
         Written::Ran(values) => values,
         other => panic!("a write ended as {other:?}"),
@@ -51,13 +51,20 @@ fn list(shop: &mut Shop, from: Cursor, count: u32) -> Page {
     page.expect("a home answers")
 }
 
-fn set_clocks(shop: &mut Shop, servers: impl IntoIterator<Item = u32>, ahead_millis: i64) {
+pub fn set_clocks(shop: &mut Shop, servers: impl IntoIterator<Item = u32>, ahead_millis: i64) {
     for server in servers {
         shop.node(server).set_wall_clock(WallClock { offset_micros: ahead_millis * 1000 });
     }
 }
 
-fn count_present(shop: &mut Shop, items: Range<u32>) -> usize {
+/// One is ahead and one behind, so that only the leader's is right.
+fn set_followers_clocks_apart(shop: &mut Shop) {
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    set_clocks(shop, [(leader + 1) % 3], HOUR_MILLIS);
+    set_clocks(shop, [(leader + 2) % 3], -HOUR_MILLIS);
+}
+
+pub fn count_present(shop: &mut Shop, items: Range<u32>) -> usize {
     let found = shop.query(items, Want::Values).found;
     assert!(!found.contains(&Found::Unreachable));
     found.iter().filter(|found| matches!(found, Found::Value(_))).count()
@@ -71,8 +78,7 @@ fn total_bytes(shop: &Shop) -> u64 {
 fn a_follower_whose_clock_is_ahead_expires_nothing() {
     let mut shop = Shop::open(3, 3);
     run_all(&mut shop, CARTS.map(|cart| set_for(key(cart), "tea", 60_000)).collect());
-    let leader = shop.leader_of(CellId(0)).unwrap();
-    set_clocks(&mut shop, (0..3).filter(|&server| server != leader), HOUR_MILLIS);
+    set_followers_clocks_apart(&mut shop);
     (0..50).for_each(|_| assert_eq!(count_present(&mut shop, CARTS), CARTS.len()));
 }
 
@@ -86,8 +92,7 @@ fn ask_beside_wrong_clocks(projection: Projection, check: impl Fn(&Shop, &Value)
         check(shop, value);
         answered.fanout
     };
-    let leader = shop.leader_of(CellId(0)).unwrap();
-    set_clocks(&mut shop, (0..3).filter(|&server| server != leader), -HOUR_MILLIS);
+    set_followers_clocks_apart(&mut shop);
     (0..50).for_each(|_| assert_eq!(ask(&mut shop), 1));
     // A new router doesn't know who leads, so the followers must refuse.
     for _ in 0..20 {

@@ -190,6 +190,7 @@ impl Outbound {
             versions: self.me.versions,
             address_hash: self.me.address_hash,
             generation: Some(self.me.generation),
+            proof: None,
         };
         let (security, deliver) = (self.security.clone(), self.deliver.clone());
         let call = Call { address: address.to_owned(), security, hello, deliver };

@@ -78,10 +78,10 @@ impl TableFile {
     }
 
     fn map(context: &Context, manifest: Manifest, contents: Contents) -> Result<Self, DiskError> {
-        // Address space is free, and capacity may be raised while we run.
-        let map_bytes =
-            (context.options.table_bytes_max.clamp(8 << 30, 512 << 30) * 16).next_power_of_two();
         let path = manifest.table_path(&context.current);
+        let file_bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
+        let map_bytes = super::space::map_bytes(context.options.table_bytes_max, file_bytes);
+        context.map_bytes.store(map_bytes, std::sync::atomic::Ordering::Relaxed);
         // LMDB would make this file sparse and map it, which on a full disk ends in SIGBUS.
         fs::write(format!("{}-lock", path.display()), vec![0; READER_LIST_BYTES])?;
         // Another thread may still be sending a value from an earlier opening of this file.

@@ -117,7 +117,9 @@ enum Repacking {
 
 impl FileTable {
     fn space(&self) -> Option<Space> {
-        Space::measure(&self.shared.context.lock, &self.view.pages.meta, self.unsynced_bytes())
+        let Context { lock, map_bytes, .. } = &*self.shared.context;
+        let map_bytes = map_bytes.load(std::sync::atomic::Ordering::Relaxed);
+        Space::measure(lock, &self.view.pages.meta, self.unsynced_bytes(), map_bytes)
     }
 
     pub fn create(context: Arc<Context>, manifest: Manifest) -> Result<Self, DiskError> {

@@ -25,6 +25,13 @@ const STORED_PER_CHANGED_BYTE: u64 = 2;
 /// Derived: 32 MiB of changes raise what is needed by 128 MiB, and a log takes a moment to shrink.
 const SPARE_BYTES_MIN: u64 = 256 << 20;
 
+/// The address space for a table. Its file takes up to three times the capacity, so that may be raised
+/// fivefold before a restart is needed. Guessed.
+pub(super) fn map_bytes(capacity_bytes: u64, file_bytes: u64) -> u64 {
+    let wanted = capacity_bytes.saturating_mul(32).max(file_bytes.saturating_mul(4));
+    wanted.clamp(32 << 30, 8 << 40).next_multiple_of(1 << 30)
+}
+
 /// A table and its disk, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Space {
@@ -40,14 +47,15 @@ pub(super) struct Space {
 }
 
 impl Space {
-    /// Asks the file system of `neighbour`. Some don't say.
-    pub fn measure(neighbour: &File, meta: &Meta, changes: usize) -> Option<Self> {
+    /// Asks the file system of `neighbour`. Some don't say. The end of the map counts as the disk's.
+    pub fn measure(neighbour: &File, meta: &Meta, changes: usize, map_bytes: u64) -> Option<Self> {
         let disk = rustix::fs::fstatvfs(neighbour).ok().filter(|it| it.f_blocks > 0)?;
         // Pages are numbered in 32 bits, so this also keeps a damaged count from overflowing.
         let bytes = |pages: u64| pages.min(u32::MAX.into()) * meta.page_bytes as u64;
+        let unmapped = map_bytes.saturating_sub(bytes(meta.last_page)).max(FULL_BELOW_BYTES);
         Some(Self {
             disk: disk.f_blocks.saturating_mul(disk.f_frsize),
-            free: disk.f_bavail.saturating_mul(disk.f_frsize),
+            free: disk.f_bavail.saturating_mul(disk.f_frsize).min(unmapped),
             file: bytes(meta.last_page),
             tree: bytes(meta.tree_pages),
             packs: bytes(meta.overflow_pages),
