@@ -19,7 +19,7 @@ The profile put about two thirds of the long hold in finding copies and taking t
 ## The options
 
 1. **Spin before sleeping** (`e8c87c4`). It ends the sleeps, but all queries still pass through one place.
-2. **Read side by side, and count later.** The copies and the ends of their leases get a readers-writer lock of their own (`router/src/copies/held.rs`).
+2. **Read side by side, and count later.** The copies and the ends of their leases get a readers-writer lock of their own (`copies/src/holder/held.rs`).
    A thread notes what it has read, and counts that when it finds the other lock free, as Caffeine's read buffers do. A request that finds it taken asks for no copies that time.
 3. **Shards by key.** Not built. A query of 100 keys would take every shard's lock, and leases belong to cells, not keys.
 4. **Copies for each thread,** as in 0.3. Each revocation would have to reach every thread before it is confirmed, and the servers would be 60% busy and not 25%.

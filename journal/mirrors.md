@@ -9,7 +9,7 @@ Above that, a few servers hold copies for all routers, as *mirrors*. `--mirrors 
 
 ## The design
 
-- **A mirror is a router's cache inside a server** (`router/src/mirror`). Its leases, revocations and refills are a router's,
+- **A mirror is a router's cache inside a server** (`copies/src/mirror`). Its leases, revocations and refills are a router's,
   carried in messages between servers. So a leader has no second protocol, and nothing new can make a copy stale.
 - **Nothing is assigned or announced.** All routers put the servers in one order, followers first, and use the first few: the *width*.
   Every mirror holds every mirrored item, so one visit serves a loud set and the best-sellers together.

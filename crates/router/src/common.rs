@@ -15,13 +15,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
-use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::task::Waker;
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 
 use huddle_base::Time;
+use huddle_copies::{Copies, Held, Lock, POISONED, Signal};
 use huddle_wire::control::Control;
 use huddle_wire::data::Writer;
 use huddle_wire::policy::ClusterPrices;
@@ -29,15 +27,12 @@ use huddle_wire::{CellId, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
-use crate::copies::{Copies, Held};
 use crate::doubts::Doubts;
 use crate::overload::Starvation;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
 use crate::{Hints, Options};
-
-const POISONED: &str = "a sibling panicked, and may have left its change half made";
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
 pub struct Common {
@@ -193,52 +188,5 @@ impl Drop for CopiesGuard<'_> {
         if self.copies.due() < self.was_due {
             self.background.wake();
         }
-    }
-}
-
-/// A readers-writer lock, on a cache line of its own.
-#[derive(Default)]
-#[repr(align(128))]
-pub(crate) struct Lock<T>(RwLock<T>);
-
-impl<T> Lock<T> {
-    pub fn new(value: T) -> Self {
-        Self(RwLock::new(value))
-    }
-
-    pub fn read(&self) -> RwLockReadGuard<'_, T> {
-        self.0.read().expect(POISONED)
-    }
-
-    pub fn write(&self) -> RwLockWriteGuard<'_, T> {
-        self.0.write().expect(POISONED)
-    }
-}
-
-/// How one router asks another to advance.
-#[derive(Default)]
-pub(crate) struct Signal {
-    waker: OnceLock<Waker>,
-    is_raised: AtomicBool,
-}
-
-impl Signal {
-    pub fn set_waker(&self, waker: &Waker) {
-        self.waker.get_or_init(|| waker.clone());
-    }
-
-    pub fn wake(&self) {
-        self.waker.get().into_iter().for_each(Waker::wake_by_ref);
-    }
-
-    /// Wakes the router, and has it look at all its unfinished operations.
-    pub fn raise(&self) {
-        self.is_raised.store(true, SeqCst);
-        self.wake();
-    }
-
-    /// Says whether it was raised.
-    pub fn lower(&self) -> bool {
-        self.is_raised.load(Relaxed) && self.is_raised.swap(false, SeqCst)
     }
 }

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
+use huddle_copies::{Copies, Signal, Uncounted};
 use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::data::Writer;
 use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
 
 use crate::cluster::Cluster;
-use crate::common::{Common, Signal};
-use crate::copies::{Copies, Uncounted};
+use crate::common::Common;
 use crate::in_flight::InFlight;
 use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;

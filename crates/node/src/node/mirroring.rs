@@ -116,7 +116,7 @@ impl Node {
     }
 
     /// What its mirror holds, and has done.
-    pub fn mirror_counters(&self) -> huddle_router::MirrorCounters {
+    pub fn mirror_counters(&self) -> huddle_copies::MirrorCounters {
         self.mirror.counters()
     }
 }

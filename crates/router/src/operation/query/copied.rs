@@ -17,12 +17,11 @@ use huddle_base::{Time, probe};
 use huddle_placement::CopyChooser;
 
 use super::{Query, projections_of};
-use crate::common::Signal;
-use crate::copies::Copies;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::projections::Projections;
 use crate::shared::Shared;
 use crate::{Found, Want};
+use huddle_copies::{Copies, Signal};
 
 /// After this long the owner is asked. Guessed: a little more than a follower would wait.
 const REFILL_WAIT: Duration = Duration::from_millis(30);

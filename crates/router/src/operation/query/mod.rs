@@ -19,12 +19,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
+use huddle_copies::Mark;
 use huddle_placement::ReadWork;
 use huddle_wire::item::Projection;
 use huddle_wire::{CellId, ServerId};
 
 use self::mirroring::Mirroring;
-use crate::copies::Mark;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::projections::Projections;
 use crate::operation::redirects::Redirects;

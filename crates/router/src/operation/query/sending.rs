@@ -2,6 +2,7 @@
 //! the query's summary. `receiving` takes the replies.
 
 use huddle_base::{Time, probe};
+use huddle_copies::Copies;
 use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
 use huddle_wire::item::Projection;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
@@ -10,7 +11,6 @@ use huddle_wire::{CellId, Placement};
 use rand::Rng;
 
 use crate::cluster::STRAY_KEYS_MAX;
-use crate::copies::Copies;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;

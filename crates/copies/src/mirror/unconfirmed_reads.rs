@@ -7,7 +7,7 @@ use huddle_wire::mirror::MirrorRead;
 use huddle_wire::{CellId, KeyHash};
 
 use super::open_reads::Asker;
-use crate::copies::{Copies, Mark};
+use crate::holder::{Copies, Mark};
 
 /// Further reads don't wait, and so find no copies. Guessed: a tenth of a second of a full server's.
 const READS_MAX: usize = 1024;

@@ -12,7 +12,7 @@ use huddle_base::{Time, probe};
 use huddle_wire::mirror::MirrorAnswer;
 use huddle_wire::{ConnectionId, RequestId};
 
-use crate::copies::Mark;
+use crate::holder::Mark;
 
 /// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
 /// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).

@@ -43,7 +43,7 @@ use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, keyspace};
 use self::leaders::Leaders;
 use self::open_reads::{Asker, OpenRead, Waiting};
 use self::unconfirmed_reads::{UnconfirmedRead, UnconfirmedReads};
-use crate::copies::{Copies, Mark, Revoked};
+use crate::holder::{Copies, Mark, Revoked};
 
 /// The most memory for copies. Guessed.
 const BYTES_MAX: u64 = 64 << 20;

@@ -13,7 +13,7 @@ use huddle_wire::limits::REFILL_KEYS_MAX;
 use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
-use crate::common::Signal;
+use crate::sharing::Signal;
 
 /// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
 const FILL_DELAY: Duration = Duration::from_millis(5);

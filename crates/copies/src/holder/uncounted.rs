@@ -13,8 +13,9 @@ use super::Copies;
 /// With this many reads uncounted, a router waits for its turn. Guessed: twenty large queries.
 const READS_MAX: usize = 2048;
 
+/// One thread's reads, which the choice of copies has yet to hear of.
 #[derive(Default)]
-pub(crate) struct Uncounted {
+pub struct Uncounted {
     items: Vec<KeyHash>,
     /// The reads that a copy answered, each with the copy's cell.
     hits: Vec<(KeyHash, CellId)>,
@@ -23,6 +24,7 @@ pub(crate) struct Uncounted {
 }
 
 impl Uncounted {
+    /// Takes a read that a copy of `cell` answered.
     pub fn add_hit(&mut self, hash: KeyHash, cell: CellId) {
         self.hits.push((hash, cell));
     }
@@ -33,6 +35,7 @@ impl Uncounted {
         self.query_ends.push((self.items.len(), self.hits.len()));
     }
 
+    /// Whether they must be counted now.
     pub fn is_full(&self) -> bool {
         self.items.len() >= READS_MAX
     }

@@ -33,26 +33,27 @@ use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::recovery::Losses;
 use huddle_wire::{CellId, KeyHash};
 
-use crate::common::{Lock, Signal};
-pub(crate) use confirming::Mark;
+use crate::sharing::{Lock, Signal};
+pub use confirming::Mark;
 use held::Copy;
-pub(crate) use held::Held;
+pub use held::Held;
 use leases::Lease;
-pub(crate) use uncounted::Uncounted;
+pub use uncounted::Uncounted;
 
 /// The most memory that copies take. Guessed.
 const HELD_BYTES_MAX: u64 = 64 << 20;
 
 /// What a revocation did.
 #[derive(Default)]
-pub(crate) struct Revoked {
+pub struct Revoked {
     /// How many of its items were held.
     pub count: u64,
     /// The keys to ask a refill of.
     pub to_refill: Vec<Bytes>,
 }
 
-pub(crate) struct Copies {
+/// One holder's copies, their leases, and its choice of what to copy next.
+pub struct Copies {
     enabled: bool,
     chooser: CopyChooser,
     held: Arc<Lock<Held>>,
@@ -71,6 +72,7 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
+    /// It will hold at most so many.
     pub fn new(copies_max: usize) -> Self {
         Self {
             enabled: copies_max > 0,
@@ -87,6 +89,8 @@ impl Copies {
         }
     }
 
+    /// How many it holds.
+    #[allow(clippy::len_without_is_empty, reason = "only statistics count them")]
     pub fn len(&self) -> usize {
         self.held.read().copies.len()
     }
@@ -101,10 +105,12 @@ impl Copies {
         self.held_bytes
     }
 
+    /// Whether its lease on the copies of `cell` still runs.
     pub fn has_lease(&self, now: Time, cell: CellId) -> bool {
         self.leases.get(&cell).is_some_and(|lease| now < lease.until)
     }
 
+    /// Gives up every copy.
     pub fn drop_all(&mut self) {
         let cells: Vec<_> = self.leases.keys().copied().collect();
         cells.into_iter().for_each(|cell| self.flush(cell));

@@ -30,7 +30,7 @@ const WAIT_FALL_DIVISOR: u32 = 8;
 /// A place in the order of a holder's renewals. Each carries its own as its time, and the leader
 /// echoes that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Mark(Time);
+pub struct Mark(Time);
 
 /// One cell's renewals.
 #[derive(Default)]

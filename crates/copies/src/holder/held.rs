@@ -8,14 +8,15 @@ use bytes::Bytes;
 use huddle_base::{SeededMap, Time};
 use huddle_wire::{CellId, KeyHash};
 
-pub(crate) struct Copy {
+pub struct Copy {
     pub key: Bytes,
     pub value: Bytes,
     pub cell: CellId,
 }
 
+/// What a query needs of a holder's copies.
 #[derive(Default)]
-pub(crate) struct Held {
+pub struct Held {
     pub(super) copies: SeededMap<KeyHash, Copy>,
     /// When each cell's lease ends.
     pub(super) leased_until: SeededMap<CellId, Time>,
