@@ -38,3 +38,5 @@ Everything short of that is noticed in time. `forks::two_old_disks_serve_no_old_
 ## Noticing it afterwards
 
 A group that went on so stops when it meets a disk that knows better, and that disk keeps its log: see [eras](rejoining.md#eras) and [releases](rejoining.md#releases). A recovery then shows both histories.
+A group remembers 32 eras, which is about ten starts of all three. An older disk passes for a mere backup, since a sound one of that age must catch up, and no bounded record tells the two apart.
+A filter of forgotten eras would only move that limit. Comparing the time at which the disk last held a lease with that of the change of seats would remove it, but would let a wrong clock stop a sound disk. Neither was built.

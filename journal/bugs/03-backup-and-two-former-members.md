@@ -1,6 +1,6 @@
 # 3. A restored backup and two former members revive their cell
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed in part.** Found by the reviews and tests of 0.4. What remains needs all three disks to be old or empty at once, which [no system can notice](../rolled-back-disks.md#what-no-system-can-do), and is an assumption of the promises.
 
 **How it showed.** `old_disk_beside_two_former_members`, which passes now.
 

@@ -131,7 +131,7 @@ def thousand(run):
 
 
 def dead_and_restarted(run):
-    """10 s after one server dies, the others restart, one with an old or empty disk. The cell serves without it."""
+    """10 s after one server dies, the others restart, one with an old or empty disk. The cell serves without it, unless both restart at once."""
     run.start("--servers", 9, "--server-arg=--replace-after=0")
     run.start_load("--clients", "4", "--cells", "3")
 
@@ -140,9 +140,14 @@ def dead_and_restarted(run):
         second.back_up()
         dead.send(rng.choice([signal.SIGKILL, signal.SIGSTOP]))
         time.sleep(10)
-        faults.restart(rng.choice([[second], [second, third]]), 0, rng.choice([second.roll_back, second.wipe]))
-        serves = wait_for(lambda: second.is_ready() and third.is_ready(), 30)
-        run.expect("a cell serves without a server that died 10 s before", serves, f"{second.name} at {time.time()}")
+        restarted = rng.choice([[second], [second, third]])
+        faults.restart(restarted, 0, rng.choice([second.roll_back, second.wipe]))
+        if third in restarted:
+            serves = wait_for(lambda: second.is_ready() or third.is_ready(), 12)
+            run.expect("two servers that have both restarted wait for the third", not serves, f"{second.name} at {time.time()}")
+        else:
+            serves = wait_for(lambda: second.is_ready() and third.is_ready(), 30)
+            run.expect("a cell serves without a server that died 10 s before", serves, f"{second.name} at {time.time()}")
         dead.send(signal.SIGCONT) if dead.is_running() else dead.start()
 
     def returns_beside_an_old_disk(cluster, rng):

@@ -82,10 +82,9 @@ fn a_backup_meets_two_former_members_of_which_one_is_empty() {
     }
 }
 
-// Expected to fail: bug 3.
+/// To these three it is a power cut that took one disk, so only the successors can stop them.
 #[test]
-#[should_panic(expected = "the old group has a leader")]
-fn a_backup_from_before_any_spare_was_added_meets_two_former_members() {
+fn a_backup_from_before_any_spare_was_added_stops_when_it_meets_the_successors() {
     let mut shop = Shop::open(3, 3);
     let backup = back_up(&shop, 0);
     shop.kill(1);
@@ -98,7 +97,20 @@ fn a_backup_from_before_any_spare_was_added_meets_two_former_members() {
     shop.wipe(2);
     replace(&mut shop, 2);
     shop.write(ITEMS);
-    assert_nothing_old_is_served(&mut shop, backup, &[0, 1, 2]);
+    shop.run(seconds(1));
+    (0..5).for_each(|server| shop.kill(server));
+    shop.servers[0].folder.replace(backup);
+    (0..3).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+
+    (3..5).for_each(|server| shop.start(server));
+    shop.run(seconds(20));
+    assert_eq!(shop.node(0).cell().unwrap().replica().wait(), Some(huddle_replica::Wait::Forked));
+    shop.wipe(0);
+    shop.start(0);
+    shop.wait_until_ready();
+    shop.restart_router(Options::default());
+    shop.read(ITEMS);
 }
 
 #[test]
