@@ -14,11 +14,10 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
-    Answered, Change, Common, Counters, Output, Rejected, Resolution, Router, Ticket, Uncommitted,
-    Want, Written,
+    Answered, Change, Common, Counters, Output, QueryRequest, Rejected, Resolution, Router, Ticket,
+    Uncommitted, Written,
 };
 use huddle_wire::commit::{Commit, Committed, Lock, Locked};
-use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{List, Page};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -41,9 +40,7 @@ pub(crate) type CommitEnd =
     (Result<Committed, Uncommitted>, Option<watch::Receiver<Option<Resolution>>>);
 
 pub(crate) enum Call {
-    /// This and the next have a limit on the bytes of their values, which may be `usize::MAX`.
-    Read(Vec<Bytes>, Want, usize, Caller<Answered>),
-    Project(Vec<(Bytes, Projection)>, Want, usize, Caller<Answered>),
+    Query(QueryRequest, Caller<Answered>),
     Write(Vec<Change>, Caller<Vec<Written>>),
     Commit(Commit, Caller<CommitEnd>),
     Lock(Lock, Caller<Result<Locked, Vec<Bytes>>>),
@@ -167,15 +164,8 @@ impl Driver {
         for (call, Patience { is_hasty, ends_by, follows }) in self.taken.drain(..) {
             self.router.follow_writes(follows);
             let ticket = match call {
-                Call::Read(keys, want, bytes_max, caller) => {
-                    let begun = self.router.read(now, keys, want);
-                    let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    register(limited, caller, &mut self.readers)
-                }
-                Call::Project(asked, want, bytes_max, caller) => {
-                    let begun = self.router.project(now, asked, want);
-                    let limited = begun.inspect(|&it| self.router.limit_values(it, bytes_max));
-                    register(limited, caller, &mut self.readers)
+                Call::Query(request, caller) => {
+                    register(self.router.query(now, request), caller, &mut self.readers)
                 }
                 Call::List(list, caller) => {
                     register(self.router.list(now, list), caller, &mut self.listers)
@@ -228,7 +218,9 @@ impl Driver {
                 }
                 Output::Refused(ticket) => {
                     let caller = self.readers.remove(&ticket);
-                    drop(caller.map(|caller| caller.send(Err(Rejected::Overloaded))));
+                    caller
+                        .into_iter()
+                        .for_each(|caller| drop(caller.send(Err(Rejected::Overloaded))));
                 }
                 Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
                 Output::Committed(ticket, result) => {

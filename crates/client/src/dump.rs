@@ -8,18 +8,20 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use huddle_commands::Reply;
+use huddle_commands::dump::{item_of, record_call};
 use huddle_net::clock;
-use huddle_router::Want;
+use huddle_router::{QueryRequest, Want};
 use huddle_wire::KeyHash;
 use huddle_wire::dump::{ABSENT, Digest, Entry, IfExists, Loaded};
 use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, List, is_within_limit, unqualified};
+use huddle_wire::step::{Action, Step};
 
 use crate::driver::Call;
 use crate::keyspace::{CALL_KEYS_MAX, list_from};
-use crate::{
-    Change, Client, Edit, Error, Item, Operation, Projection, Value, Written, complete, projected,
-};
+use crate::questions::{reply_of, request_for};
+use crate::{Change, Client, Edit, Error, Item, Operation, Value, Written, complete};
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
@@ -73,22 +75,25 @@ impl Client {
             if count == 0 {
                 return Ok((0, Vec::new()));
             }
-            let asked = listed[..count].iter().map(|(_, key)| (key.clone(), Projection::Item));
+            let read = |(_, key): &(Cursor, Bytes)| Step {
+                key: key.clone(),
+                action: Action::Call(record_call()),
+            };
             // A query for presence is no evidence for placement.
-            let call = |it| Call::Project(asked.collect(), Want::Presence, value_bytes_max, it);
-            match self.call(call).await? {
+            let request = request_for(listed[..count].iter().map(read).collect(), Want::Presence)?;
+            match self.ask(QueryRequest { value_bytes_max, ..request }).await? {
                 answered if answered.too_large && count > 1 => {
                     count = count.div_ceil(SHRINK_FACTOR)
                 }
                 answered => break complete(answered)?,
             }
         };
-        let found = answered.keys.iter().zip(answered.found.into_iter().map(projected));
-        let entries = found.filter(|(_, value)| *value != Value::Absent).map(|(key, value)| {
-            let Value::Item(item) = value else {
+        let found = answered.keys.iter().zip(answered.found).filter(|(_, it)| !it.is_absent());
+        let entries = found.map(|(key, found)| {
+            let Some(Reply::Bulk(stored)) = reply_of(found) else {
                 return Err(Error::Refused(format!("can't read {}", key.escape_ascii())));
             };
-            Ok(Entry { database: Database::of(key), key: unqualified(key), item: *item })
+            Ok(Entry { database: Database::of(key), key: unqualified(key), item: item_of(&stored) })
         });
         Ok((count, entries.collect::<Result<_, _>>()?))
     }

@@ -10,10 +10,10 @@ mod crowded;
 mod dialer;
 mod driver;
 mod dump;
-mod glob;
 mod keyspace;
 mod link;
 mod per_key;
+mod questions;
 mod rebuilding;
 mod rediscovery;
 mod types;
@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use huddle_net::clock;
-use huddle_router::{Answered, Found, Router, Want};
+use huddle_router::{Answered, Found, QueryRequest, Router, Want};
 use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
@@ -34,9 +34,9 @@ pub use admin::Admin;
 pub use bytes::Bytes;
 pub use commit::{CommitError, Pending};
 pub use dump::DumpPage;
-pub use glob::{Glob, glob_matches};
 pub use huddle_base::Time;
 pub use huddle_base::UnixMillis;
+pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
     Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Resolution,
@@ -53,6 +53,7 @@ pub use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 pub use huddle_wire::{CellId, Map, ServerId};
 pub use keyspace::{Flush, ScanOptions, ScanPage, WholeScan};
 pub use per_key::{Asked, Each};
+pub use questions::{Questions, Replies};
 pub use types::*;
 pub use unsaved::Unsaved;
 
@@ -238,7 +239,7 @@ impl Client {
     /// A query in which every key was reached. The keys that it returns are qualified.
     async fn read(&self, mut keys: Vec<Bytes>, want: Want) -> Result<Answered, Error> {
         keys.iter_mut().for_each(|key| self.database.qualify(key));
-        complete(self.call(|caller| Call::Read(keys, want, usize::MAX, caller)).await?)
+        complete(self.ask(QueryRequest::new(keys, want)).await?)
     }
 
     async fn project(
@@ -247,8 +248,13 @@ impl Client {
         want: Want,
     ) -> Result<Fetched<Value>, Error> {
         asked.iter_mut().for_each(|(key, _)| self.database.qualify(key));
-        let answered = self.call(|caller| Call::Project(asked, want, usize::MAX, caller)).await?;
+        let answered = self.ask(projecting(asked, want)).await?;
         Ok(fetched(complete(answered)?, projected))
+    }
+
+    async fn ask(&self, request: QueryRequest) -> Result<Answered, Error> {
+        let ends_by = self.patience.ends_by.unwrap_or(Time::NEVER);
+        self.call(|caller| Call::Query(QueryRequest { ends_by, ..request }, caller)).await
     }
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
@@ -272,10 +278,16 @@ fn complete(answered: Answered) -> Result<Answered, Error> {
     }
     if answered.found.iter().any(|found| matches!(found, Found::Unreachable)) {
         let keys = distinct_keys(&answered, |found| matches!(found, Found::Unreachable));
-        let absent = distinct_keys(&answered, |found| matches!(found, Found::Absent(_)));
+        let absent = distinct_keys(&answered, Found::is_absent);
         return Err(Error::Unreachable { keys, absent, fanout });
     }
     Ok(answered)
+}
+
+fn projecting(asked: Vec<(Bytes, Projection)>, want: Want) -> QueryRequest {
+    let ask = huddle_wire::ask::Ask::Projection;
+    let (keys, asks) = asked.into_iter().map(|(key, it)| (key, ask(it))).unzip();
+    QueryRequest { asks, ..QueryRequest::new(keys, want) }
 }
 
 fn projected(found: Found) -> Value {
@@ -284,7 +296,7 @@ fn projected(found: Found) -> Value {
         Found::Projected(value) => value,
         Found::NotAString => Value::Error(ItemError::WrongType),
         Found::Absent(_) => Value::Absent,
-        Found::Present(_) | Found::Unreachable => unreachable!("it was projected, and answered"),
+        _ => unreachable!("it was projected, and answered"),
     }
 }
 

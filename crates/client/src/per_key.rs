@@ -2,9 +2,8 @@
 //! one.
 
 use bytes::Bytes;
-use huddle_router::{Found, Want};
+use huddle_router::{Found, QueryRequest, Want};
 
-use crate::driver::Call;
 use crate::{Client, Error, Projection, ServerId, Value, Waits, projected};
 
 /// What a query asks.
@@ -56,12 +55,12 @@ impl Client {
             Asked::Strings(keys) | Asked::Cells(keys) => keys.iter_mut().for_each(qualify),
             Asked::Projections(asked) => asked.iter_mut().for_each(|(key, _)| qualify(key)),
         }
-        let call = |caller| match asked {
-            Asked::Strings(keys) => Call::Read(keys, Want::Values, value_bytes_max, caller),
-            Asked::Projections(all) => Call::Project(all, Want::Values, value_bytes_max, caller),
-            Asked::Cells(keys) => Call::Read(keys, Want::Presence, value_bytes_max, caller),
+        let request = match asked {
+            Asked::Strings(keys) => QueryRequest::new(keys, Want::Values),
+            Asked::Projections(all) => crate::projecting(all, Want::Values),
+            Asked::Cells(keys) => QueryRequest::new(keys, Want::Presence),
         };
-        let answered = self.call(call).await?;
+        let answered = self.ask(QueryRequest { value_bytes_max, ..request }).await?;
         let value = |found| match found {
             Found::Unreachable => None,
             Found::Present(cell) | Found::Absent(cell) if wants_cells => {

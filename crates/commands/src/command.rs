@@ -4,16 +4,19 @@ use bytes::Bytes;
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step, WORD_OVERHEAD_BYTES};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::error::{Error, Limit};
 use crate::limits::COMMAND_KEYS_MAX;
 use crate::row::{Combine, KeyPlaces, Row, Run};
+use crate::table::find;
 use crate::words::{is, unknown_subcommand};
 
 /// A command whose keys have been found. Its other words are checked when it runs.
 #[derive(Clone, Debug)]
 pub struct Command {
     row: &'static Row,
+    database: Database,
     keys: Vec<Bytes>,
     words: Vec<Bytes>,
 }
@@ -41,7 +44,7 @@ impl Command {
             if keys.len() + 1 == count { target } else { database }.qualify(&mut key);
             keys.push(key);
         }
-        Ok(Self { row, keys, words })
+        Ok(Self { row, database, keys, words })
     }
 
     /// What kind of command it is.
@@ -85,5 +88,19 @@ impl Command {
             KeyPlaces::All => &[],
             KeyPlaces::Alternate => &self.words[2 * position + 1..][..1],
         }
+    }
+}
+
+impl Serialize for Command {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.row.name, self.database, &self.words).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Command {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, database, words): (Bytes, _, _) = Deserialize::deserialize(deserializer)?;
+        let row = find(&name).ok_or_else(|| de::Error::custom("there is no such command"))?;
+        Self::new(row, database, words).map_err(de::Error::custom)
     }
 }

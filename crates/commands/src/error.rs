@@ -1,5 +1,6 @@
 //! Why a command failed. Each error displays as the whole text of its Redis reply.
 
+use bytes::Bytes;
 pub use huddle_wire::step::Limit;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +31,20 @@ pub enum Error {
     IncrementNotFinite,
     #[error("ERR increment would produce NaN or Infinity")]
     SumNotFinite,
+    /// A script's own error, which may be any bytes.
+    #[error("{}", String::from_utf8_lossy(.0))]
+    Raised(Bytes),
 }
 
 impl Error {
     /// Whether it is one of Huddle's own limits, rather than an error that Redis would give too.
     pub fn is_limit(&self) -> bool {
         matches!(self, Self::Limit(_))
+    }
+
+    /// The text of its reply.
+    pub fn to_bytes(&self) -> Bytes {
+        if let Self::Raised(text) = self { text.clone() } else { self.to_string().into() }
     }
 
     /// The command `name` has too many words or too few.

@@ -33,8 +33,8 @@ pub(crate) enum Unit {
 }
 
 /// The options of `EXPIRE`. All that are true must hold. No expiry counts as later than any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct ExpireIf {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ExpireIf {
     /// `NX`: the item has no expiry.
     pub has_none: bool,
     /// `XX`: it has one.

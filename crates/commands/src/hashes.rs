@@ -22,7 +22,7 @@ pub(crate) const ROWS: &[Row] = &[
     read(306, "hexists", 3, |key, words| Ok(Reply::flag(field(key, Hash, &words[0])?.is_some()))),
     read(307, "hstrlen", 3, |key, words| Ok(Reply::count(field(key, Hash, &words[0])?.map_or(0, |it| it.len())))),
     read(308, "hscan", -3, |key, words| collections::scan(key, Hash, words)),
-    read(309, "hrandfield", -2, random_fields),
+    Row { is_random: true, ..read(309, "hrandfield", -2, random_fields) },
     write(310, "hset", -4, |key, words| set(key, words, "hset").map(Reply::count)),
     write(311, "hmset", -4, |key, words| set(key, words, "hmset").map(|_| Reply::OK)),
     write(312, "hsetnx", 4, set_if_absent),

@@ -1,12 +1,15 @@
 //! What a command's function sees: one item, the time of day, a seed, and what it may still spend.
 
+use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_wire::item::Kind;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::draft::Draft;
 use crate::error::Error;
 use crate::meter::Meter;
 use crate::reply::Reply;
+use crate::stored::is_placeholder;
 
 /// What a command's function returns.
 pub(crate) type Replied = Result<Reply, Error>;
@@ -61,6 +64,19 @@ impl Context {
 }
 
 impl Key<'_> {
+    /// Replaces the item with a stored one. A hash or a set without fields deletes it.
+    pub fn put(&mut self, stored: &Bytes) -> Result<(), Error> {
+        if is_placeholder(stored) {
+            return Err("ERR that record is no item".into());
+        }
+        let item = Draft::new(Some(stored.clone()));
+        let kind = item.kind().expect("it was given");
+        self.context.meter.check_size(kind, item.payload_bytes())?;
+        let is_empty = kind != Kind::String && item.payload_bytes() == 0;
+        self.item.replace(if is_empty { Draft::default() } else { item });
+        Ok(())
+    }
+
     /// Sets the expiry of an item that exists, or removes it.
     pub fn set_expiry(&mut self, deadline: Option<Deadline>) {
         let expires_at = deadline.map(|deadline| self.context.time_of(deadline));

@@ -86,6 +86,11 @@ impl Keys {
         self.context.meter.spent_bytes = 0;
     }
 
+    /// What a loaded key's contents take now.
+    pub fn item_bytes(&self, key: &[u8]) -> usize {
+        self.drafts.get(key).map_or(0, Draft::payload_bytes)
+    }
+
     /// Whether any command has changed an item.
     pub fn is_changed(&self) -> bool {
         self.drafts.values().any(|draft| draft.is_changed)

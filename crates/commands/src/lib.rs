@@ -7,10 +7,11 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `strings`, `hashes`, `sets` | a type's rows and functions, and its contents in a dump |
+//! | `strings`, `hashes`, `sets` | a type's rows and functions |
 //! | `keyspace`, `expiry` | the commands on items of any type |
+//! | `dump`, `legacy` | whole items for backups, and the operations in older log entries |
 //! | `row`, `table`, `command` | what is said of a command, all rows, and a row with its words |
-//! | `keys`, `running` | the items that some commands work on, and running commands there |
+//! | `keys`, `running`, `reading` | the items that some commands work on, running commands there, and answering queries |
 //! | `key`, `draft`, `meter` | what a command's function sees: one item, the time, and what it may spend |
 //! | `stored`, `fields`, `collections` | the disk format, and what hashes and sets share |
 //! | `reply`, `error`, `limits` | what commands give |
@@ -26,6 +27,7 @@ mod collections;
 mod command;
 mod decimal;
 mod draft;
+pub mod dump;
 mod error;
 mod expiry;
 mod fields;
@@ -34,9 +36,11 @@ mod hashes;
 mod key;
 mod keys;
 mod keyspace;
+pub mod legacy;
 pub mod limits;
 mod meter;
 mod numbers;
+mod reading;
 mod reply;
 mod row;
 mod running;
@@ -51,6 +55,10 @@ pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
 pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
+pub use reading::{
+    answer, answer_plain_string, answer_string, ask, ask_needs_value, ignores_other_types,
+    is_plain_string,
+};
 pub use reply::Reply;
 pub use row::{Combine, KeyPlaces, Row};
 pub use running::{is_blind, needs_value, only_reads};

@@ -7,4 +7,4 @@ pub use huddle_wire::limits::{
 /// The longest pattern. Derived: it fits the longest key with every byte escaped.
 pub const PATTERN_BYTES_MAX: usize = 1024;
 /// How many lists a reply may have inside each other. Guessed: far more than any program returns.
-pub const REPLY_DEPTH_MAX: usize = 128;
+pub const REPLY_DEPTH_MAX: usize = 256;

@@ -84,6 +84,18 @@ impl Reply {
         Self::Array(vec![Self::bulk("0"), Self::Array(entries)])
     }
 
+    /// The memory that its lists take, beside the strings in them.
+    pub fn list_bytes(&self) -> usize {
+        let entry = |reply: &Self| size_of::<Self>() + reply.list_bytes();
+        match self {
+            Self::Array(replies) | Self::Set(replies) => replies.iter().map(entry).sum(),
+            Self::Map(pairs) | Self::Pairs(pairs) => {
+                pairs.iter().map(|it| entry(&it.0) + entry(&it.1)).sum()
+            }
+            _ => 0,
+        }
+    }
+
     /// The bytes that travel.
     pub fn encode(&self) -> Bytes {
         match self {

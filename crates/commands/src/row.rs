@@ -31,10 +31,12 @@ pub struct Row {
     /// Whether, with these words, it depends on more of an item than its type and expiry.
     pub(crate) needs_value: fn(&[Bytes]) -> bool,
     /// Whether its reply depends on the time of day, so that only a leader may give it.
-    pub needs_leader: bool,
+    pub(crate) needs_leader: bool,
     /// Whether, with these words, its reply and its item don't depend on what the key held at all.
     pub(crate) is_blind: fn(&[Bytes]) -> bool,
     pub(crate) is_plain_read: bool,
+    /// Whether it only reads, and its reply depends on the seed.
+    pub(crate) is_random: bool,
     pub(crate) target: Option<Target>,
 }
 
@@ -125,7 +127,7 @@ pub(crate) const fn beside(name: &'static str, arity: i64, keys: KeyPlaces, run:
 
 impl Row {
     const fn new(name: &'static str, arity: i64, writes: bool, keys: KeyPlaces, run: Run) -> Self {
-        let (needs_leader, is_plain_read, target) = (false, false, None);
+        let (needs_leader, is_plain_read, is_random, target) = (false, false, false, None);
         let (needs_value, is_blind) = (|_: &_| true, |_: &_| false);
         Self {
             name,
@@ -137,6 +139,7 @@ impl Row {
             needs_leader,
             is_blind,
             is_plain_read,
+            is_random,
             target,
         }
     }

@@ -7,13 +7,11 @@ use bytes::Bytes;
 use huddle_wire::step::{Action, Call, Step};
 
 use crate::command::Command;
-use crate::draft::Draft;
 use crate::error::{Error, Limit};
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
 use crate::reply::Reply;
 use crate::row::{Row, Run};
-use crate::stored::is_placeholder;
 use crate::table;
 
 impl Keys {
@@ -91,14 +89,11 @@ pub(crate) fn run_call(key: &mut Key<'_>, call: &Call) -> Replied {
 }
 
 /// An expiry that has passed is kept, and the item then expires as any does.
-pub(crate) fn put(key: &mut Key<'_>, stored: &Bytes, lifetime_millis: Option<i64>) -> Replied {
-    if is_placeholder(stored) {
-        return Err("ERR that record is no item".into());
+fn put(key: &mut Key<'_>, stored: &Bytes, lifetime_millis: Option<i64>) -> Replied {
+    key.put(stored)?;
+    if let Some(millis) = lifetime_millis.filter(|_| key.item.exists()) {
+        key.item.expires_at = Some(key.context.time.plus(millis));
     }
-    let mut item = Draft::new(Some(stored.clone()));
-    key.context.meter.check_size(item.kind().expect("it was given"), item.payload_bytes())?;
-    item.expires_at = lifetime_millis.map(|it| key.context.time.plus(it)).or(item.expires_at);
-    key.item.replace(item);
     Ok(Reply::OK)
 }
 

@@ -22,12 +22,12 @@ pub(crate) const ROWS: &[Row] = &[
     read(404, "scard", 2, |key, _| collections::count(key, Set)),
     read(405, "sismember", 3, |key, words| Ok(are_members(key, words)?.remove(0))),
     read(406, "smismember", -3, |key, words| are_members(key, words).map(Reply::Array)),
-    read(407, "srandmember", -2, random_members),
+    Row { is_random: true, ..read(407, "srandmember", -2, random_members) },
     read(408, "sscan", -3, |key, words| collections::scan(key, Set, words)),
 ];
 
 /// Says how many of the members are new.
-pub(crate) fn add(key: &mut Key<'_>, members: &[Bytes]) -> Result<usize, Error> {
+fn add(key: &mut Key<'_>, members: &[Bytes]) -> Result<usize, Error> {
     collections::set(key, Set, members.iter().map(|member| (member, Bytes::new())))
 }
 
@@ -49,7 +49,7 @@ fn pop(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
     }
 }
 
-pub(crate) fn pop_up_to(key: &mut Key<'_>, count: u64) -> Result<Vec<Reply>, Error> {
+fn pop_up_to(key: &mut Key<'_>, count: u64) -> Result<Vec<Reply>, Error> {
     let popped = choose(key, Set, Choice::Distinct(count), |it| it.name())?;
     let name =
         |reply: &Reply| if let Reply::Bulk(name) = reply { Some(name.clone()) } else { None };

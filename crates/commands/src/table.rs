@@ -6,7 +6,7 @@ use huddle_wire::step::CommandNumber;
 
 use crate::row::Row;
 use crate::words::is;
-use crate::{expiry, hashes, keyspace, sets, strings};
+use crate::{dump, expiry, hashes, keyspace, sets, strings};
 
 /// Each module's rows, under the title that the documents give them. The commonest come first, since
 /// names are searched in order. Each module numbers its rows from its own hundred.
@@ -32,7 +32,9 @@ pub fn find(name: &[u8]) -> Option<&'static Row> {
 pub(crate) fn numbered(number: CommandNumber) -> Option<&'static Row> {
     static BY_NUMBER: LazyLock<Vec<Option<&Row>>> = LazyLock::new(|| {
         let mut all = Vec::new();
-        for (row, number) in rows().filter_map(|row| Some((row, usize::from(row.number()?.0)))) {
+        for (row, number) in
+            rows().chain(dump::ROWS).filter_map(|row| Some((row, usize::from(row.number()?.0))))
+        {
             all.resize(all.len().max(number + 1), None);
             assert!(all[number].replace(row).is_none(), "two commands have the number {number}");
         }

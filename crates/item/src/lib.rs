@@ -25,11 +25,10 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
-use huddle_base::planted::{self, Bug};
-use huddle_wire::data::{Answer, CopyOffer, Read};
-use huddle_wire::item::{Kind, Projection};
+use huddle_wire::ask::Told;
+use huddle_wire::data::Answer;
+use huddle_wire::item::Projection;
 
 pub use draft::Draft;
 pub use operations::work_bytes_max;
@@ -39,86 +38,18 @@ pub use stored::{
     watched_placeholder,
 };
 
-/// What a read wants of one key.
-#[derive(Clone, Copy, Debug)]
-pub enum Question<'a> {
-    /// Only whether it exists.
-    Presence,
-    /// Its string.
-    String,
-    /// These.
-    Projections(&'a [Projection]),
+/// Answers projections of the item that is stored as `bytes`.
+pub fn project(bytes: Option<&[u8]>, projections: &[&Projection], wall_time: UnixMillis) -> Answer {
+    if bytes.is_none() && !projections.iter().any(|it| it.is_snapshot()) {
+        return Answer::Absent;
+    }
+    let mut draft = Draft::new(bytes.map(Stored::parse), wall_time);
+    let told = projections.iter().map(|it| Told::Value(draft.project(it))).collect();
+    Answer::Told { exists: bytes.is_some(), told }
 }
 
-impl<'a> Question<'a> {
-    /// What `read` wants of its key at `position`.
-    #[inline]
-    pub fn of(read: &'a Read, position: usize) -> Self {
-        match read.projections.get(position) {
-            Some(projections) if !projections.is_empty() => Self::Projections(projections),
-            _ if read.wants_values => Self::String,
-            _ => Self::Presence,
-        }
-    }
-}
-
-/// Answers a question about the item that is stored as `bytes`. There is no answer if its expiry
-/// has passed: it must then be deleted first.
-#[inline]
-pub fn answer(mut bytes: Bytes, question: Question<'_>, wall_time: UnixMillis) -> Option<Answer> {
-    if is_placeholder(&bytes) {
-        return Some(Answer::Absent);
-    }
-    let stored = Stored::parse(&bytes);
-    if stored.is_due(wall_time) {
-        return planted::is_on(Bug::ExpireOnOwnClock).then_some(Answer::Absent);
-    }
-    Some(match (question, stored.kind) {
-        (Question::String, Kind::String) => {
-            bytes.advance(bytes.len() - stored.payload.len());
-            Answer::Value { value: bytes, copy: CopyOffer::None }
-        }
-        (Question::String, _) => Answer::NotAString,
-        (Question::Presence, _) => Answer::Present,
-        (Question::Projections(projections), _) => project(Some(stored), projections, wall_time),
-    })
-}
-
-/// The answer for a key that doesn't exist. A snapshot of it still has the time of day.
-#[inline]
-pub fn answer_absent(question: Question<'_>, wall_time: UnixMillis) -> Answer {
-    match question {
-        Question::Projections(all) if all.iter().any(Projection::is_snapshot) => {
-            project(None, all, wall_time)
-        }
-        _ => Answer::Absent,
-    }
-}
-
-/// Whether [`answer`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
+/// Whether [`project`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
 pub fn needs_payload(projection: &Projection) -> bool {
     use Projection::{ExpiryTime, Kind, KindBefore0_4, TimeToLive};
     !matches!(projection, Kind | KindBefore0_4 | TimeToLive | ExpiryTime)
-}
-
-/// Whether `bytes` are a string without an expiry.
-#[inline]
-pub fn is_plain_string(bytes: &[u8]) -> bool {
-    bytes.first() == Some(&0)
-}
-
-/// What [`answer`] gives when such a string is asked for.
-#[inline]
-pub fn answer_plain_string(mut bytes: Bytes) -> Answer {
-    bytes.advance(HEAD_BYTES_MIN);
-    Answer::Value { value: bytes, copy: CopyOffer::None }
-}
-
-fn project(
-    stored: Option<Stored<'_>>,
-    projections: &[Projection],
-    wall_time: UnixMillis,
-) -> Answer {
-    let mut draft = Draft::new(stored, wall_time);
-    Answer::Projected(projections.iter().map(|projection| draft.project(projection)).collect())
 }

@@ -6,6 +6,9 @@ use huddle_wire::limits::{RESULTS_BYTES_MAX, VALUE_BYTES_MAX};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use bytes::Bytes;
+use huddle_wire::item::Kind;
+
 use super::*;
 
 const NOW: UnixMillis = UnixMillis(1000);

@@ -47,8 +47,6 @@ pub(crate) struct Shared {
     pub value_bytes: usize,
     /// That of the results that unfinished writes hold.
     pub result_bytes: usize,
-    /// That of the copies for repeated keys, in answers that the caller hasn't taken.
-    pub copied_bytes: usize,
     /// What the reply in hand has shown, so that the hints are locked once for all its keys.
     pub sightings: Vec<Sighting>,
     pub uncounted: Uncounted,
@@ -107,7 +105,6 @@ impl Shared {
             fallback_budget: Budget::full(now),
             value_bytes: 0,
             result_bytes: 0,
-            copied_bytes: 0,
             sightings: Vec::new(),
             uncounted: Uncounted::default(),
             cluster,

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked};
+use huddle_base::Time;
+use huddle_wire::ask::Ask;
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked, Seen};
 use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, Edit, Request};
 use huddle_wire::item::{Operation, Value};
@@ -22,10 +24,34 @@ pub struct Ticket(pub u64);
 /// What a query wants to know of each key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Want {
-    /// Its value, or its projections. Only these queries are evidence for placement.
+    /// Its value, or the answers to its asks. Only these queries are evidence for placement.
     Values,
-    /// Whether it exists and which cell says so, or its projections. Copies are never used.
+    /// Whether it exists and which cell says so, or the answers to its asks. Copies are never used.
     Presence,
+}
+
+/// All that a caller says of a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueryRequest {
+    /// The qualified keys. One may come several times: all its asks then see it at one instant.
+    pub keys: Vec<Bytes>,
+    /// One for each key, or else none. Under [`Want::Values`], a key of which only [`Ask::String`] is
+    /// asked is found as if nothing were.
+    pub asks: Vec<Ask>,
+    /// What it is for.
+    pub want: Want,
+    /// It ends as too large if its own values pass this, or all queries' values pass half of their
+    /// limit. With `usize::MAX` only the whole of that limit holds.
+    pub value_bytes_max: usize,
+    /// It ends by then, if that is sooner than the router's deadline.
+    pub ends_by: Time,
+}
+
+impl QueryRequest {
+    /// A query for strings or for presence, without limits of its own.
+    pub fn new(keys: Vec<Bytes>, want: Want) -> Self {
+        Self { keys, asks: Vec::new(), want, value_bytes_max: usize::MAX, ends_by: Time::NEVER }
+    }
 }
 
 /// What a query learned of one key.
@@ -35,6 +61,15 @@ pub enum Found {
     Value(Bytes),
     /// It was read as a string, and is a hash or a set.
     NotAString,
+    /// The answer to its ask.
+    Replied {
+        /// As `huddle-commands` encodes it.
+        reply: Bytes,
+        /// Whether the key exists.
+        exists: bool,
+    },
+    /// The answer to [`Ask::Record`].
+    Record(Box<Seen>),
     /// The value of its projection. The key exists, unless a snapshot of it was asked for.
     Projected(Value),
     /// It exists, and this cell owns it.
@@ -43,6 +78,17 @@ pub enum Found {
     Absent(CellId),
     /// No cell that could say was reached in time.
     Unreachable,
+}
+
+impl Found {
+    /// Whether the key is known not to exist.
+    pub fn is_absent(&self) -> bool {
+        match self {
+            Self::Absent(_) | Self::Replied { exists: false, .. } => true,
+            Self::Record(seen) => seen.stored.is_none(),
+            _ => false,
+        }
+    }
 }
 
 /// The end of a query.
@@ -60,6 +106,8 @@ pub struct Answered {
     pub hashed_fanout: u32,
     /// Whether it was cut short because queries held too many bytes of values.
     pub too_large: bool,
+    /// The bytes of the values that servers sent it.
+    pub value_bytes: usize,
     /// What it waited for.
     pub waits: Waits,
 }
@@ -181,7 +229,7 @@ pub enum Rejected {
     /// A key breaks the limit.
     #[error("a key is longer than {KEY_BYTES_MAX} bytes")]
     KeyTooLong,
-    /// A value breaks the limit, or one key's operations or one query's projections break theirs.
+    /// A value breaks the limit, or one key's operations or one query's asks break theirs.
     #[error("a value is longer than {VALUE_BYTES_MAX} bytes")]
     ValueTooLong,
     /// There are more than [`OPERATION_KEYS_MAX`] keys.

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
+use crate::ask::{Ask, Told};
 pub use crate::commit::shares::Writer;
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::guard::{PlacedSwap, Swap, Version};
-use crate::item::{Operation, Projection, Value};
+use crate::item::{Operation, Value};
 use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
@@ -55,12 +56,15 @@ pub struct Read {
     /// What lets the server answer.
     pub mode: ReadMode,
     /// Whether this is an application's read, whose items count toward the server's load. If not, a
-    /// key without projections gets only [`Answer::Present`].
+    /// key without asks gets only [`Answer::Present`].
     pub wants_values: bool,
     /// The keys.
     pub lookups: Vec<Lookup>,
-    /// The projections of each key, in order. A key that has none here is read as a string.
-    pub projections: Vec<Vec<Projection>>,
+    /// What is asked of each key, in order. A key that has nothing here is read as a string.
+    pub asks: Vec<Vec<Ask>>,
+    /// Once the answers take this much, the remaining keys get [`Answer::Again`]. The first key is
+    /// always answered, and [`crate::limits::REPLY_BYTES_MAX`] holds too.
+    pub reply_bytes_max: u32,
     /// Evidence for the ledger. Hedges and repeats leave it out, so that a query counts once.
     pub summary: Option<Summary>,
 }
@@ -68,13 +72,14 @@ pub struct Read {
 impl Read {
     /// Asks only whether the server can be heard.
     pub fn sign_of_life(router: RouterId) -> Self {
-        let (lookups, projections, summary) = Default::default();
+        let (lookups, asks, summary) = Default::default();
         Self {
             router,
             mode: ReadMode::SignOfLife,
             wants_values: false,
             lookups,
-            projections,
+            asks,
+            reply_bytes_max: u32::MAX,
             summary,
         }
     }
@@ -260,9 +265,13 @@ pub enum Answer {
     Present,
     /// This cell owns the key, which was read as a string and isn't one.
     NotAString,
-    /// The value of each of the key's projections. This cell owns the key, or else the key is absent
-    /// and a snapshot of it was asked for.
-    Projected(Vec<Value>),
+    /// This cell is the key's owner or home, and something was asked of the key.
+    Told {
+        /// Whether it exists.
+        exists: bool,
+        /// One for each ask.
+        told: Vec<Told>,
+    },
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,
     /// This cell can't say.

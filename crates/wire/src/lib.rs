@@ -9,6 +9,7 @@
 //! Two terms recur. A *shell* is the code that does I/O for a state machine that does none. A
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
+pub mod ask;
 pub mod codec;
 pub mod commit;
 pub mod control;

@@ -24,9 +24,9 @@ pub const WRITE_BYTES_MAX: usize = 1 << 20;
 /// What one key's write weighs beside its bytes, wherever work or memory is bounded. Guessed: it
 /// takes as long to apply as this much of a wide set.
 pub const WRITE_OVERHEAD_BYTES: usize = 256;
-/// The most bytes of operations in one write, and of projections in one query.
+/// The most bytes of operations in one write, and of asks in one query.
 pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
-/// The most bytes that one key's operations or projections may yield. It fits any hash whole.
+/// The most bytes that the answers to one key's asks may take. It fits any hash whole.
 pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;

@@ -3,10 +3,11 @@
 use std::fmt::Debug;
 
 use bytes::{Buf, Bytes};
+use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::data::*;
-use huddle_wire::item::{Projection, Value};
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
+use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
@@ -17,9 +18,17 @@ fn read_request() -> Request {
         Lookup { key: "".into(), proof: PROOF, wants_copy: false },
     ];
     let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
-    let projections = vec![vec![], vec![Projection::Fields(vec!["size".into()]), Projection::Kind]];
-    let read =
-        Read { router, mode: ReadMode::Checked, wants_values: true, lookups, projections, summary };
+    let call = Call { command: CommandNumber(300), words: vec!["size".into()] };
+    let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
+    let read = Read {
+        router,
+        mode: ReadMode::Checked,
+        wants_values: true,
+        lookups,
+        asks,
+        reply_bytes_max: 70_000,
+        summary,
+    };
     Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
 }
 
@@ -38,7 +47,10 @@ fn read_reply() -> Reply {
         value(1500, CopyOffer::None),
         Answer::Present,
         Answer::NotAString,
-        Answer::Projected(vec![Value::List(vec![None, Some("large".into())]), Value::Integer(-1)]),
+        Answer::Told {
+            exists: true,
+            told: vec![Told::Reply("large".into()), Told::Reply("".into())],
+        },
         Answer::Again,
         Answer::AskLeader,
     ];

@@ -48,7 +48,8 @@ async fn flood_without_reading(mode: ReadMode) {
             mode,
             wants_values: true,
             lookups,
-            projections: Vec::new(),
+            reply_bytes_max: u32::MAX,
+            asks: Vec::new(),
             summary: None,
         };
         caller.writer.push(&Request { id, cell: CellId(0), body: RequestBody::Read(read) });

@@ -225,7 +225,7 @@ impl World {
                 Found::NotAString => Some(Value::Error(ItemError::WrongType)),
                 Found::Absent(_) => Some(Value::Absent),
                 Found::Unreachable => None,
-                Found::Present(_) => panic!("a projection had no value"),
+                _ => panic!("a projection had no value"),
             });
             match values.collect::<Vec<_>>().into_iter().collect::<Option<Vec<_>>>() {
                 Some(values) => self.record_values(&open, *key, commands, &values),

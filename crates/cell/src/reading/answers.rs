@@ -1,13 +1,16 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
 use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_item::{self as item, Question, Stored};
+use huddle_commands::{self as commands, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
-use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Refusal};
+use huddle_wire::ask::{Ask, Told};
+use huddle_wire::commit::{Seen, Version};
+use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::guard::Place;
-use huddle_wire::item::{Projection, Value};
+use huddle_wire::item::Projection;
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
@@ -108,43 +111,61 @@ pub(super) fn look_up(
     let records = lend_all(table, Section::Records, &keys, lent_bytes_max(read), read.wants_values);
     let mut records = records.into_iter();
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
-    let (wants_strings, mut reply_bytes) = (read.wants_values && read.projections.is_empty(), 0);
+    let wants_strings = read.wants_values && read.asks.is_empty();
+    let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
     let answers = keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {
-        let Some(record) = records.next().filter(|_| reply_bytes < REPLY_BYTES_MAX) else {
+        let has_room = reply_bytes < reply_bytes_max && work_bytes < REPLY_BYTES_MAX;
+        let Some(record) = records.next().filter(|_| has_room) else {
             return Answer::Again;
         };
         if is_pending(key) {
             probe::hit("cell: a follower sent a reader to the leader");
             return Answer::AskLeader;
         }
-        let asked = read.projections.get(position);
-        if !leads && asked.is_some_and(|all| all.iter().any(Projection::needs_leader)) {
+        let asks = read.asks.get(position).map_or(&[][..], Vec::as_slice);
+        if !leads && asks.iter().any(Ask::needs_leader) {
             return Answer::AskLeader;
         }
+        // An item that is only staged has no version here yet. No commit finds it at index zero.
+        let owned = record.as_deref().filter(|_| !asks.is_empty()).map(Record::decode);
+        let index = owned.and_then(Record::owned).map_or(0, |item| item.version);
         let staged = |id| staged(id, key.bytes);
         let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
         let stored = match record.map(Record::into_value).transpose() {
             // The usual `MGET` takes a shorter way to the same answer.
-            Ok(Some(Some(stored))) if wants_strings && item::is_plain_string(&stored) => {
+            Ok(Some(Some(stored))) if wants_strings && commands::is_plain_string(&stored) => {
                 reply_bytes += stored.len();
                 served.push(key.hash);
-                return item::answer_plain_string(stored);
+                return commands::answer_plain_string(stored);
             }
-            Ok(Some(value)) => value.ok_or(Answer::Absent),
+            Ok(Some(value)) => Ok(value),
             Ok(None) => not_owned(unowned(None)),
             Err(pointer) => not_owned(unowned(Some(pointer))),
         };
-        let question = Question::of(read, position);
-        let answer =
-            stored.map(|it| (time.of(&it), it)).map(|(at, it)| item::answer(it, question, at));
-        let answer = match answer.unwrap_or_else(Some) {
-            Some(Answer::Absent) => {
-                return item::answer_absent(question, time.now);
+        let mut stored = match stored {
+            Ok(stored) => stored.filter(|it| !commands::is_placeholder(it)),
+            Err(redirect) => return Answer::Redirect(redirect),
+        };
+        let wall_time = stored.as_deref().map_or(time.now, |it| time.of(it));
+        let is_due = stored.take_if(|it| Stored::parse(it).is_due(wall_time)).is_some();
+        if is_due && !planted::is_on(Bug::ExpireOnOwnClock) {
+            due.push(position);
+            return Answer::AskLeader;
+        }
+        let answer = match stored {
+            None if asks.is_empty() => return Answer::Absent,
+            Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
+            Some(stored) if asks.is_empty() => commands::answer_string(stored),
+            stored if matches!(asks[0], Ask::Projection(_)) => {
+                project(stored.as_deref(), asks, wall_time, Place { cell: id, index: applied })
             }
-            Some(answer) => answer,
-            None => {
-                due.push(position);
-                return Answer::AskLeader;
+            stored => {
+                let version = Version { cell: id, index, exists: true };
+                let version = if stored.is_some() { version } else { Version::ABSENT };
+                let (answer, spent_bytes) =
+                    commands::answer(key.bytes, &Seen { stored, version, wall_time }, asks);
+                work_bytes += spent_bytes;
+                answer
             }
         };
         reply_bytes += value_bytes(&answer);
@@ -153,55 +174,71 @@ pub(super) fn look_up(
         }
         answer
     });
-    let mut answers: Vec<_> = answers.collect();
-    place_snapshots(read, &mut answers, Place { cell: id, index: applied });
-    ReadResults { answers, served, due }
+    ReadResults { answers: answers.collect(), served, due }
 }
 
-fn place_snapshots(read: &Read, answers: &mut [Answer], here: Place) {
-    for (asked, answer) in read.projections.iter().zip(answers) {
-        let Answer::Projected(values) = answer else { continue };
-        let placed = asked.iter().zip(values).filter(|it| *it.0 == Projection::PlacedSnapshot);
-        placed.for_each(|(_, value)| value.place(here));
+fn project(stored: Option<&[u8]>, asks: &[Ask], wall_time: UnixMillis, here: Place) -> Answer {
+    let projections =
+        asks.iter().filter_map(|ask| if let Ask::Projection(it) = ask { Some(it) } else { None });
+    let projections: Vec<_> = projections.collect();
+    let mut answer = huddle_item::project(stored, &projections, wall_time);
+    if let Answer::Told { told, .. } = &mut answer {
+        for pair in projections.into_iter().zip(told) {
+            if let (Projection::PlacedSnapshot, Told::Value(value)) = pair {
+                value.place(here);
+            }
+        }
     }
+    answer
 }
 
 fn is_served(answer: &Answer) -> bool {
-    matches!(answer, Answer::Value { .. } | Answer::Projected(_))
+    matches!(answer, Answer::Value { .. } | Answer::Told { exists: true, .. })
 }
 
-/// The bytes of an item that is only staged here, or else the answer that says why there are none.
-fn not_owned(location: Location) -> Result<Bytes, Answer> {
+/// The bytes of an item that is only staged here, if the key exists, or else where to ask.
+fn not_owned(location: Location) -> Result<Option<Bytes>, Redirect> {
     match location {
         Location::Released(_, item) => {
             probe::hit("cell: served on a reader's proof");
-            item.value.map(Bytes::copy_from_slice).ok_or(Answer::Absent)
+            Ok(item.value.map(Bytes::copy_from_slice))
         }
-        Location::Absent => Err(Answer::Absent),
-        Location::Elsewhere(redirect) => Err(Answer::Redirect(redirect)),
+        Location::Absent => Ok(None),
+        Location::Elsewhere(redirect) => Err(redirect),
     }
 }
 
 fn is_within_limits(read: &Read) -> bool {
     let fits = |lookup: &Lookup| keyspace::is_within_limit(&lookup.key);
-    let projection_bytes: usize =
-        read.projections.iter().flatten().map(Projection::size_bytes).sum();
+    let ask_bytes: usize = read.asks.iter().flatten().map(Ask::size_bytes).sum();
     read.lookups.len() <= REQUEST_KEYS_MAX
         && read.lookups.iter().all(fits)
-        && projection_bytes <= ARGUMENTS_BYTES_MAX
+        && ask_bytes <= ARGUMENTS_BYTES_MAX
+}
+
+/// At least one byte, so that the first key is answered.
+fn reply_bytes_max(read: &Read) -> usize {
+    (read.reply_bytes_max as usize).clamp(1, REPLY_BYTES_MAX)
 }
 
 /// A scan reads no value. That spares the disk, and the table doesn't learn to pack its pages together.
+/// An ask may take little of a large item, so only strings are lent by what the reply may have.
 fn lent_bytes_max(read: &Read) -> usize {
-    let needs_value =
-        read.wants_values || read.projections.iter().flatten().any(item::needs_payload);
-    if needs_value { REPLY_BYTES_MAX } else { HEADS_ONLY }
+    let needs_value = |ask: &Ask| match ask {
+        Ask::Projection(projection) => huddle_item::needs_payload(projection),
+        _ => commands::ask_needs_value(ask),
+    };
+    match (read.wants_values, read.asks.is_empty()) {
+        (true, true) => reply_bytes_max(read),
+        (false, _) if !read.asks.iter().flatten().any(needs_value) => HEADS_ONLY,
+        _ => REPLY_BYTES_MAX,
+    }
 }
 
 pub(super) fn value_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Value { value, .. } => value.len(),
-        Answer::Projected(values) => values.iter().map(Value::size_bytes).sum(),
+        Answer::Told { told, .. } => told.iter().map(Told::size_bytes).sum(),
         _ => 0,
     }
 }

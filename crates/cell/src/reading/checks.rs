@@ -13,9 +13,9 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
+use huddle_wire::ask::Ask;
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal};
-use huddle_wire::item::Projection;
 use huddle_wire::keyspace::List;
 use huddle_wire::limits::REPLY_BYTES_MAX;
 use huddle_wire::{ConnectionId, RouterId};
@@ -29,7 +29,7 @@ use crate::proposal::Requester;
 const WAIT_MAX: Duration = Duration::from_millis(600);
 /// Any more are refused. Guessed: a tenth of a second of a full server's reads.
 const WAITING_MAX: usize = 1024;
-/// The most bytes of keys and projections that wait. Guessed: several of the largest reads.
+/// The most bytes of keys and asks that wait. Guessed: several of the largest reads.
 pub(super) const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A turn answers no more once its answers have this much, so that the shell sends those first, and
 /// peers' messages don't wait. Derived: one full reply.
@@ -74,7 +74,7 @@ impl Question {
 
 pub(super) fn read_bytes(read: &Read) -> usize {
     let keys = read.lookups.iter().map(|lookup| size_of_val(lookup) + lookup.key.len());
-    keys.chain(read.projections.iter().flatten().map(Projection::size_bytes)).sum()
+    keys.chain(read.asks.iter().flatten().map(Ask::size_bytes)).sum()
 }
 
 impl Unchecked {

@@ -33,7 +33,8 @@ impl Reading<'_> {
             mode: ReadMode::Lease,
             wants_values: true,
             lookups: vec![Lookup { key: key.clone(), proof: None, wants_copy: true }],
-            projections: Vec::new(),
+            asks: Vec::new(),
+            reply_bytes_max: u32::MAX,
             summary: None,
         };
         // What was just written is in memory. Nothing else is worth a wait for the disk.

@@ -38,7 +38,7 @@ const WAITING_READS_MAX: usize = 1024;
 #[derive(Debug, Default)]
 pub(crate) struct WaitingReads {
     reads: Vec<WaitingRead>,
-    /// What their keys and projections take.
+    /// What their keys and asks take.
     bytes: usize,
     /// An entry that a read has waited for in vain.
     held_up_index: u64,

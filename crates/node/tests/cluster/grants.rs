@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use huddle_router::Change;
+use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Lookup, Read, ReadMode, Request, RequestBody};
-use huddle_wire::item::Projection;
 use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
 
 use crate::harness::{Cluster, Packet};
@@ -29,7 +29,8 @@ fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
         mode: ReadMode::Lease,
         wants_values: true,
         lookups: [absent, copied, other].map(lookup).into(),
-        projections: vec![vec![Projection::Snapshot], Vec::new(), Vec::new()],
+        reply_bytes_max: u32::MAX,
+        asks: vec![vec![Ask::Record], Vec::new(), Vec::new()],
         summary: None,
     };
     let request = Request { id: RequestId(u64::MAX), cell, body: RequestBody::Read(read) };
@@ -66,7 +67,8 @@ fn with_many_holders_of(items: u32) -> Shop {
             mode: ReadMode::Lease,
             wants_values: true,
             lookups: (0..items).map(lookup).collect(),
-            projections: Vec::new(),
+            reply_bytes_max: u32::MAX,
+            asks: Vec::new(),
             summary: None,
         };
         let request = Request { id: RequestId(u64::MAX), cell, body: RequestBody::Read(read) };

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_router::{Options, Reads};
+use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{
     Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
     RequestBody,
 };
-use huddle_wire::item::Projection;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId};
@@ -45,7 +45,8 @@ fn ask_with_proof(
         mode,
         wants_values: true,
         lookups,
-        projections: Vec::new(),
+        reply_bytes_max: u32::MAX,
+        asks: Vec::new(),
         summary: None,
     };
     let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
@@ -342,7 +343,7 @@ fn a_router_that_reads_at_leaders_passes_over_one_that_has_been_deposed() {
 }
 
 #[test]
-fn a_read_with_more_projections_than_a_router_may_send_is_refused() {
+fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
     let mut shop = Shop::open(6, 6);
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let read = Read {
@@ -350,7 +351,8 @@ fn a_read_with_more_projections_than_a_router_may_send_is_refused() {
         mode: ReadMode::Lease,
         wants_values: true,
         lookups: vec![Lookup { key: key(item), proof: None, wants_copy: false }],
-        projections: vec![vec![Projection::Kind; 1 << 20]],
+        reply_bytes_max: u32::MAX,
+        asks: vec![vec![Ask::String; 1 << 20]],
         summary: None,
     };
     let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };

@@ -1,14 +1,14 @@
 //! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
 //!
 //! A `query`, a `batch` of writes and a `listing` each hold a `search`, which has one `key_search`
-//! for each key. `sampling`, `redirects`, `projections` and `waits` are parts of a query.
+//! for each key. `sampling`, `redirects`, `asks` and `waits` are parts of a query.
 
+mod asks;
 mod batch;
 mod commit;
 mod key_search;
 mod listing;
 mod locking;
-mod projections;
 mod query;
 mod redirects;
 mod sampling;

@@ -13,13 +13,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_base::Time;
-use huddle_wire::item::Projection;
 
 use super::Shedding;
 use super::limit::Limit;
-use crate::{Options, Ticket, Want};
+use crate::{Options, QueryRequest, Ticket};
 
 /// What a query counts as beside its keys, and each key beside its value. Guessed: the bytes that
 /// take as long to handle.
@@ -42,14 +40,9 @@ const SPELL_ENDS_AFTER: Duration = Duration::from_millis(500);
 pub(crate) struct WaitingQuery {
     pub ticket: Ticket,
     pub arrived_at: Time,
-    pub keys: Vec<Bytes>,
-    pub want: Want,
-    pub projections: Option<Vec<Projection>>,
-    pub value_bytes_max: usize,
+    pub request: QueryRequest,
     pub is_hasty: bool,
     pub follows: Option<Time>,
-    /// Its caller's own deadline, if that is sooner than the usual one.
-    pub ends_by: Time,
 }
 
 /// What a query that servers have answered shows of the load.
@@ -131,15 +124,16 @@ impl Admission {
         if is_shed {
             (self.has_shed, self.shed_at) = (true, now);
         }
-        self.waiting
-            .pop_front_if(|it| is_shed || now - oldest_at > self.wait_max || it.ends_by <= now)
+        self.waiting.pop_front_if(|it| {
+            is_shed || now - oldest_at > self.wait_max || it.request.ends_by <= now
+        })
     }
 
     /// Takes the oldest query if there is room for it. It then counts as running.
     pub fn pop_admitted(&mut self, now: Time) -> Option<WaitingQuery> {
         let (queries, bytes) = (self.counted.len(), self.counted_bytes);
         let query = self.waiting.pop_front_if(|_| self.limit.has_room(queries, bytes))?;
-        let bytes = QUERY_BYTES + query.keys.len() * (KEY_BYTES + self.usual_value_bytes);
+        let bytes = QUERY_BYTES + query.request.keys.len() * (KEY_BYTES + self.usual_value_bytes);
         self.counted.insert(query.ticket, RunningQuery { admitted_at: now, bytes });
         self.counted_bytes += bytes;
         self.note_running();

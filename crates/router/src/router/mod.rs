@@ -204,11 +204,7 @@ impl Router {
 
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
-        let output = self.shared.cluster.outputs.pop_front();
-        if output.is_none() {
-            self.shared.copied_bytes = 0;
-        }
-        output
+        self.shared.cluster.outputs.pop_front()
     }
 
     /// When to call [`Self::advance`] if nothing else happens.

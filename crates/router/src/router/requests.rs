@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
+use huddle_wire::ask::Ask;
 use huddle_wire::commit::{Commit, Lock};
 use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{self, List};
@@ -13,43 +14,52 @@ use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 use super::{Router, SWEEP_INTERVAL};
 use crate::operation::{Batch, Committing, Listing, Locking, Operation, Query};
 use crate::overload::WaitingQuery;
-use crate::{Change, OPERATION_KEYS_MAX, Output, Rejected, Ticket, Want};
+use crate::{Change, OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
 const WIDE_KEYS_MIN: usize = 16;
 
 impl Router {
     /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
-    pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
-        self.query(now, keys, want, None)
+    pub fn query(&mut self, now: Time, mut request: QueryRequest) -> Result<Ticket, Rejected> {
+        assert!([0, request.keys.len()].contains(&request.asks.len()), "each key has its ask");
+        if request.want == Want::Values
+            && request
+                .asks
+                .iter()
+                .all(|ask| matches!(ask, Ask::String | Ask::Projection(Projection::String)))
+        {
+            request.asks.clear();
+        }
+        if request.asks.iter().map(Ask::size_bytes).sum::<usize>() > ARGUMENTS_BYTES_MAX {
+            return Err(Rejected::ValueTooLong);
+        }
+        let (ticket, follows) = (self.admit(request.keys.iter())?, self.follows);
+        self.admission.push(WaitingQuery {
+            ticket,
+            arrived_at: now,
+            request,
+            is_hasty: false,
+            follows,
+        });
+        self.begin_waiting_queries(now);
+        Ok(ticket)
     }
 
-    /// Begins a query for a projection of each key. All those of one key see it at one instant.
-    /// Under [`Want::Values`], a key that is only read as a string is found as by [`Self::read`].
+    /// The same, for strings or for presence.
+    pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
+        self.query(now, QueryRequest::new(keys, want))
+    }
+
+    /// Begins a query for a projection of each key.
     pub fn project(
         &mut self,
         now: Time,
         asked: Vec<(Bytes, Projection)>,
         want: Want,
     ) -> Result<Ticket, Rejected> {
-        if want == Want::Values && asked.iter().all(|(_, it)| *it == Projection::String) {
-            return self.read(now, asked.into_iter().map(|(key, _)| key).collect(), want);
-        }
-        if asked.iter().map(|(_, it)| it.size_bytes()).sum::<usize>() > ARGUMENTS_BYTES_MAX {
-            return Err(Rejected::ValueTooLong);
-        }
-        let (keys, projections) = asked.into_iter().unzip();
-        self.query(now, keys, want, Some(projections))
-    }
-
-    /// Makes a query that has just begun end as too large if its own values pass `bytes_max`, or
-    /// all queries' values pass half of their limit. `usize::MAX` changes nothing.
-    pub fn limit_values(&mut self, ticket: Ticket, bytes_max: usize) {
-        if let Some(Operation::Query(query)) = self.operations.get_mut(&ticket) {
-            query.value_bytes_max = bytes_max;
-        } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
-            query.value_bytes_max = bytes_max;
-        }
+        let (keys, asks) = asked.into_iter().map(|(key, it)| (key, Ask::Projection(it))).unzip();
+        self.query(now, QueryRequest { asks, ..QueryRequest::new(keys, want) })
     }
 
     /// Makes an operation that has just begun give up, without waiting, its keys in any cell that has
@@ -76,7 +86,7 @@ impl Router {
         if let Some(operation) = self.operations.get_mut(&ticket) {
             operation.end_by(deadline);
         } else if let Some(query) = self.admission.newest().filter(|it| it.ticket == ticket) {
-            query.ends_by = deadline;
+            query.request.ends_by = deadline;
         }
     }
 
@@ -94,51 +104,24 @@ impl Router {
         Ok(self.begin(now, ticket, Operation::Listing(listing)))
     }
 
-    fn query(
-        &mut self,
-        now: Time,
-        keys: Vec<Bytes>,
-        want: Want,
-        projections: Option<Vec<Projection>>,
-    ) -> Result<Ticket, Rejected> {
-        let ticket = self.admit(keys.iter())?;
-        let (arrived_at, value_bytes_max, is_hasty) = (now, usize::MAX, false);
-        let query = WaitingQuery {
-            ticket,
-            arrived_at,
-            keys,
-            want,
-            projections,
-            value_bytes_max,
-            is_hasty,
-            ends_by: Time::NEVER,
-            follows: self.follows,
-        };
-        self.admission.push(query);
-        self.begin_waiting_queries(now);
-        Ok(ticket)
-    }
-
     /// Refuses the queries that have waited too long, and begins those for which there is room.
     pub(super) fn begin_waiting_queries(&mut self, now: Time) {
         while let Some(query) = self.admission.pop_refused(now) {
             probe::hit("router: refused a query that had waited");
-            self.refuse(query.ticket, query.keys.len());
+            self.refuse(query.ticket, query.request.keys.len());
         }
         while let Some(waiting) = self.admission.pop_admitted(now) {
-            let WaitingQuery { ticket, keys, want, projections, follows, .. } = waiting;
-            let (shared, count) = (&mut self.shared, keys.len());
-            let Some(mut query) = Query::new(now, ticket, keys, want, projections, follows, shared)
-            else {
+            let WaitingQuery { ticket, request, follows, .. } = waiting;
+            let (shared, count, ends_by) = (&mut self.shared, request.keys.len(), request.ends_by);
+            let Some(mut query) = Query::new(now, ticket, request, follows, shared) else {
                 probe::hit("router: refused a query, for the sake of starved servers");
                 self.admission.finish(now, ticket, None);
                 self.refuse(ticket, count);
                 continue;
             };
             query.backdate(waiting.arrived_at, shared);
-            query.value_bytes_max = waiting.value_bytes_max;
             self.begin(now, ticket, Operation::Query(query));
-            self.end_by(ticket, waiting.ends_by);
+            self.end_by(ticket, ends_by);
             if waiting.is_hasty {
                 self.hasten(ticket);
             }

@@ -1,7 +1,7 @@
 //! A cell that is down costs a pipeline one deadline, and other queries nothing.
 
 use bytes::Bytes;
-use huddle_router::{Answered, Change, Found, Options, Want, Written};
+use huddle_router::{Answered, Change, Found, Options, QueryRequest, Want, Written};
 use huddle_wire::CellId;
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -137,14 +137,17 @@ fn wide_queries_make_way_once_it_has_been_silent_for_a_third_of_a_deadline() {
 /// Two queries that don't fit side by side. The first waits for a cell that is only slow. One that has a
 /// limit of its own can be asked again in parts.
 fn crowd_beside_a_slow_cell(bytes_max: [usize; 2]) -> [Answered; 2] {
-    let (mut cluster, well, slow) = with_a_frozen_cell(Options { value_bytes_max: 300, ..plain() });
-    let waiting = cluster.begin_read(&[&well[..], &[slow]].concat(), Want::Values);
-    // A limit is only looked at when a reply comes, so the first query keeps what it has.
+    let (mut cluster, well, slow) = with_a_frozen_cell(Options { value_bytes_max: 220, ..plain() });
+    let begin = |cluster: &mut FakeCluster, keys, value_bytes_max| {
+        let request = QueryRequest { value_bytes_max, ..QueryRequest::new(keys, Want::Values) };
+        cluster.router.query(cluster.now, request).unwrap()
+    };
+    // The first takes under half of the memory, so it keeps what it has, with a limit or without.
+    let waiting = begin(&mut cluster, [&well[..18], &[slow]].concat(), bytes_max[0]);
     cluster.wait(millis(150));
-    cluster.router.limit_values(waiting, bytes_max[0]);
+    assert!(cluster.router.value_bytes() > 0);
     cluster.delays.extend(seats(CellId(2)).map(|server| (server, millis(5))));
-    let crowded = cluster.begin_read(&well, Want::Values);
-    cluster.router.limit_values(crowded, bytes_max[1]);
+    let crowded = begin(&mut cluster, well, bytes_max[1]);
     let crowded = cluster.end_read(crowded);
     cluster.paused.clear();
     [cluster.end_read(waiting), crowded]

@@ -1,7 +1,7 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, router, mode, wants_values, summary, projections), count: u32,
+//! request  1, postcard(id, cell, router, mode, wants_values, summary, limit, asks), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
 //! reply    1, postcard(id, term, leader, load, grant),
 //!          count: u32, bytes of all values: u32,
@@ -31,7 +31,7 @@ const REDIRECT: u8 = 5;
 const AGAIN: u8 = 6;
 const ASK_LEADER: u8 = 7;
 const NOT_A_STRING: u8 = 8;
-const PROJECTED: u8 = 9;
+const TOLD: u8 = 9;
 
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
@@ -46,11 +46,11 @@ impl Message for Request {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
-        let Read { router, mode, wants_values, lookups, projections, summary } = read;
+        let Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary } = read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
         put_postcard(head, &(self.id, self.cell, router, mode, wants_values, summary));
-        put_postcard(head, projections);
+        put_postcard(head, &(reply_bytes_max, asks));
         head.put_u32_le(lookups.len() as u32);
         for Lookup { key, proof, wants_copy } in lookups {
             head.put_u8(u8::from(*wants_copy) * WANTS_COPY + u8::from(proof.is_some()) * HAS_PROOF);
@@ -71,7 +71,7 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, router, mode, wants_values, summary) = cursor.postcard()?;
-        let projections = cursor.postcard()?;
+        let (reply_bytes_max, asks) = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
         for _ in 0..count {
@@ -82,7 +82,7 @@ impl Message for Request {
             lookups.push(Lookup { key, proof, wants_copy: flags & WANTS_COPY != 0 });
         }
         cursor.finish()?;
-        let read = Read { router, mode, wants_values, lookups, projections, summary };
+        let read = Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary };
         Ok(Self { id, cell, body: RequestBody::Read(read) })
     }
 }
@@ -151,9 +151,9 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
         }
         Answer::Present => head.put_u8(PRESENT),
         Answer::NotAString => head.put_u8(NOT_A_STRING),
-        Answer::Projected(values) => {
-            head.put_u8(PROJECTED);
-            put_postcard(head, values);
+        Answer::Told { exists, told } => {
+            head.put_u8(TOLD);
+            put_postcard(head, &(exists, told));
         }
         Answer::Absent => head.put_u8(ABSENT),
         Answer::Redirect(redirect) => {
@@ -173,7 +173,7 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
         VALUE_COPY_GRANTED => CopyOffer::Granted,
         PRESENT => return Ok(Answer::Present),
         NOT_A_STRING => return Ok(Answer::NotAString),
-        PROJECTED => return head.postcard().map(Answer::Projected),
+        TOLD => return head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
         ABSENT => return Ok(Answer::Absent),
         REDIRECT => return head.postcard().map(Answer::Redirect),
         AGAIN => return Ok(Answer::Again),

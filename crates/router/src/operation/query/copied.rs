@@ -16,9 +16,9 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_placement::CopyChooser;
 
-use super::{Query, projections_of};
+use super::{Query, asks_of};
+use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
-use crate::operation::projections::Projections;
 use crate::shared::Shared;
 use crate::{Found, Want};
 use huddle_copies::{Copies, Signal};
@@ -66,7 +66,7 @@ impl Query {
     /// beside them, and be replaced while their readers wait.
     fn set_held_aside(&mut self, now: Time, shared: &mut Shared) {
         let held = shared.common.held.read();
-        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
+        for (position, key_search) in copyable(&mut self.search.per_key, &self.asks) {
             if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
                 key_search.direct_to(copy.cell, Reason::Copy);
                 // `ask_to_confirm` says for how long.
@@ -108,7 +108,7 @@ impl Query {
 
     fn take_held(&mut self, now: Time, shared: &mut Shared) {
         let held = shared.common.held.read();
-        for (position, key_search) in copyable(&mut self.search.per_key, &self.projections) {
+        for (position, key_search) in copyable(&mut self.search.per_key, &self.asks) {
             if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(copy.value.clone());
@@ -119,7 +119,7 @@ impl Query {
     }
 
     fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
-        let mut awaited: Vec<_> = copyable(&mut self.search.per_key, &self.projections)
+        let mut awaited: Vec<_> = copyable(&mut self.search.per_key, &self.asks)
             .filter(|(_, it)| copies.is_refilling(now, it.cell, it.hash))
             .collect();
         let mut wait = REFILL_WAIT;
@@ -195,9 +195,9 @@ fn ask_owner(key_search: &mut KeySearch) {
 /// The keys that are yet to be asked for, and are read as strings.
 fn copyable<'a>(
     per_key: &'a mut [KeySearch],
-    projections: &'a Option<Projections>,
+    asks: &'a Option<Asks>,
 ) -> impl Iterator<Item = (usize, &'a mut KeySearch)> {
     per_key.iter_mut().enumerate().filter(|(position, key_search)| {
-        key_search.stage == Stage::NOW && projections_of(projections, *position).is_empty()
+        key_search.stage == Stage::NOW && asks_of(asks, *position).is_empty()
     })
 }

@@ -11,7 +11,7 @@ use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 
-use super::{Query, projections_of};
+use super::{Query, asks_of};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
@@ -40,8 +40,7 @@ impl Query {
         }
         let per_key = &mut self.search.per_key;
         let strings = (0..).zip(per_key.iter()).filter(|&(position, key_search)| {
-            key_search.stage == Stage::NOW
-                && projections_of(&self.projections, position as usize).is_empty()
+            key_search.stage == Stage::NOW && asks_of(&self.asks, position as usize).is_empty()
         });
         let mut copies = shared.common.copies();
         let unread = |(position, &KeySearch { hash, cell, .. })| Unread {

@@ -21,12 +21,12 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_copies::Mark;
 use huddle_placement::ReadWork;
-use huddle_wire::item::Projection;
+use huddle_wire::ask::Ask;
 use huddle_wire::{CellId, ServerId};
 
 use self::mirroring::Mirroring;
+use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Stage};
-use crate::operation::projections::Projections;
 use crate::operation::redirects::Redirects;
 use crate::operation::sampling::Sampling;
 use crate::operation::search::Search;
@@ -34,7 +34,7 @@ use crate::operation::waits::WaitRecord;
 use crate::outages::Service;
 use crate::overload::Sample;
 use crate::shared::Shared;
-use crate::{Answered, Found, Output, Ticket, Want};
+use crate::{Answered, Found, Output, QueryRequest, Ticket, Want};
 
 /// A query that has waited this long for silent cells is the first to end when memory runs out.
 /// Guessed: several hedges.
@@ -46,7 +46,7 @@ pub(crate) struct Query {
     found: Vec<Found>,
     want: Want,
     /// None if every key is read as a string, or only for its presence.
-    projections: Option<Projections>,
+    asks: Option<Asks>,
     /// Distinct keys without an answer.
     unanswered: usize,
     /// Those of them that are no longer searched for.
@@ -60,11 +60,10 @@ pub(crate) struct Query {
     hashed_fanout: u32,
     /// How many cells it needs, until it has told `starving` how they fared.
     unreported_cells: usize,
-    /// The memory of its values, and the part of that which never crossed the network.
+    /// The memory of its values.
     value_bytes: usize,
-    decoding_bytes: usize,
     /// Its own limit, beside the one on all queries together.
-    pub value_bytes_max: usize,
+    value_bytes_max: usize,
     too_large: bool,
     sampling: Option<Sampling>,
     redirects: Redirects,
@@ -81,17 +80,16 @@ impl Query {
     pub fn new(
         now: Time,
         ticket: Ticket,
-        keys: Vec<Bytes>,
-        want: Want,
-        projections: Option<Vec<Projection>>,
+        request: QueryRequest,
         follows: Option<Time>,
         shared: &mut Shared,
     ) -> Option<Self> {
+        let QueryRequest { keys, asks, want, value_bytes_max, .. } = request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
-        let projections =
-            projections.map(|all| Projections::new(all, &search.per_key, want == Want::Values));
+        let asks =
+            (!asks.is_empty()).then(|| Asks::new(asks, &search.per_key, want == Want::Values));
         search.consult_hints(shared);
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
@@ -102,7 +100,7 @@ impl Query {
             keys,
             found,
             want,
-            projections,
+            asks,
             unanswered: 0,
             given_up: 0,
             has_given_way: false,
@@ -112,8 +110,7 @@ impl Query {
             hashed_fanout,
             unreported_cells,
             value_bytes: 0,
-            decoding_bytes: 0,
-            value_bytes_max: usize::MAX,
+            value_bytes_max,
             too_large: false,
             sampling: None,
             mirroring: Mirroring::default(),
@@ -146,11 +143,7 @@ impl Query {
     pub fn sample(&self) -> Option<Sample> {
         let shows_load = self.unanswered == 0 && !self.has_awaited_refill;
         let latency = self.waits.longest().filter(|_| shows_load)?;
-        Some(Sample { latency, mean_value_bytes: self.sent_bytes() / self.keys.len() })
-    }
-
-    fn sent_bytes(&self) -> usize {
-        self.value_bytes.saturating_sub(self.decoding_bytes)
+        Some(Sample { latency, mean_value_bytes: self.value_bytes / self.keys.len() })
     }
 
     pub fn awaits_a_reply(&self) -> bool {
@@ -202,20 +195,13 @@ impl Query {
                 self.found[position] = self.found[earlier as usize].clone();
             }
         }
-        if let Some(projections) = self.projections.take() {
-            // Many queries may end at once, before any caller can count what it gets.
-            let room_bytes = shared.options.value_bytes_max - shared.copied_bytes;
-            let copied_bytes = projections.copied_bytes();
-            self.too_large |= copied_bytes > self.value_bytes_max.min(room_bytes);
-            if !self.too_large {
-                shared.copied_bytes += copied_bytes;
-                projections.distribute(&mut self.found);
-            }
+        if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
+            asks.distribute(&mut self.found);
         }
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
-        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.sent_bytes() };
+        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.value_bytes };
         self.mirroring.record(work, shared);
         let counters = &mut shared.counters;
         counters.queries += 1;
@@ -230,6 +216,7 @@ impl Query {
             servers,
             hashed_fanout,
             too_large: self.too_large,
+            value_bytes: self.value_bytes,
             waits: self.waits.end(now, &shared.cluster),
         };
         Output::Answered(self.search.ticket, answered)
@@ -237,8 +224,8 @@ impl Query {
 }
 
 #[inline]
-fn projections_of(projections: &Option<Projections>, position: usize) -> &[Projection] {
-    projections.as_ref().map_or(&[], |all| all.of(position))
+fn asks_of(asks: &Option<Asks>, position: usize) -> &[Ask] {
+    asks.as_ref().map_or(&[], |all| all.of(position))
 }
 
 /// How many of the `cells` the key searches are directed to.

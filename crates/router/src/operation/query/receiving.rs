@@ -3,11 +3,12 @@
 //! Replies may come in any order, and a key may be in several. The first answer for it counts.
 
 use huddle_base::{Time, probe};
+use huddle_wire::ask::Told;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
-use huddle_wire::item::{Value, unshare};
+use huddle_wire::item::unshare;
 use huddle_wire::{CellId, RequestId};
 
-use super::{Query, mirroring, projections_of};
+use super::{Query, asks_of, mirroring};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
@@ -62,7 +63,7 @@ impl Query {
             let is_wanted = || {
                 self.want == Want::Values
                     && stage != Stage::Done
-                    && projections_of(&self.projections, position).is_empty()
+                    && asks_of(&self.asks, position).is_empty()
             };
             if *offer == CopyOffer::None || !is_wanted() {
                 continue;
@@ -99,16 +100,14 @@ impl Query {
             // The reply to a hedged duplicate, or a fallback, may have sent the key elsewhere
             // already.
             let still_here = key_search.is_under_way() && key_search.cell == cell;
-            let asked = projections_of(&self.projections, position).len();
+            let asked = asks_of(&self.asks, position).len();
             self.found[position] = match (answer, self.want) {
-                (Answer::Projected(values), _) if asked > 0 && values.len() == asked => {
-                    let value_bytes: usize = values.iter().map(Value::memory_bytes).sum();
-                    self.decoding_bytes +=
-                        value_bytes - values.iter().map(Value::size_bytes).sum::<usize>();
+                (Answer::Told { exists, told }, _) if asked > 0 && told.len() == asked => {
+                    let value_bytes: usize = told.iter().map(Told::size_bytes).sum();
                     self.value_bytes += value_bytes;
                     shared.value_bytes += value_bytes;
-                    self.projections.as_mut().expect("some were asked").keep(position, values);
-                    Found::Present(cell)
+                    self.asks.as_mut().expect("some were asked").keep(position, told);
+                    if exists { Found::Present(cell) } else { Found::Absent(cell) }
                 }
                 (Answer::NotAString, Want::Values) if asked == 0 => Found::NotAString,
                 (Answer::Value { value, .. }, Want::Values) if asked == 0 => {
@@ -148,10 +147,9 @@ impl Query {
 
     pub fn unshare(&mut self, now: Time) {
         for position in self.search.take_sharing(now) {
-            match (&mut self.found[position as usize], &mut self.projections) {
-                (Found::Value(value), _) => unshare(value),
-                (_, Some(projections)) => projections.unshare(position as usize),
-                _ => {}
+            // What an ask is told has its own memory already.
+            if let Found::Value(value) = &mut self.found[position as usize] {
+                unshare(value);
             }
         }
     }

@@ -3,8 +3,8 @@
 
 use huddle_base::{Time, probe};
 use huddle_copies::Copies;
+use huddle_wire::ask::Ask;
 use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
-use huddle_wire::item::Projection;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement};
@@ -19,7 +19,7 @@ use crate::server::Need;
 use crate::shared::Shared;
 use crate::{Reads, Want};
 
-use super::{Query, projections_of};
+use super::{Query, asks_of};
 
 /// A query that asks this many cells at once is *wide*. It waits for the slowest of them, and leaders
 /// are slow most often, since their work comes in bursts. So its requests go to followers, and leaders
@@ -103,10 +103,13 @@ impl Query {
             None
         };
         let wants_values = self.want == Want::Values;
-        let projections = self.projections.as_ref().map_or(Vec::new(), |all| {
+        let asks = self.asks.as_ref().map_or(Vec::new(), |all| {
             positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
         });
-        let read = Read { router: shared.id, mode, wants_values, lookups, projections, summary };
+        // One byte more than it has room for shows that it is too large.
+        let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
+        let (router, reply_bytes_max) = (shared.id, room_bytes.try_into().unwrap_or(u32::MAX));
+        let read = Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary };
         let mut part = SubRequest { cell, server, positions };
         if need != Need::Leader && slow.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
@@ -143,7 +146,7 @@ impl Query {
     ) -> Vec<Lookup> {
         self.lookups(positions, |position, key_search| {
             key_search.reason != Reason::Guess
-                && projections_of(&self.projections, position).is_empty()
+                && asks_of(&self.asks, position).is_empty()
                 && copies.as_mut().is_some_and(|copies| {
                     let (hash, key) = (key_search.hash, &self.keys[position]);
                     let is_wanted =
@@ -157,10 +160,9 @@ impl Query {
     /// leader's advice again.
     fn has_key_for_leader(&self, positions: &[u32], shared: &mut Shared) -> bool {
         let mut searches = positions.iter().map(|&at| &self.search.per_key[at as usize]);
-        let mut asked =
-            positions.iter().flat_map(|&at| projections_of(&self.projections, at as usize));
+        let mut asked = positions.iter().flat_map(|&at| asks_of(&self.asks, at as usize));
         searches.clone().any(|it| it.needs_leader)
-            || self.projections.is_some() && asked.any(Projection::needs_leader)
+            || self.asks.is_some() && asked.any(Ask::needs_leader)
             || positions.len() <= STRAY_KEYS_MAX
                 && searches.any(|it| shared.mirrors.seeks_advice(it.hash))
     }

@@ -1,0 +1,148 @@
+//! A query in which each key succeeds or fails alone, for a caller that joins many requests into one.
+//! Its keys are qualified.
+
+use std::hash::{BuildHasher, RandomState};
+
+use bytes::Bytes;
+use huddle_commands::{Error as CommandError, Reply};
+use huddle_router::{Answered, Found, QueryRequest, Waits, Want};
+use huddle_wire::ServerId;
+use huddle_wire::ask::Ask;
+use huddle_wire::commit::Seen;
+use huddle_wire::step::{Action, Step};
+
+use crate::{Client, Error};
+
+/// What a query asks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Questions {
+    /// Each key's string, as `GET` gives it.
+    Strings(Vec<Bytes>),
+    /// The reply of each step. They must only read.
+    Steps(Vec<Step>),
+    /// The number of each key's cell, as in [`Client::locate`].
+    Cells(Vec<Bytes>),
+}
+
+/// How far a query got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replies {
+    /// One for each key, in order; none for a key that couldn't be reached.
+    pub values: Vec<Option<Reply>>,
+    /// How many of those keys don't exist.
+    pub misses: usize,
+    /// The distinct servers that were sent a request for the query.
+    pub servers: Vec<ServerId>,
+    /// Whether its values passed its own limit or the client's. It then has none.
+    pub too_large: bool,
+    /// The memory that its own values take, or had taken when it was given up.
+    pub value_bytes: usize,
+    /// What it waited for.
+    pub waits: Waits,
+}
+
+impl Questions {
+    /// The keys, in order.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        let (plain, steps) = match self {
+            Self::Strings(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
+            Self::Steps(steps) => (&[][..], &steps[..]),
+        };
+        plain.iter().chain(steps.iter().map(|step| &step.key))
+    }
+}
+
+impl Client {
+    /// One query, which is given up once its values pass `value_bytes_max`. An error means that
+    /// nothing was sent.
+    pub async fn query_replies(
+        &self,
+        questions: Questions,
+        value_bytes_max: usize,
+    ) -> Result<Replies, Error> {
+        let (wants_cells, mut lenient) = (matches!(questions, Questions::Cells(_)), Vec::new());
+        let request = match questions {
+            Questions::Strings(keys) => QueryRequest::new(keys, Want::Values),
+            Questions::Cells(keys) => QueryRequest::new(keys, Want::Presence),
+            Questions::Steps(steps) => {
+                lenient = lenient_positions(&steps);
+                request_for(steps, Want::Values)?
+            }
+        };
+        let answered = self.ask(QueryRequest { value_bytes_max, ..request }).await?;
+        let Answered { found, servers, mut too_large, mut value_bytes, waits, .. } = answered;
+        let (mut values, mut misses) = (Vec::with_capacity(found.len()), 0);
+        for found in found.into_iter().take(if too_large { 0 } else { usize::MAX }) {
+            misses += usize::from(found.is_absent());
+            values.push(match found {
+                Found::Value(string) => Some(Reply::Bulk(string)),
+                Found::Present(cell) | Found::Absent(cell) if wants_cells => {
+                    Some(Reply::Integer(cell.0.into()))
+                }
+                // A few bytes can ask for one wide list again and again.
+                Found::Replied { .. } if value_bytes > value_bytes_max && !values.is_empty() => {
+                    (too_large, values) = (true, Vec::new());
+                    break;
+                }
+                found => reply_of(found).inspect(|reply| value_bytes += reply.list_bytes()),
+            });
+        }
+        excuse_other_types(&lenient, &mut values);
+        Ok(Replies { values, misses, servers, too_large, value_bytes, waits })
+    }
+
+    /// Each qualified key's whole record, from its cell's leader. Placement learns nothing from it.
+    pub async fn records(
+        &self,
+        keys: Vec<Bytes>,
+        value_bytes_max: usize,
+    ) -> Result<Vec<Option<Seen>>, Error> {
+        let asks = vec![Ask::Record; keys.len()];
+        let request =
+            QueryRequest { asks, value_bytes_max, ..QueryRequest::new(keys, Want::Presence) };
+        let Answered { found, too_large, fanout, .. } = self.ask(request).await?;
+        let seen = |found| if let Found::Record(seen) = found { Some(*seen) } else { None };
+        if too_large {
+            Err(Error::TooLarge { fanout })
+        } else {
+            Ok(found.into_iter().map(seen).collect())
+        }
+    }
+}
+
+pub(crate) fn request_for(steps: Vec<Step>, want: Want) -> Result<QueryRequest, Error> {
+    let ask = |step: Step| match (huddle_commands::only_reads(&step), step.action) {
+        (true, Action::Call(call)) => {
+            Ok((step.key, huddle_commands::ask(call, || RandomState::new().hash_one(0))))
+        }
+        _ => Err(Error::Refused("a query can't write".into())),
+    };
+    let (keys, asks) = steps.into_iter().map(ask).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
+    Ok(QueryRequest { asks, ..QueryRequest::new(keys, want) })
+}
+
+/// The reply to a step. None if its key wasn't reached.
+pub(crate) fn reply_of(found: Found) -> Option<Reply> {
+    match found {
+        Found::Value(string) => Some(Reply::Bulk(string)),
+        Found::NotAString => Some(Reply::Error(CommandError::WrongType)),
+        Found::Replied { reply, .. } => Some(Reply::decode(reply)),
+        Found::Absent(_) => Some(Reply::Null),
+        _ => None,
+    }
+}
+
+/// Those of `MGET`'s steps, which are asked just as `GET`'s are.
+fn lenient_positions(steps: &[Step]) -> Vec<usize> {
+    let is_lenient = |step: &Step| matches!(&step.action, Action::Call(call) if huddle_commands::ignores_other_types(call));
+    (0..steps.len()).filter(|&position| is_lenient(&steps[position])).collect()
+}
+
+fn excuse_other_types(positions: &[usize], values: &mut [Option<Reply>]) {
+    for &position in positions {
+        if let Some(value @ Some(Reply::Error(CommandError::WrongType))) = values.get_mut(position)
+        {
+            *value = Some(Reply::Null);
+        }
+    }
+}

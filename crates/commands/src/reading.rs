@@ -1,0 +1,96 @@
+//! What a query asks of a key for a command, and what the key's cell answers.
+//!
+//! Everything here is a pure function of the stored bytes and the time, so any thread may call it.
+
+use bytes::{Buf, Bytes};
+use huddle_wire::ask::{Ask, Told};
+use huddle_wire::commit::Seen;
+use huddle_wire::data::{Answer, CopyOffer};
+use huddle_wire::item::Kind;
+use huddle_wire::limits::RESULTS_BYTES_MAX;
+use huddle_wire::step::Call;
+
+use crate::draft::Draft;
+use crate::error::{Error, Limit};
+use crate::key::{Context, Key};
+use crate::reply::Reply;
+use crate::row::KeyPlaces;
+use crate::running::{call_needs_value, row_of, run_call};
+use crate::stored::{HEAD_BYTES_MIN, Stored};
+use crate::strings;
+
+/// What a query asks for a command that only reads. `seed` is called if the command chooses at random.
+pub fn ask(call: Call, seed: impl FnOnce() -> u64) -> Ask {
+    match row_of(&call) {
+        Some(row) if row.is_plain_read => Ask::String,
+        row => {
+            let seed = row.is_some_and(|row| row.is_random).then(seed).unwrap_or(0);
+            Ask::Call { needs_leader: row.is_some_and(|row| row.needs_leader), call, seed }
+        }
+    }
+}
+
+/// Whether a command is asked as [`Ask::String`], but gives null for a key of another type.
+pub fn ignores_other_types(call: &Call) -> bool {
+    row_of(call).is_some_and(|row| row.is_plain_read && row.keys == KeyPlaces::All)
+}
+
+/// Whether answering depends on more of an item than its first [`crate::HEAD_BYTES_MAX`] bytes.
+pub fn ask_needs_value(ask: &Ask) -> bool {
+    if let Ask::Call { call, .. } = ask { call_needs_value(call) } else { true }
+}
+
+/// Whether a stored item is a string without an expiry.
+#[inline]
+pub fn is_plain_string(stored: &[u8]) -> bool {
+    stored.first() == Some(&0)
+}
+
+/// What [`answer_string`] gives for such a string.
+#[inline]
+pub fn answer_plain_string(mut stored: Bytes) -> Answer {
+    stored.advance(HEAD_BYTES_MIN);
+    Answer::Value { value: stored, copy: CopyOffer::None }
+}
+
+/// The answer for a key that exists, and of which only its string is asked.
+#[inline]
+pub fn answer_string(mut stored: Bytes) -> Answer {
+    let Stored { kind: Kind::String, payload, .. } = Stored::parse(&stored) else {
+        return Answer::NotAString;
+    };
+    stored.advance(stored.len() - payload.len());
+    Answer::Value { value: stored, copy: CopyOffer::None }
+}
+
+/// The answer to all that is asked of one qualified key, and the work that it took. The replies take at
+/// most [`RESULTS_BYTES_MAX`] together: one that would pass that is replaced by its error.
+pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask]) -> (Answer, usize) {
+    let (item, context) =
+        (&mut Draft::new(seen.stored.clone()), &mut Context::new(seen.wall_time, 0));
+    let mut room_bytes = RESULTS_BYTES_MAX;
+    let tell = |ask: &Ask| {
+        let key = &mut Key { name, item, context };
+        let told = match ask {
+            Ask::Record => Told::Record(seen.clone().into()),
+            Ask::String => Told::Reply(Reply::from(strings::get(key)).encode()),
+            Ask::Call { call, seed, .. } if row_of(call).is_none_or(|row| !row.writes) => {
+                key.context.seed = *seed;
+                Told::Reply(Reply::from(run_call(key, call)).encode())
+            }
+            _ => failure("ERR a query can't write".into()),
+        };
+        let bytes = (RESULTS_BYTES_MAX - room_bytes + told.size_bytes()) as u64;
+        let Some(left) = room_bytes.checked_sub(told.size_bytes()) else {
+            return failure(Limit::Reply { bytes }.into());
+        };
+        room_bytes = left;
+        told
+    };
+    let told = asks.iter().map(tell).collect();
+    (Answer::Told { exists: seen.stored.is_some(), told }, context.meter.spent_bytes)
+}
+
+fn failure(error: Error) -> Told {
+    Told::Reply(Reply::Error(error).encode())
+}

@@ -1,0 +1,78 @@
+//! What a query asks of each key, when that is more than its string.
+//!
+//! A key may come several times, with different asks. It is still looked up once, with all of them,
+//! so that they see the item at one instant and the query pays for one item.
+
+use std::collections::HashMap;
+
+use huddle_wire::ask::{Ask, Told};
+use huddle_wire::item::Projection;
+
+use super::key_search::{KeySearch, Stage};
+use crate::Found;
+
+#[derive(Debug)]
+pub(super) struct Asks {
+    /// At each key's first position, its distinct asks. None if it is only read as a string.
+    lists: Vec<Vec<Ask>>,
+    /// For each position, the key's first position and the place in that one's list.
+    places: Vec<(u32, u32)>,
+    /// At each key's first position, the answers to its list, once a cell has given them.
+    told: Vec<Vec<Told>>,
+}
+
+impl Asks {
+    /// `strings_are_plain` lets a key that is only read as a string go without a list, as in
+    /// `MGET`.
+    pub fn new(asks: Vec<Ask>, per_key: &[KeySearch], strings_are_plain: bool) -> Self {
+        let mut lists = vec![Vec::new(); per_key.len()];
+        let mut places: Vec<(u32, u32)> = Vec::with_capacity(per_key.len());
+        // Holds only the later asks of repeated keys. Nothing depends on its order.
+        let mut repeats = HashMap::new();
+        for ((position, key_search), ask) in (0..).zip(per_key).zip(asks) {
+            let Stage::DuplicateOf(earlier) = key_search.stage else {
+                lists[position as usize] = vec![ask];
+                places.push((position, 0));
+                continue;
+            };
+            let first = places[earlier as usize].0;
+            let list = &mut lists[first as usize];
+            let place = match list[0] == ask {
+                true => 0,
+                false => *repeats.entry((first, ask.clone())).or_insert_with(|| {
+                    list.push(ask);
+                    list.len() as u32 - 1
+                }),
+            };
+            places.push((first, place));
+        }
+        let is_plain = |list: &&mut Vec<_>| {
+            strings_are_plain
+                && matches!(list[..], [Ask::String | Ask::Projection(Projection::String)])
+        };
+        lists.iter_mut().filter(is_plain).for_each(Vec::clear);
+        Self { told: vec![Vec::new(); lists.len()], lists, places }
+    }
+
+    /// What to send with the key whose first position this is.
+    pub fn of(&self, position: usize) -> &[Ask] {
+        &self.lists[position]
+    }
+
+    pub fn keep(&mut self, position: usize, told: Vec<Told>) {
+        self.told[position] = told;
+    }
+
+    /// Gives each position the answer to its own ask, where a cell sent any. They share their bytes.
+    pub fn distribute(self, found: &mut [Found]) {
+        for (found, &(first, place)) in found.iter_mut().zip(&self.places) {
+            let exists = matches!(found, Found::Present(_));
+            *found = match self.told[first as usize].get(place as usize).cloned() {
+                Some(Told::Reply(reply)) => Found::Replied { reply, exists },
+                Some(Told::Record(seen)) => Found::Record(seen),
+                Some(Told::Value(value)) => Found::Projected(value),
+                None => continue,
+            };
+        }
+    }
+}
