@@ -92,6 +92,7 @@ impl Client {
     }
 
     /// Each qualified key's whole record, from its cell's leader. Placement learns nothing from it.
+    /// It is [`Error::Refused`] if they take more than `value_bytes_max`.
     pub async fn records(
         &self,
         keys: Vec<Bytes>,
@@ -100,12 +101,13 @@ impl Client {
         let asks = vec![Ask::Record; keys.len()];
         let request =
             QueryRequest { asks, value_bytes_max, ..QueryRequest::new(keys, Want::Presence) };
-        let Answered { found, too_large, fanout, .. } = self.ask(request).await?;
         let seen = |found| if let Found::Record(seen) = found { Some(*seen) } else { None };
-        if too_large {
-            Err(Error::TooLarge { fanout })
-        } else {
-            Ok(found.into_iter().map(seen).collect())
+        match self.ask(request).await? {
+            Answered { value_bytes, .. } if value_bytes > value_bytes_max => {
+                Err(Error::Refused(format!("the records take over {value_bytes_max} bytes")))
+            }
+            Answered { too_large: true, fanout, .. } => Err(Error::TooLarge { fanout }),
+            Answered { found, .. } => Ok(found.into_iter().map(seen).collect()),
         }
     }
 }

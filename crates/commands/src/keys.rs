@@ -23,7 +23,10 @@ pub struct Keys {
     /// The bytes that the encoded replies have taken, and the most that they may.
     pub(crate) reply_bytes: usize,
     pub(crate) reply_bytes_max: usize,
+    /// Whether the script that is running has read the time.
     has_shown_clock: bool,
+    /// That of the scripts which have ended.
+    time_use: TimeUse,
 }
 
 /// How far some commands depend on the time of day. Each is more than the one before.
@@ -53,7 +56,14 @@ impl Keys {
     /// No key is loaded yet. In a cell, `time` and `seed` must come from the log's entry.
     pub fn new(time: UnixMillis, seed: u64, reply_bytes_max: usize) -> Self {
         let (drafts, context) = (IndexMap::default(), Context::new(time, seed));
-        Self { drafts, context, reply_bytes: 0, reply_bytes_max, has_shown_clock: false }
+        Self {
+            drafts,
+            context,
+            reply_bytes: 0,
+            reply_bytes_max,
+            has_shown_clock: false,
+            time_use: TimeUse::None,
+        }
     }
 
     /// Gives a qualified key its stored item, which is neither due nor a placeholder. A key that is
@@ -91,11 +101,6 @@ impl Keys {
         self.drafts.get(key).map_or(0, Draft::payload_bytes)
     }
 
-    /// Whether any command has changed an item.
-    pub fn is_changed(&self) -> bool {
-        self.drafts.values().any(|draft| draft.is_changed)
-    }
-
     /// The time of day that commands see. Whoever asks may work out an expiry from it.
     pub fn show_time(&mut self) -> UnixMillis {
         self.has_shown_clock = true;
@@ -108,10 +113,26 @@ impl Keys {
     /// How far what was done depends on the time of day.
     pub fn time_use(&self) -> TimeUse {
         let has_shown_time = || self.drafts.values().any(|draft| draft.has_shown_time);
-        match self.has_shown_clock {
+        self.time_use.max(match self.has_shown_clock {
             true => TimeUse::Clock,
             false if self.context.has_compared_time || has_shown_time() => TimeUse::Expiry,
             false => TimeUse::None,
+        })
+    }
+
+    /// Decides what the times to live that a script has set run from.
+    ///
+    /// One runs from the commit, so the delay until then never cuts it short. But if the script has seen
+    /// the time or the item's expiry, it runs from the script's own time: one that is read and written
+    /// back would otherwise grow.
+    pub fn end_script(&mut self) {
+        self.time_use = self.time_use();
+        let has_shown_clock = std::mem::take(&mut self.has_shown_clock);
+        let short_life_end = Some(self.context.time.plus(SHORT_LIFE_MILLIS_MAX));
+        for draft in self.drafts.values_mut() {
+            let has_shown_time = std::mem::take(&mut draft.has_shown_time);
+            draft.is_expiry_relative &=
+                !(has_shown_time || has_shown_clock && draft.expires_at > short_life_end);
         }
     }
 
@@ -123,16 +144,11 @@ impl Keys {
     }
 
     /// The same, as steps for the owning cells.
-    ///
-    /// A time to live runs from the commit, so the delay until then never cuts it short. But if the
-    /// commands have seen the time or the item's expiry, it runs from their own time: one that is read
-    /// and written back would otherwise grow.
-    pub fn into_steps(self) -> Vec<Step> {
-        let (time, has_shown_clock) = (self.context.time, self.has_shown_clock);
+    pub fn into_steps(mut self) -> Vec<Step> {
+        self.end_script();
+        let time = self.context.time;
         let step = |(key, draft): (Bytes, Draft)| {
-            let lives_long = draft.expires_at > Some(time.plus(SHORT_LIFE_MILLIS_MAX));
-            let is_fixed = draft.has_shown_time || has_shown_clock && lives_long;
-            let expires_at = draft.expires_at.filter(|_| draft.is_expiry_relative && !is_fixed);
+            let expires_at = draft.expires_at.filter(|_| draft.is_expiry_relative);
             let lifetime_millis = expires_at.map(|at| at.0.saturating_sub(time.0));
             let put = |stored: Vec<u8>| Action::Put { stored: stored.into(), lifetime_millis };
             Step { key, action: draft.encode().map_or(Action::Delete, put) }

@@ -8,6 +8,7 @@ use crate::ask::{Ask, Told};
 pub use crate::commit::shares::Writer;
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::guard::{PlacedSwap, Swap, Version};
+pub use crate::item::Condition;
 use crate::item::{Operation, Value};
 use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
@@ -175,25 +176,6 @@ impl Edit {
             Self::PlacedSwap(placed) => placed.swap.as_ref().is_none_or(Swap::is_within_limits),
             _ => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
         }
-    }
-}
-
-/// What must hold for a write to take effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Condition {
-    /// Nothing.
-    Always,
-    /// The key doesn't exist.
-    Absent,
-    /// The key exists.
-    Present,
-    /// The key has this value.
-    Equals(Bytes),
-}
-
-impl Condition {
-    pub(crate) fn size_bytes(&self) -> usize {
-        if let Self::Equals(expected) = self { expected.len() } else { 0 }
     }
 }
 

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::data::Condition;
 use crate::guard::{Place, Snapshot, Version};
 
 /// What each projection, operation, field or result counts toward a limit on bytes, beside its own
@@ -139,6 +138,25 @@ pub enum Operation {
     RemoveMembers(Vec<Bytes>),
     /// `SPOP`: removes up to `count` members, chosen by `seed`, and yields them as a [`Value::List`].
     PopMembers { count: u64, seed: u64 },
+}
+
+/// What must hold for a write to take effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Nothing.
+    Always,
+    /// The key doesn't exist.
+    Absent,
+    /// The key exists.
+    Present,
+    /// The key has this value.
+    Equals(Bytes),
+}
+
+impl Condition {
+    pub(crate) fn size_bytes(&self) -> usize {
+        if let Self::Equals(expected) = self { expected.len() } else { 0 }
+    }
 }
 
 /// When an item expires. An operation whose deadline has come already deletes the item.

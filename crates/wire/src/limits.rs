@@ -17,6 +17,10 @@ pub const COMMAND_KEYS_MAX: usize = 1 << 16;
 /// widest hashes, a server's thread takes a tenth of a second for it. It also fits a command that reads
 /// and returns the longest string.
 pub const WORK_BYTES_MAX: usize = (16 << 20) + 2 * VALUE_BYTES_MAX;
+/// The longest script. Guessed.
+pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
+/// The most that a script's keys and arguments may take. Guessed: any string, and several large hashes.
+pub const SCRIPT_ARGUMENTS_BYTES_MAX: usize = (7 << 20) + VALUE_BYTES_MAX;
 /// The most keys in one request to one server. A router splits larger ones.
 pub const REQUEST_KEYS_MAX: usize = 4096;
 /// A write request holds at most this many bytes of keys and values, or else a single write.

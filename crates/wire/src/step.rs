@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
+    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX,
+    SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
 };
 
 /// What each step or word counts toward a limit on bytes, beside its own bytes. Derived: no less
@@ -70,6 +71,10 @@ pub enum Limit {
     /// The replies so far, with the one that didn't fit, take `bytes`.
     #[error("ERR the replies exceed the maximum allowed size: they take at least {bytes} bytes")]
     Reply { bytes: u64 },
+    #[error("ERR a script may take at most {SCRIPT_BYTES_MAX} bytes")]
+    Script,
+    #[error("ERR a script's arguments may take at most {SCRIPT_ARGUMENTS_BYTES_MAX} bytes")]
+    ScriptArguments,
 }
 
 impl Step {

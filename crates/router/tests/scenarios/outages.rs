@@ -137,7 +137,7 @@ fn wide_queries_make_way_once_it_has_been_silent_for_a_third_of_a_deadline() {
 /// Two queries that don't fit side by side. The first waits for a cell that is only slow. One that has a
 /// limit of its own can be asked again in parts.
 fn crowd_beside_a_slow_cell(bytes_max: [usize; 2]) -> [Answered; 2] {
-    let (mut cluster, well, slow) = with_a_frozen_cell(Options { value_bytes_max: 220, ..plain() });
+    let (mut cluster, well, slow) = with_a_frozen_cell(Options { value_bytes_max: 200, ..plain() });
     let begin = |cluster: &mut FakeCluster, keys, value_bytes_max| {
         let request = QueryRequest { value_bytes_max, ..QueryRequest::new(keys, Want::Values) };
         cluster.router.query(cluster.now, request).unwrap()

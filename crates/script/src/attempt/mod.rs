@@ -1,0 +1,369 @@
+//! The loop that reads records, runs tasks on them, and commits with the versions that it saw.
+//!
+//! It does no I/O: each of its methods says what is to be done [`Next`].
+//!
+//! **What was seen.** Records are read one cell at a time, so they may never have existed together. No
+//! ending is given out until a commit has shown that they did, even one that changes nothing or is an
+//! error. One record alone needs no such commit. After a conflict the keys are locked as they are read,
+//! for longer each time and always with the first rank, so every attempt gets its turn.
+//!
+//! **The time.** A run sees the latest of its keys' leaders' clocks. One that has read it gives a new
+//! version to every key that it touched, once that millisecond is over. So a script that saw an earlier
+//! time can't commit afterwards, and a later one sees a later time. An absent key has no version to show
+//! that, so it is watched first, and the run begins again with a later time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Seeded, UnixMillis, backoff, probe};
+use huddle_commands::dump::stamp_step;
+use huddle_commands::{Reply, TimeUse};
+use huddle_wire::commit::{
+    COMMIT_BYTES_MAX, COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
+};
+use huddle_wire::step::{Limit, Step};
+use indexmap::IndexMap;
+
+use crate::work::{Ending, Stop, Task, Work};
+
+/// How long the first lock holds. Guessed: a hundred times what a usual script takes.
+const FIRST_HOLD: Duration = Duration::from_millis(50);
+/// How often a run begins again because it read a key after the time. One that names its keys after the
+/// microsecond would never stop. Guessed.
+const NEW_TIMES_MAX: u32 = 3;
+
+/// What an attempt is given beside its tasks.
+#[derive(Clone, Debug, Default)]
+pub struct Circumstances {
+    /// Nothing is done unless each of these keys has this version.
+    pub watched: Vec<(Bytes, Version)>,
+    /// The most that all replies may take.
+    pub reply_bytes_max: usize,
+    /// The gateway's time of day, which a run sees if it has no key.
+    pub time: UnixMillis,
+    /// As in [`Work`].
+    pub micros: u16,
+    /// As in [`Work`].
+    pub seed: u64,
+    /// Whether to lock at once, since a conflict is likely.
+    pub is_contended: bool,
+}
+
+/// What the caller must do, and then tell the attempt.
+#[derive(Debug)]
+pub enum Next {
+    /// Read these keys' records, and call [`Attempt::seen`].
+    Read(Vec<Bytes>),
+    /// The same by a lock.
+    Lock(Lock),
+    /// Perform this, and call [`Attempt::ran`].
+    Run(Work),
+    /// Send this, and call [`Attempt::committed`] or [`Attempt::conflicted`]. Any other outcome is the end.
+    Commit {
+        /// What to send.
+        commit: Commit,
+        /// Whether a millisecond must first have passed, on any clock, since the last records came.
+        outlasts_millisecond: bool,
+    },
+    /// The tasks have taken effect, and have these replies. Or one has passed a limit, and none has.
+    End(Result<Vec<Reply>, Stop>),
+    /// A watched key has changed, and nothing was done.
+    Changed,
+}
+
+/// Some tasks, from their first read to their end.
+#[derive(Debug)]
+pub struct Attempt {
+    tasks: Arc<[Task]>,
+    given: Circumstances,
+    keys: IndexMap<Bytes, Held, Seeded>,
+    /// Whether a run has read the time and then missed a key, which may be named after it.
+    is_time_pinned: bool,
+    new_times: u32,
+    rank: Option<Rank>,
+    conflicts: u32,
+    sent: Sent,
+}
+
+/// What is known of a key.
+#[derive(Debug, Default)]
+struct Held {
+    seen: Option<Seen>,
+    /// Whether it was read after the time that runs see.
+    is_late: bool,
+    /// The version that a watch has given it while it was absent.
+    anchor: Option<Version>,
+}
+
+/// What the commit under way is for.
+#[derive(Debug)]
+enum Sent {
+    Nothing,
+    Anchors(Vec<Bytes>),
+    /// The first is its result, and the second the last task to touch each key that it writes.
+    Ending(Result<Vec<Bytes>, Stop>, Vec<usize>),
+    /// Only the caller's watches, to tell whose conflict it was.
+    Watches,
+}
+
+impl Attempt {
+    /// Begins with the keys that the tasks declare.
+    pub fn begin(tasks: Arc<[Task]>, given: Circumstances) -> (Self, Next) {
+        let keys =
+            tasks.iter().flat_map(Task::keys).map(|key| (key.clone(), Held::default())).collect();
+        let (is_time_pinned, new_times, rank, conflicts) = Default::default();
+        let mut attempt = Self {
+            tasks,
+            given,
+            keys,
+            is_time_pinned,
+            new_times,
+            rank,
+            conflicts,
+            sent: Sent::Nothing,
+        };
+        let next = attempt.fetch();
+        (attempt, next)
+    }
+
+    /// Whether another writer has made it begin again.
+    pub fn has_conflicted(&self) -> bool {
+        self.conflicts > 0
+    }
+
+    /// The keys that it is about just now.
+    pub fn keys(&self) -> Vec<Bytes> {
+        self.keys.keys().cloned().collect()
+    }
+
+    /// What the records that it holds take.
+    pub fn record_bytes(&self) -> usize {
+        let stored = self.keys.values().filter_map(|held| held.seen.as_ref()?.stored.as_ref());
+        stored.map(Bytes::len).sum()
+    }
+
+    /// Whether the commit under way changes anything that a client could read.
+    pub fn is_writing(&self) -> bool {
+        matches!(&self.sent, Sent::Ending(_, writers) if !writers.is_empty())
+    }
+
+    /// The task to blame if the commit under way is refused for this step.
+    pub fn task_of(&self, step: Option<usize>) -> usize {
+        let Sent::Ending(_, writers) = &self.sent else { return 0 };
+        step.and_then(|step| writers.get(step)).copied().unwrap_or(0)
+    }
+
+    /// Takes one record for each key that was asked for, and the lock's rank if there was one.
+    pub fn seen(&mut self, all: Vec<Seen>, rank: Option<Rank>) -> Next {
+        self.rank = self.rank.or(rank);
+        let missing = self.keys.values_mut().filter(|held| held.seen.is_none());
+        for (held, seen) in missing.zip(all) {
+            (held.seen, held.is_late) = (Some(seen), self.is_time_pinned);
+        }
+        if !self.is_time_pinned {
+            let times = self.keys.values().filter_map(|held| Some(held.seen.as_ref()?.wall_time));
+            self.given.time = times.max().unwrap_or(self.given.time);
+        }
+        self.fetch()
+    }
+
+    /// Takes the ending of the work.
+    pub fn ran(&mut self, ending: Ending) -> Next {
+        match ending {
+            Ending::Wants { keys, has_read_clock } => {
+                probe::hit("script: a run wanted more keys");
+                self.is_time_pinned |= has_read_clock;
+                self.keep_only(keys);
+                self.fetch()
+            }
+            Ending::Stopped(stop) => {
+                self.end(Err(stop), self.keys(), Vec::new(), Vec::new(), false)
+            }
+            Ending::Done { replies, steps, touched, time_use } => {
+                let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
+                let has_read_clock = time_use == TimeUse::Clock;
+                let rests_on_time =
+                    has_read_clock || time_use == TimeUse::Expiry && !steps.is_empty();
+                if let Some(next) = self.order_by_time(&keys, time_use, rests_on_time) {
+                    return next;
+                }
+                let last_tasks: IndexMap<_, _, Seeded> = touched.into_iter().collect();
+                let writers = steps
+                    .iter()
+                    .map(|step| last_tasks.get(&step.key).copied().unwrap_or(0))
+                    .collect();
+                self.end(Ok(replies), keys, steps, writers, has_read_clock)
+            }
+        }
+    }
+
+    /// The commit has taken effect.
+    pub fn committed(&mut self, committed: Committed) -> Next {
+        match std::mem::replace(&mut self.sent, Sent::Nothing) {
+            Sent::Ending(result, _) => return ended(result),
+            Sent::Anchors(keys) => {
+                for (key, version) in keys.into_iter().zip(committed.versions) {
+                    self.keys.entry(key).or_default().anchor = Some(version);
+                }
+            }
+            Sent::Watches | Sent::Nothing => {}
+        }
+        self.start_again()
+    }
+
+    /// A version that the commit expected didn't hold.
+    pub fn conflicted(&mut self) -> Next {
+        if matches!(std::mem::replace(&mut self.sent, Sent::Nothing), Sent::Watches) {
+            return Next::Changed;
+        }
+        probe::hit("script: a key had changed");
+        self.conflicts += 1;
+        self.keys.values_mut().for_each(|held| held.anchor = None);
+        if self.given.watched.is_empty() {
+            return self.start_again();
+        }
+        self.send(
+            Sent::Watches,
+            Commit { expected: self.given.watched.clone(), ..Commit::default() },
+            false,
+        )
+    }
+
+    /// Reads the keys that have no record, or else runs.
+    fn fetch(&mut self) -> Next {
+        if self.keys.len() > COMMIT_KEYS_MAX {
+            return Next::End(Err(Stop {
+                task: self.tasks.len() - 1,
+                error: Limit::KeyCount.into(),
+            }));
+        }
+        let missing = self.keys.iter().filter(|(_, held)| held.seen.is_none());
+        let keys: Vec<_> = missing.map(|(key, _)| key.clone()).collect();
+        if keys.is_empty() {
+            let record = |(key, held): (&Bytes, &Held)| {
+                Some((key.clone(), held.seen.as_ref()?.stored.clone()))
+            };
+            let records = self.keys.iter().filter_map(record).collect();
+            let Circumstances { time, micros, seed, reply_bytes_max, .. } = self.given;
+            return Next::Run(Work {
+                tasks: self.tasks.clone(),
+                records,
+                time,
+                micros,
+                seed,
+                reply_bytes_max,
+            });
+        }
+        if !self.has_conflicted() && !self.given.is_contended {
+            return Next::Read(keys);
+        }
+        Next::Lock(Lock {
+            keys,
+            rank: self.rank,
+            hold: backoff(FIRST_HOLD, HOLD_MAX, self.conflicts),
+        })
+    }
+
+    fn start_again(&mut self) -> Next {
+        self.is_time_pinned = false;
+        self.keys.values_mut().for_each(|held| held.seen = None);
+        self.fetch()
+    }
+
+    /// Drops the keys that were only guessed at.
+    fn keep_only(&mut self, keys: Vec<Bytes>) {
+        let mut old = std::mem::take(&mut self.keys);
+        for key in self.tasks.iter().flat_map(Task::keys).cloned().chain(keys) {
+            let held = old.swap_remove(&key).unwrap_or_default();
+            self.keys.entry(key).or_insert(held);
+        }
+    }
+
+    /// What must be done before a run that has used the time can count, if anything.
+    fn order_by_time(
+        &mut self,
+        touched: &[Bytes],
+        time_use: TimeUse,
+        rests_on_time: bool,
+    ) -> Option<Next> {
+        let held = |key: &Bytes| self.keys.get(key).expect("a run that is done had all its keys");
+        let takes_new_time = time_use != TimeUse::None
+            && self.new_times < NEW_TIMES_MAX
+            && touched.iter().any(|key| held(key).is_late);
+        let needs_anchor = |key: &&Bytes| {
+            let held = held(key);
+            rests_on_time && held.version() == Version::ABSENT && (takes_new_time || !held.is_late)
+        };
+        let watched: Vec<_> = touched.iter().filter(needs_anchor).cloned().collect();
+        if watched.is_empty() && !takes_new_time || planted::is_on(Bug::SwapOvertakenItem) {
+            return None;
+        }
+        self.new_times += u32::from(takes_new_time);
+        self.keep_only(touched.to_vec());
+        if watched.is_empty() {
+            return Some(self.start_again());
+        }
+        probe::hit("script: an absent key was watched for the sake of the time");
+        Some(self.send(
+            Sent::Anchors(watched.clone()),
+            Commit { watched, ..Commit::default() },
+            false,
+        ))
+    }
+
+    fn end(
+        &mut self,
+        result: Result<Vec<Bytes>, Stop>,
+        touched: Vec<Bytes>,
+        mut steps: Vec<Step>,
+        writers: Vec<usize>,
+        has_read_clock: bool,
+    ) -> Next {
+        if has_read_clock && !planted::is_on(Bug::SwapOvertakenItem) {
+            let written: BTreeSet<_> = steps.iter().map(|step| step.key.clone()).collect();
+            steps.extend(
+                touched.iter().filter(|key| !written.contains(*key)).cloned().map(stamp_step),
+            );
+        }
+        // A lock's records may be old.
+        let needs_check = touched.len() > usize::from(self.rank.is_none());
+        if steps.is_empty() && !needs_check && self.given.watched.is_empty() {
+            return ended(result);
+        }
+        let version = |key: &Bytes| Some((key.clone(), self.keys.get(key)?.version()));
+        let seen = touched.iter().filter_map(version);
+        let expected = seen.chain(self.given.watched.iter().cloned()).collect();
+        let commit = Commit { expected, ..Commit::of(steps) };
+        if commit.size_bytes() > COMMIT_BYTES_MAX && !commit.steps.is_empty() {
+            let error =
+                format!("ERR the commands would write more than {} MiB", COMMIT_BYTES_MAX >> 20)
+                    .into();
+            return self.ran(Ending::Stopped(Stop { task: self.tasks.len() - 1, error }));
+        }
+        self.keep_only(touched);
+        self.send(Sent::Ending(result, writers), commit, has_read_clock)
+    }
+
+    fn send(&mut self, sent: Sent, commit: Commit, outlasts_millisecond: bool) -> Next {
+        self.sent = sent;
+        Next::Commit { commit: Commit { rank: self.rank, ..commit }, outlasts_millisecond }
+    }
+}
+
+impl Held {
+    /// What a commit expects of it. If it has come since it was watched, its own version shows more.
+    fn version(&self) -> Version {
+        let existing = self.seen.as_ref().filter(|seen| seen.stored.is_some());
+        existing.map(|seen| seen.version).or(self.anchor).unwrap_or(Version::ABSENT)
+    }
+}
+
+fn ended(result: Result<Vec<Bytes>, Stop>) -> Next {
+    Next::End(result.map(|replies| replies.into_iter().map(Reply::decode).collect()))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,230 @@
+//! Attempts on a store in memory, with other writers between their steps.
+
+use std::collections::BTreeMap;
+
+use huddle_commands::{Command, Keys, Stored, find};
+use huddle_wire::CellId;
+
+use super::*;
+use crate::{Script, perform};
+
+/// One cell. An entry without bytes is a watch's placeholder.
+#[derive(Default)]
+struct Store {
+    items: BTreeMap<Bytes, (Option<Bytes>, u64)>,
+    index: u64,
+    millis: i64,
+    commits: usize,
+}
+
+/// An attempt, and what it does next.
+struct Caller(Attempt, Next);
+
+impl Store {
+    fn set(&mut self, key: &'static str, value: &str) {
+        self.index += 1;
+        self.items.insert(
+            key.into(),
+            (Some(Stored::string(value.as_bytes()).encode().into()), self.index),
+        );
+    }
+
+    fn get(&self, key: &str) -> Option<&[u8]> {
+        Some(Stored::parse(self.items.get(key.as_bytes())?.0.as_ref()?).payload)
+    }
+
+    fn version(&self, key: &Bytes) -> Option<Version> {
+        let (stored, index) = self.items.get(key)?;
+        Some(Version { cell: CellId(0), index: *index, exists: stored.is_some() })
+    }
+
+    fn read(&mut self, keys: &[Bytes]) -> Vec<Seen> {
+        self.millis += 1;
+        let seen = |key: &Bytes| Seen {
+            stored: self.items.get(key).and_then(|item| item.0.clone()),
+            version: self.version(key).filter(|it| it.exists).unwrap_or(Version::ABSENT),
+            wall_time: UnixMillis(self.millis),
+        };
+        keys.iter().map(seen).collect()
+    }
+
+    fn commit(&mut self, commit: &Commit) -> Option<Committed> {
+        (self.index, self.commits) = (self.index + 1, self.commits + 1);
+        let holds = |(key, expected): &(Bytes, Version)| match self.version(key) {
+            version if *expected == Version::ABSENT => version.is_none_or(|it| !it.exists),
+            version => version == Some(*expected),
+        };
+        commit.expected.iter().all(holds).then_some(())?;
+        let mut keys = Keys::new(UnixMillis(self.millis), 0, usize::MAX);
+        for step in &commit.steps {
+            keys.load(step.key.clone(), self.items.get(&step.key).and_then(|item| item.0.clone()));
+            keys.run(step).unwrap();
+        }
+        for (key, stored) in keys.into_changes() {
+            self.items.remove(&key);
+            self.items.extend(stored.map(|stored| (key, (Some(stored.into()), self.index))));
+        }
+        let watch = |key: &Bytes| {
+            self.items.entry(key.clone()).or_insert((None, self.index));
+            self.version(key).unwrap()
+        };
+        Some(Committed {
+            replies: Vec::new(),
+            versions: commit.watched.iter().map(watch).collect(),
+        })
+    }
+}
+
+impl Caller {
+    fn of(task: Task, watched: Vec<(Bytes, Version)>) -> Self {
+        let given =
+            Circumstances { watched, reply_bytes_max: usize::MAX, ..Circumstances::default() };
+        let (attempt, next) = Attempt::begin([task].into(), given);
+        Self(attempt, next)
+    }
+
+    fn script(text: &'static str, keys: &[&'static str]) -> Self {
+        let keys = keys.iter().map(|&key| key.into()).collect();
+        let script = Script { text: text.into(), keys, may_write: true, ..Script::default() };
+        Self::of(Task::Script(script.into()), Vec::new())
+    }
+
+    /// Takes steps until the next is one that `stops`, or the end.
+    fn run_until(&mut self, store: &mut Store, stops: impl Fn(&Next) -> bool) {
+        let Self(attempt, next) = self;
+        while !stops(next) {
+            *next = match &*next {
+                Next::Read(keys) => attempt.seen(store.read(keys), None),
+                Next::Lock(lock) => attempt.seen(store.read(&lock.keys), Some(Rank::default())),
+                Next::Run(work) => attempt.ran(perform(work, &drop).ending),
+                Next::Commit { commit, .. } => match store.commit(commit) {
+                    Some(committed) => attempt.committed(committed),
+                    None => attempt.conflicted(),
+                },
+                Next::End(_) | Next::Changed => return,
+            };
+        }
+    }
+
+    /// Runs it up to the commit that would end it.
+    fn pause(mut self, store: &mut Store) -> Self {
+        self.run_until(
+            store,
+            |next| matches!(next, Next::Commit { commit, .. } if commit.watched.is_empty()),
+        );
+        self
+    }
+
+    fn finish(mut self, store: &mut Store) -> Reply {
+        self.run_until(store, |_| false);
+        let Next::End(result) = self.1 else { panic!("{:?}", self.1) };
+        result.map_or_else(|stop| Reply::Error(stop.error), |mut replies| replies.remove(0))
+    }
+}
+
+fn rename(watched: Vec<(Bytes, Version)>) -> Caller {
+    let command =
+        Command::new(find(b"rename").unwrap(), Default::default(), vec!["a".into(), "b".into()]);
+    Caller::of(Task::Command(command.unwrap()), watched)
+}
+
+#[test]
+fn a_script_that_reads_one_key_needs_no_commit() {
+    let store = &mut Store::default();
+    store.set("a", "1");
+    assert_eq!(
+        Caller::script("return redis.call('GET', 'a')", &[]).finish(store),
+        Reply::bulk("1")
+    );
+    assert_eq!(store.commits, 0);
+}
+
+#[test]
+fn after_a_conflict_the_keys_are_locked_and_the_newer_value_is_moved() {
+    let store = &mut Store::default();
+    store.set("a", "old");
+    let mut caller = rename(Vec::new()).pause(store);
+    store.set("a", "new");
+    caller.run_until(store, |next| !matches!(next, Next::Commit { .. }));
+    assert!(matches!(&caller.1, Next::Lock(lock) if lock.keys == ["a", "b"]), "{:?}", caller.1);
+    assert_eq!(caller.finish(store), Reply::OK);
+    assert_eq!([store.get("a"), store.get("b")], [None, Some(&b"new"[..])]);
+}
+
+#[test]
+fn only_a_change_to_a_watched_key_ends_a_watched_transaction() {
+    for (changed, is_ended) in [("a", false), ("watched", true)] {
+        let store = &mut Store::default();
+        ["a", "watched"].into_iter().for_each(|key| store.set(key, "1"));
+        let watched = vec![("watched".into(), store.version(&"watched".into()).unwrap())];
+        let mut caller = rename(watched).pause(store);
+        store.set(changed, "2");
+        caller.run_until(store, |_| false);
+        assert_eq!(
+            (matches!(caller.1, Next::Changed), store.get("b").is_none()),
+            (is_ended, is_ended)
+        );
+    }
+}
+
+#[test]
+fn no_reply_or_error_comes_from_records_that_never_existed_together() {
+    for text in [
+        "return redis.call('GET', 'a') + redis.call('GET', 'b')",
+        "assert(redis.call('GET', 'a') + redis.call('GET', 'b') == 10) return 10",
+        "if redis.call('GET', 'a') + redis.call('GET', 'b') ~= 10 then string.rep('x', 2^27) end return 10",
+    ] {
+        let store = &mut Store::default();
+        store.set("a", "10");
+        store.set("b", "0");
+        let mut caller = Caller::script(text, &["a"]);
+        caller.run_until(store, |next| matches!(next, Next::Read(keys) if keys == &["b"]));
+        store.set("a", "3");
+        store.set("b", "7");
+        assert_eq!(caller.finish(store), Reply::Integer(10), "{text}");
+    }
+}
+
+#[test]
+fn a_chain_of_undeclared_keys_is_followed() {
+    let store = &mut Store::default();
+    [("a", "b"), ("b", "c"), ("c", "d")].into_iter().for_each(|(key, next)| store.set(key, next));
+    let text = "local key = 'a' while redis.call('EXISTS', key) == 1 do key = redis.call('GETDEL', key) end return key";
+    assert_eq!(Caller::script(text, &[]).finish(store), Reply::bulk("d"));
+    assert!(store.items.is_empty());
+}
+
+const WRITE_TIME: &str =
+    "local micros = redis.call('TIME')[2] redis.call('SET', 'k', micros) return tonumber(micros)";
+const READ_TIME: &str = "redis.call('GET', 'k') return tonumber(redis.call('TIME')[2])";
+
+#[test]
+fn a_script_that_saw_an_earlier_time_does_not_write_after_one_that_only_read_a_later() {
+    for (exists, keys) in [(true, &["k"][..]), (false, &["k"]), (true, &[]), (false, &[])] {
+        let store = &mut Store::default();
+        exists.then(|| store.set("k", "0"));
+        let early = Caller::script(WRITE_TIME, keys).pause(store);
+        let (read, written) = (Caller::script(READ_TIME, keys).finish(store), early.finish(store));
+        assert!(
+            matches!((&read, &written), (Reply::Integer(read), Reply::Integer(written)) if written > read)
+        );
+    }
+}
+
+#[test]
+fn a_script_that_saw_the_time_notices_a_key_that_came_and_went() {
+    let store = &mut Store::default();
+    let early = Caller::script(WRITE_TIME, &["k"]).pause(store);
+    store.set("k", "1");
+    store.items.clear();
+    store.millis = 500;
+    assert!(matches!(early.finish(store), Reply::Integer(500_000..)));
+}
+
+#[test]
+fn a_key_may_be_named_after_the_microsecond() {
+    let store = &mut Store::default();
+    let text = "return redis.call('INCR', 'at:' .. redis.call('TIME')[2])";
+    assert_eq!(Caller::script(text, &[]).finish(store), Reply::Integer(1));
+    assert_eq!(store.items.values().filter(|item| item.0.is_some()).count(), 1);
+}

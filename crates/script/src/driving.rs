@@ -1,0 +1,261 @@
+//! The I/O of one attempt: its reads, its runs and its commits, within a deadline and a bound on memory.
+//!
+//! A command of a few bytes can read or make items and replies of many mebibytes. That is known before
+//! anything is written, so it can still be refused. Invariant: the large records and results that attempts
+//! keep take no more than the room, whatever the number of connections, but one attempt alone always fits.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use huddle_base::{UnixMillis, stretched};
+use huddle_client::{Client, CommitError, Error as ClientError, Uncommitted};
+use huddle_commands::{Error, Reply};
+use huddle_wire::commit::{COMMIT_BYTES_MAX, Commit, Seen};
+use huddle_wire::step::Step;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until};
+
+use crate::attempt::{Attempt, Circumstances, Next};
+use crate::cache::Cache;
+use crate::lock;
+use crate::performing::perform;
+use crate::runners::Runners;
+use crate::work::{Ending, Ran, Stop, Task, Work};
+
+/// The most that the records of one attempt may take. Derived: it may write them all back.
+const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
+/// So much is never refused. Guessed: about what an idle connection holds.
+const FREE_BYTES_MAX: usize = 8 << 10;
+const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
+
+/// Why some parts have no replies.
+#[derive(Clone, Debug)]
+pub enum Unrun {
+    /// Nothing was done, because one of them passed a limit of scripts.
+    Stopped {
+        /// Its place.
+        part: usize,
+        /// Its reply.
+        error: Error,
+    },
+    /// As for any commit. A step is named by the place of its part.
+    Commit(CommitError),
+}
+
+/// Something that a gateway counts.
+#[derive(Clone, Debug)]
+pub enum Note {
+    /// A key had changed, so its scripts ran again.
+    Conflict,
+    /// A script asked for something that Huddle lacks or refuses. Libraries swallow such errors.
+    Lack {
+        /// What it was.
+        name: String,
+        /// The script's.
+        digest: String,
+    },
+}
+
+/// Some tasks that take effect together.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub client: Client,
+    pub tasks: Arc<[Task]>,
+    pub given: Circumstances,
+    /// No run begins after this, since its outcome would most likely be unknown.
+    pub last_start: Instant,
+    pub deadline: Instant,
+}
+
+/// What a gateway's threads share.
+pub(crate) struct Driver {
+    pub cache: Mutex<Cache>,
+    pub runners: Runners,
+    /// One permit is one byte.
+    room: Semaphore,
+    room_bytes: usize,
+    /// Counts tasks, so that scripts seldom share a `TIME`. Gateways begin at different counts.
+    tasks: AtomicU64,
+    observe: Box<dyn Fn(Note) + Send + Sync>,
+}
+
+impl Driver {
+    pub fn new(room_bytes: usize, observe: Box<dyn Fn(Note) + Send + Sync>) -> Self {
+        let (room_bytes, (cache, runners)) =
+            (room_bytes.clamp(1, u32::MAX as usize), Default::default());
+        let tasks = AtomicU64::new(RandomState::new().hash_one(0) >> 1);
+        Self { cache, runners, room: Semaphore::new(room_bytes), room_bytes, tasks, observe }
+    }
+
+    /// Also says whether another writer got in its way.
+    pub async fn drive(&self, call: &Call) -> (Result<Vec<Reply>, Unrun>, bool) {
+        let count = call.tasks.len().min(999) as u64;
+        let micros = (self.tasks.fetch_add(count, Relaxed) % (1001 - count)) as u16;
+        let since_1970 = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (time, seed) =
+            (UnixMillis(since_1970.as_millis() as i64), RandomState::new().hash_one(0));
+        let given = Circumstances { time, micros, seed, ..call.given.clone() };
+        let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
+        let result = self.go_on(call, &mut attempt, next, &mut last_run).await;
+        last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
+        (result, attempt.has_conflicted())
+    }
+
+    async fn go_on(
+        &self,
+        Call { client, tasks, last_start, deadline, .. }: &Call,
+        attempt: &mut Attempt,
+        mut next: Next,
+        last_run: &mut Option<Ran>,
+    ) -> Result<Vec<Reply>, Unrun> {
+        let (mut read_at, mut room) = (Instant::now(), None);
+        loop {
+            next = match next {
+                Next::Read(keys) => {
+                    let seen = read(client, keys, tasks.len() - 1).await?;
+                    read_at = Instant::now();
+                    attempt.seen(seen, None)
+                }
+                Next::Lock(lock) => {
+                    let locked = client.lock(lock).await.map_err(|error| match error {
+                        ClientError::Unreachable { .. } => unreachable(attempt.keys()),
+                        other => failed(other),
+                    })?;
+                    read_at = Instant::now();
+                    attempt.seen(locked.seen, Some(locked.rank))
+                }
+                Next::Run(_) if *last_start < Instant::now() => {
+                    return Err(unreachable(attempt.keys()));
+                }
+                Next::Run(_) if attempt.record_bytes() > RECORD_BYTES_MAX => {
+                    return Err(too_large(tasks.len() - 1));
+                }
+                Next::Run(work) => {
+                    self.take_room(&mut room, attempt.record_bytes())?;
+                    let ran = self.run(&work, *deadline).await?;
+                    self.take_room(&mut room, attempt.record_bytes() + bytes_of(&ran.ending))?;
+                    attempt.ran(last_run.insert(ran).ending.clone())
+                }
+                Next::Commit { commit, outlasts_millisecond } => {
+                    if outlasts_millisecond {
+                        sleep_until(read_at + stretched(Duration::from_millis(1))).await;
+                    }
+                    self.commit(client, attempt, commit).await?
+                }
+                Next::End(result) => return result.map_err(stopped),
+                Next::Changed => return Err(uncommitted(Uncommitted::Conflict)),
+            };
+        }
+    }
+
+    pub async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, Unrun> {
+        if !work.tasks.iter().any(Task::is_lua) {
+            return Ok(perform(work, &drop));
+        }
+        self.runners.run(work, deadline).await.map_err(|why| failed(ClientError::Unavailable(why)))
+    }
+
+    async fn commit(
+        &self,
+        client: &Client,
+        attempt: &mut Attempt,
+        commit: Commit,
+    ) -> Result<Next, Unrun> {
+        let why = match client.commit(commit).await {
+            Ok(committed) => return Ok(attempt.committed(committed)),
+            Err(CommitError::Uncommitted(why)) => why,
+            Err(CommitError::Unknown { keys, .. }) if !attempt.is_writing() => {
+                return Err(unreachable(keys));
+            }
+            Err(other) => return Err(Unrun::Commit(other)),
+        };
+        Err(uncommitted(match why {
+            Uncommitted::Conflict => {
+                (self.observe)(Note::Conflict);
+                return Ok(attempt.conflicted());
+            }
+            Uncommitted::Limit { step, limit } => {
+                Uncommitted::Limit { step: attempt.task_of(Some(step)), limit }
+            }
+            Uncommitted::Full { step } => Uncommitted::Full { step: Some(attempt.task_of(step)) },
+            other => other,
+        }))
+    }
+
+    /// Replaces what an attempt holds.
+    fn take_room<'a>(
+        &'a self,
+        room: &mut Option<SemaphorePermit<'a>>,
+        bytes: usize,
+    ) -> Result<(), Unrun> {
+        *room = None;
+        if bytes > FREE_BYTES_MAX {
+            let taken = self.room.try_acquire_many(bytes.min(self.room_bytes) as u32);
+            *room = Some(taken.map_err(|_| failed(ClientError::Unavailable(NO_ROOM.into())))?);
+        }
+        Ok(())
+    }
+
+    /// Counts what the scripts lack, and forgets those that don't compile.
+    fn take_note(&self, tasks: &[Task], Ran { ending, mut lacks, invalid }: Ran) {
+        let digest = |place: usize| match tasks.get(place) {
+            Some(Task::Script(script)) => Some(script.digest.clone()),
+            _ => None,
+        };
+        if let Ending::Stopped(Stop { task, error: Error::Other(_) }) = ending
+            && !lacks.iter().any(|(place, _)| *place == task)
+        {
+            lacks.insert((task, "eval|limit".into()));
+        }
+        for (digest, name) in
+            lacks.into_iter().filter_map(|(place, name)| Some((digest(place)?, name)))
+        {
+            (self.observe)(Note::Lack { name, digest });
+        }
+        invalid.into_iter().filter_map(digest).for_each(|digest| lock(&self.cache).remove(&digest));
+    }
+}
+
+async fn read(client: &Client, keys: Vec<Bytes>, last_task: usize) -> Result<Vec<Seen>, Unrun> {
+    let seen = match client.records(keys.clone(), RECORD_BYTES_MAX).await {
+        Ok(seen) => seen,
+        Err(ClientError::Refused(_)) => return Err(too_large(last_task)),
+        Err(error) => return Err(failed(error)),
+    };
+    let unread = keys.into_iter().zip(&seen).filter(|(_, seen)| seen.is_none()).map(|(key, _)| key);
+    let unread: Vec<_> = unread.collect();
+    seen.into_iter().collect::<Option<_>>().ok_or_else(|| unreachable(unread))
+}
+
+fn bytes_of(ending: &Ending) -> usize {
+    let Ending::Done { replies, steps, .. } = ending else { return 0 };
+    replies.iter().map(Bytes::len).chain(steps.iter().map(Step::size_bytes)).sum()
+}
+
+fn too_large(part: usize) -> Unrun {
+    let error = format!("ERR the commands would read more than {} MiB", RECORD_BYTES_MAX >> 20);
+    Unrun::Stopped { part, error: error.into() }
+}
+
+fn stopped(Stop { task, error }: Stop) -> Unrun {
+    match error {
+        Error::Limit(limit) => uncommitted(Uncommitted::Limit { step: task, limit }),
+        error => Unrun::Stopped { part: task, error },
+    }
+}
+
+pub(crate) fn unreachable(keys: Vec<Bytes>) -> Unrun {
+    uncommitted(Uncommitted::Unreachable { keys })
+}
+
+fn uncommitted(why: Uncommitted) -> Unrun {
+    Unrun::Commit(CommitError::Uncommitted(why))
+}
+
+pub(crate) fn failed(error: ClientError) -> Unrun {
+    Unrun::Commit(CommitError::Other(error))
+}

@@ -1,0 +1,142 @@
+//! `EVAL`, its relatives and `SCRIPT`, as clients write them.
+
+use bytes::Bytes;
+use huddle_commands::limits::COMMAND_KEYS_MAX;
+use huddle_commands::words::{integer, is, unknown_subcommand};
+use huddle_commands::{Command, Error, Limit};
+use huddle_wire::keyspace::Database;
+use huddle_wire::limits::{KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX};
+
+use crate::cache::{Cache, Origin};
+use crate::work::{Script, Task};
+
+const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+
+/// One command of a batch or a transaction.
+#[derive(Clone, Debug)]
+pub enum Part {
+    /// A data command.
+    Command(Command),
+    /// A script.
+    Eval(Eval),
+}
+
+/// One `EVAL`, `EVALSHA`, `EVAL_RO` or `EVALSHA_RO`.
+#[derive(Clone, Debug)]
+pub struct Eval {
+    /// The text or the digest, how many keys there are, those keys, and the arguments.
+    words: Vec<Bytes>,
+    keys: Vec<Bytes>,
+    database: Database,
+    is_digest: bool,
+    may_write: bool,
+}
+
+/// One `SCRIPT`.
+#[derive(Debug)]
+pub enum CacheRequest {
+    /// Compiles a script, and keeps it.
+    Load(Bytes),
+    /// Says which of these digests are kept.
+    Exists(Vec<Bytes>),
+    /// Forgets all.
+    Flush,
+}
+
+/// How many keys the words of an `EVAL` declare. There must be at least two words.
+pub fn key_count(words: &[Bytes]) -> Result<usize, Error> {
+    match usize::try_from(integer(&words[1])?) {
+        Ok(count) if count <= words.len() - 2 => Ok(count),
+        Ok(_) => Err("ERR Number of keys can't be greater than number of args".into()),
+        Err(_) => Err("ERR Number of keys can't be negative".into()),
+    }
+}
+
+impl Eval {
+    /// `words` are those after the name, and there must be at least two. The error is the reply.
+    pub fn parse(
+        words: Vec<Bytes>,
+        database: Database,
+        is_digest: bool,
+        may_write: bool,
+    ) -> Result<Self, Error> {
+        let mut keys = words[2..][..key_count(&words)?].to_vec();
+        if keys.len() > COMMAND_KEYS_MAX {
+            return Err(Limit::KeyCount.into());
+        }
+        if keys.iter().any(|key| key.len() > KEY_BYTES_MAX) {
+            return Err(Limit::Key.into());
+        }
+        check_text(&words[0])?;
+        if words[2..].iter().map(Bytes::len).sum::<usize>() > SCRIPT_ARGUMENTS_BYTES_MAX {
+            return Err(Limit::ScriptArguments.into());
+        }
+        keys.iter_mut().for_each(|key| database.qualify(key));
+        Ok(Self { words, keys, database, is_digest, may_write })
+    }
+
+    /// The keys that it declares, qualified. It may touch others too.
+    pub fn keys(&self) -> &[Bytes] {
+        &self.keys
+    }
+
+    /// Its words after the name, as the client wrote them.
+    pub fn words(&self) -> &[Bytes] {
+        &self.words
+    }
+
+    /// Whether it isn't one of the `_RO` forms.
+    pub fn may_write(&self) -> bool {
+        self.may_write
+    }
+}
+
+impl Part {
+    /// The keys that it is known to need, qualified.
+    pub fn keys(&self) -> &[Bytes] {
+        match self {
+            Self::Command(command) => command.keys(),
+            Self::Eval(eval) => eval.keys(),
+        }
+    }
+
+    /// Finds a script's text, or caches it for the commands after it.
+    pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
+        let Eval { mut words, keys, database, is_digest, may_write } = match self {
+            Self::Command(command) => return Task::Command(command),
+            Self::Eval(eval) => eval,
+        };
+        let found = if is_digest {
+            cache.get(&words[0])
+        } else {
+            Some(cache.add(&words[0], Origin::Evaluated))
+        };
+        let Some((digest, text)) = found else { return Task::Refused(NO_SCRIPT.into()) };
+        let arguments = words.split_off(2 + keys.len());
+        Task::Script(Script { digest, text, database, keys, arguments, may_write, seed }.into())
+    }
+}
+
+impl CacheRequest {
+    /// `SCRIPT LOAD script`, `EXISTS digest...`, `FLUSH [SYNC | ASYNC]` or `KILL`. There must be a word.
+    pub fn parse(words: impl AsRef<[Bytes]>) -> Result<Self, Error> {
+        match words.as_ref() {
+            [verb, text] if is(verb, "load") => check_text(text).map(|()| Self::Load(text.clone())),
+            [verb, digests @ ..] if is(verb, "exists") && !digests.is_empty() => {
+                Ok(Self::Exists(digests.to_vec()))
+            }
+            [verb, options @ ..] if is(verb, "flush") => match options {
+                [] => Ok(Self::Flush),
+                [mode] if is(mode, "sync") || is(mode, "async") => Ok(Self::Flush),
+                _ => Err("ERR SCRIPT FLUSH only support SYNC|ASYNC option".into()),
+            },
+            // A script that runs for long is stopped without being asked, and holds nobody up meanwhile.
+            [verb] if is(verb, "kill") => Err("NOTBUSY No scripts in execution right now.".into()),
+            words => Err(unknown_subcommand("SCRIPT", &words[0])),
+        }
+    }
+}
+
+fn check_text(text: &[u8]) -> Result<(), Error> {
+    if text.len() > SCRIPT_BYTES_MAX { Err(Limit::Script.into()) } else { Ok(()) }
+}

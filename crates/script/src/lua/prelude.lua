@@ -1,0 +1,95 @@
+-- Runs before each script, and returns the function that runs the script itself.
+-- luacheck: globals pcall xpcall unpack coroutine load rawget
+local message_of, as_raised, describe, note_lack, note_error, library = ...
+local raw_pcall, raw_xpcall, error, tostring = pcall, xpcall, error, tostring
+
+-- As in Redis, a command's error is caught as a string. Catching a limit of Huddle's own doesn't undo it.
+local function caught(failure)
+  local message = message_of(failure)
+  note_error(message)
+  return message
+end
+local function plain(ok, ...)
+  if ok then return ok, ... end
+  return ok, caught((...))
+end
+function pcall(...) return plain(raw_pcall(...)) end
+
+local function noted(ok, ...)
+  if not ok then caught((...)) end
+  return ok, ...
+end
+function xpcall(body, handler)
+  return noted(raw_xpcall(body, function(failure)
+    caught(failure)
+    return handler(as_raised(failure))
+  end))
+end
+
+-- Lua 5.1 counts the results in a signed integer, and writes beyond its stack if that overflows.
+local raw_unpack, tonumber, type = unpack, tonumber, type
+function unpack(list, first, last)
+  if type(list) == "table" then
+    local from, to = tonumber(first) or 1, tonumber(last) or #list
+    if not (-2^29 < from and from < 2^29 and -2^29 < to and to < 2^29) then
+      error("too many results to unpack", 2)
+    end
+  end
+  return raw_unpack(list, first, last)
+end
+
+-- A coroutine catches errors too.
+local raw_resume = coroutine.resume
+local function resumed(ok, ...)
+  if ok then return ok, ... end
+  caught((...))
+  return ok, as_raised((...))
+end
+function coroutine.resume(...) return resumed(raw_resume(...)) end
+
+-- Lua's own would take bytecode, and hide its reader's errors.
+local loadstring, concat = loadstring, table.concat
+function load(reader, name)
+  local pieces = {}
+  repeat
+    local ok, piece = plain(raw_pcall(reader))
+    if not ok then return nil, piece end
+    pieces[#pieces + 1] = piece
+  until piece == nil or piece == ""
+  return loadstring(concat(pieces), name or "=(load)")
+end
+
+-- These reach files or the standard output, or run code while collecting garbage. Redis lacks them too.
+for _, name in ipairs({"dofile", "loadfile", "print", "newproxy", "getfenv", "setfenv"}) do rawset(_G, name, nil) end
+
+-- Redis has more in its libraries. A script that fails after it has looked for that must change nothing.
+local raw_get, raw_set, globals, setmetatable = rawget, rawset, _G, setmetatable
+local lacking = {bit = true, cmsgpack = true, struct = true}
+local partial = {}
+local function lacks(_, name) note_lack(tostring(name)) end
+local function in_part(names)
+  partial[names] = true
+  return setmetatable(names, {__index = lacks})
+end
+in_part(redis)
+local function find_library(name)
+  local found = library(name)
+  if found then raw_set(globals, name, in_part(found)) elseif lacking[name] then note_lack(name) end
+  return found
+end
+function rawget(from, name)
+  local value = raw_get(from, name)
+  if value == nil and from == globals then return find_library(name) end
+  if value == nil and partial[from] then lacks(from, name) end
+  return value
+end
+
+setmetatable(_G, {
+  __index = function(_, name)
+    return find_library(name)
+      or error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2)
+  end,
+  __newindex = function() error("Attempt to modify a readonly table", 2) end,
+})
+
+return function(script) return raw_xpcall(script, describe) end

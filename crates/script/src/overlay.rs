@@ -1,0 +1,92 @@
+//! The keys of one run: which it has touched, and which of those it wasn't given.
+//!
+//! A run doesn't wait for a missing key, or a cell that is down would soon hold every runner. It takes
+//! the key for absent and goes on *guessing*, so that one more read can fetch all the keys that a loop
+//! will touch. Nothing else of such a run is used.
+
+use bytes::Bytes;
+use huddle_base::Seeded;
+use huddle_commands::limits::COMMAND_KEYS_MAX;
+use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
+use indexmap::IndexMap;
+
+use crate::work::{Ending, Work};
+
+/// How many commands may run on guesses. Guessed: a script runs so many in a few hundredths of a second.
+const GUESSED_COMMANDS_MAX: usize = 8192;
+/// The most that a run's commands may be given to write, and add to items. Guessed.
+const MADE_BYTES_MAX: usize = 64 << 20;
+/// What a word takes in an item beside its bytes. Derived: a handle, an allocation, and a place.
+const WORD_MEMORY_BYTES: usize = 64;
+
+pub(crate) struct Overlay<'a> {
+    pub keys: Keys,
+    /// The place of the task that is running.
+    pub task: usize,
+    /// With the last task to touch each.
+    touched: IndexMap<Bytes, usize, Seeded>,
+    /// None until a key was missing.
+    guessed_commands: Option<usize>,
+    made_bytes: usize,
+    /// Is told how the run has ended if it never returns.
+    pub if_never_ending: &'a dyn Fn(Ending),
+}
+
+impl<'a> Overlay<'a> {
+    pub fn new(work: &Work, if_never_ending: &'a dyn Fn(Ending)) -> Self {
+        let mut keys = Keys::new(work.time, work.seed, usize::MAX);
+        work.records.iter().for_each(|(key, stored)| keys.load(key.clone(), stored.clone()));
+        let touched = IndexMap::default();
+        Self { keys, task: 0, touched, guessed_commands: None, made_bytes: 0, if_never_ending }
+    }
+
+    /// After an error the run is over.
+    pub fn execute(&mut self, command: &Command) -> Result<Reply, Error> {
+        self.touched.extend(command.keys().iter().map(|key| (key.clone(), self.task)));
+        if self.touched.len() > COMMAND_KEYS_MAX && !self.is_guessing() {
+            return Err(Limit::KeyCount.into());
+        }
+        if !command.keys().iter().all(|key| self.keys.is_loaded(key)) {
+            if !self.is_guessing() {
+                (self.if_never_ending)(self.wants());
+                self.guessed_commands = Some(0);
+            }
+            command.keys().iter().for_each(|key| self.keys.load(key.clone(), None));
+        }
+        self.guessed_commands = self.guessed_commands.map(|count| count + command.keys().len());
+        if self.guessed_commands > Some(GUESSED_COMMANDS_MAX) {
+            return Err("ERR the script has guessed enough".into());
+        }
+        let item_bytes =
+            |keys: &Keys| command.keys().iter().map(|key| keys.item_bytes(key)).sum::<usize>();
+        let bytes_before = item_bytes(&self.keys);
+        let reply = self.keys.execute(command)?;
+        if command.row().writes {
+            let word_bytes =
+                command.words().iter().map(|word| WORD_MEMORY_BYTES + word.len()).sum();
+            self.made_bytes += item_bytes(&self.keys).saturating_sub(bytes_before).max(word_bytes);
+        }
+        if self.made_bytes > MADE_BYTES_MAX {
+            return Err(format!(
+                "ERR the commands would write more than {} MiB",
+                MADE_BYTES_MAX >> 20
+            )
+            .into());
+        }
+        Ok(reply)
+    }
+
+    pub fn is_guessing(&self) -> bool {
+        self.guessed_commands.is_some()
+    }
+
+    pub fn wants(&self) -> Ending {
+        let keys = self.touched.keys().take(COMMAND_KEYS_MAX).cloned().collect();
+        Ending::Wants { keys, has_read_clock: self.keys.time_use() == TimeUse::Clock }
+    }
+
+    pub fn done(self, replies: Vec<Bytes>) -> Ending {
+        let (time_use, touched) = (self.keys.time_use(), self.touched.into_iter().collect());
+        Ending::Done { replies, steps: self.keys.into_steps(), touched, time_use }
+    }
+}

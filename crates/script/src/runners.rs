@@ -1,0 +1,162 @@
+//! The child processes that run a gateway's Lua, and the messages to and from them.
+//!
+//! Lua 5.1 can't be interrupted inside a pattern match, and a pattern can overflow its stack. In a
+//! process of its own, the worst that a script can do is to end that process.
+//!
+//! Most runners are *small*: the system ends one that takes more than a little memory, which no script can
+//! catch. Its script is then run by a large one.
+//!
+//! Invariants: running a script has no effect but its answer, so it may be repeated or given up at any
+//! point. Runners are started when needed, and each exits with the gateway.
+
+use std::io;
+use std::process::Stdio;
+use std::sync::Mutex;
+
+use huddle_wire::commit::COMMIT_BYTES_MAX;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use crate::lock;
+use crate::performing::crashed;
+use crate::work::{Ending, Ran, Task, Work};
+
+/// Guessed: a few scripts that never end leave most of them free.
+const SMALL_RUNNERS_MAX: usize = 16;
+/// Derived: the fewest with which a script that never ends delays no other.
+const LARGE_RUNNERS_MAX: usize = 2;
+/// Derived: a few copies of the largest item, beside the program's own data and a thread's stack.
+const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
+/// Derived: the records that a run was given, what it may add to them, and its replies.
+const ANSWER_BYTES_MAX: usize = 4 * COMMIT_BYTES_MAX;
+
+/// Tells a small runner its limit.
+pub const BYTES_MAX_VARIABLE: &str = "HUDDLE_RUNNER_BYTES_MAX";
+
+const LATE: &str = "the script couldn't be run before its deadline";
+
+/// What a runner says of its work.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// This holds if the runner ends before it says more.
+    IfNeverEnding(Ending),
+    /// The last report.
+    Ran(Ran),
+}
+
+pub struct Runners {
+    small: Pool,
+    large: Pool,
+}
+
+struct Pool {
+    idle: Mutex<Vec<Runner>>,
+    places: Semaphore,
+    /// What the system lets each runner allocate.
+    bytes_max: Option<u64>,
+}
+
+struct Runner {
+    /// Dropping it kills the process.
+    _child: Child,
+    input: ChildStdin,
+    output: BufReader<ChildStdout>,
+}
+
+/// A message after its length.
+pub fn frame(message: &impl Serialize) -> Vec<u8> {
+    let mut frame = postcard::to_extend(message, vec![0; 4]).expect("plain data always encodes");
+    let length = frame.len() as u32 - 4;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    frame
+}
+
+impl Default for Runners {
+    fn default() -> Self {
+        Self {
+            small: Pool::new(SMALL_RUNNERS_MAX, Some(SMALL_RUNNER_BYTES_MAX)),
+            large: Pool::new(LARGE_RUNNERS_MAX, None),
+        }
+    }
+}
+
+impl Runners {
+    /// The error says why the work couldn't be run.
+    pub async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, String> {
+        let ran = timeout_at(deadline, self.run_on_any(work)).await.map_err(|_| LATE)?;
+        ran.map_err(|error| format!("can't start Lua: {error}"))
+    }
+
+    async fn run_on_any(&self, work: &Work) -> io::Result<Ran> {
+        Ok(match self.small.run(work).await? {
+            Err(Ending::Stopped(_)) => self.large.run(work).await?.unwrap_or_else(Ran::from),
+            ran => ran.unwrap_or_else(Ran::from),
+        })
+    }
+}
+
+impl Pool {
+    fn new(places: usize, bytes_max: Option<u64>) -> Self {
+        Self { idle: Mutex::default(), places: Semaphore::new(places), bytes_max }
+    }
+
+    /// The inner error is what holds since the work has ended its runner.
+    async fn run(&self, work: &Work) -> io::Result<Result<Ran, Ending>> {
+        let _place = self.places.acquire().await;
+        let (request, idle) = (frame(work), lock(&self.idle).pop());
+        let first = || crashed(work.tasks.iter().position(Task::is_lua).unwrap_or(0));
+        // An idle runner may have been killed, so only a new one's end is blamed on the script.
+        let mut ending = first();
+        if let Some(runner) = idle {
+            match self.ask(runner, &request, &mut ending).await {
+                Ok(ran) => return Ok(Ok(ran)),
+                Err(_) if matches!(ending, Ending::Wants { .. }) => return Ok(Err(ending)),
+                Err(_) => ending = first(),
+            }
+        }
+        let ran = self.ask(Runner::start(self.bytes_max)?, &request, &mut ending).await;
+        Ok(ran.map_err(|_| ending))
+    }
+
+    async fn ask(
+        &self,
+        mut runner: Runner,
+        request: &[u8],
+        if_never_ending: &mut Ending,
+    ) -> io::Result<Ran> {
+        runner.input.write_all(request).await?;
+        loop {
+            let length = runner.output.read_u32_le().await? as usize;
+            if length > ANSWER_BYTES_MAX {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            let mut report = vec![0; length];
+            runner.output.read_exact(&mut report).await?;
+            match postcard::from_bytes(&report).map_err(io::Error::other)? {
+                Report::IfNeverEnding(ending) => *if_never_ending = ending,
+                Report::Ran(ran) => {
+                    lock(&self.idle).push(runner);
+                    return Ok(ran);
+                }
+            }
+        }
+    }
+}
+
+impl Runner {
+    fn start(bytes_max: Option<u64>) -> io::Result<Self> {
+        // On Linux this is the running program, even once an upgrade has replaced its file.
+        let is_linux = cfg!(target_os = "linux");
+        let program = if is_linux { "/proc/self/exe".into() } else { std::env::current_exe()? };
+        let mut command = Command::new(program);
+        command.arg0("huddle").arg("script-runner").env_clear().kill_on_drop(true);
+        command.envs(bytes_max.map(|bytes| (BYTES_MAX_VARIABLE, bytes.to_string())));
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+        let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+        Ok(Self { _child: child, input, output: BufReader::new(output) })
+    }
+}

@@ -1,0 +1,134 @@
+//! One run of some commands and scripts on given records, and how it ended. A gateway and its runners
+//! send each other these.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_commands::{Command, Error, TimeUse};
+use huddle_wire::keyspace::Database;
+use huddle_wire::step::Step;
+use serde::{Deserialize, Serialize};
+
+/// One call of a script.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Script {
+    /// The SHA-1 of its text.
+    pub digest: String,
+    /// Its Lua.
+    pub text: Bytes,
+    /// The one that it begins in.
+    pub database: Database,
+    /// Those that it declares, qualified.
+    pub keys: Vec<Bytes>,
+    /// Its `ARGV`.
+    pub arguments: Vec<Bytes>,
+    /// Whether its command isn't one of the `_RO` forms.
+    pub may_write: bool,
+    /// Every run draws the same random numbers, or it might choose other keys each time.
+    pub seed: u64,
+}
+
+/// A part, ready to run. Each has one reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// A data command.
+    Command(Command),
+    /// A script.
+    Script(Arc<Script>),
+    /// Only finds out whether a script is valid.
+    Compile(Bytes),
+    /// Only gives this error.
+    Refused(Error),
+}
+
+/// All that a run depends on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Work {
+    /// They run in order, and see each other's changes.
+    pub tasks: Arc<[Task]>,
+    /// Qualified keys, and their items as stored. They include all that the tasks declare.
+    pub records: Vec<(Bytes, Option<Bytes>)>,
+    /// The time of day, which stands still.
+    pub time: UnixMillis,
+    /// What `TIME` adds to that in the first task. Each later task gets one more.
+    pub micros: u16,
+    /// For commands that choose at random.
+    pub seed: u64,
+    /// The most that all replies may take.
+    pub reply_bytes_max: usize,
+}
+
+/// What a run gave.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ran {
+    /// How it ended.
+    pub ending: Ending,
+    /// What scripts asked for that Huddle lacks or refuses: the task's place, and the name to count.
+    pub lacks: BTreeSet<(usize, String)>,
+    /// The places of the scripts that don't compile.
+    pub invalid: Vec<usize>,
+}
+
+/// How a run ended. Only the first way can change anything.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// As it would have in Redis, perhaps with errors.
+    Done {
+        /// One for each task, encoded.
+        replies: Vec<Bytes>,
+        /// What it changed.
+        steps: Vec<Step>,
+        /// Each key that it touched, and the last task to do so.
+        touched: Vec<(Bytes, usize)>,
+        /// How far it depends on the time.
+        time_use: TimeUse,
+    },
+    /// It touched a key that it wasn't given.
+    Wants {
+        /// All that it touched. It took the missing ones for absent and went on, so it may not need all.
+        keys: Vec<Bytes>,
+        /// Whether they may be named after the time.
+        has_read_clock: bool,
+    },
+    /// It passed a limit of Huddle's own.
+    Stopped(Stop),
+}
+
+/// A task that passed a limit, so that none may take effect.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    /// Its place.
+    pub task: usize,
+    /// Its reply.
+    pub error: Error,
+}
+
+impl Task {
+    /// The keys that it is known to need, qualified.
+    pub fn keys(&self) -> &[Bytes] {
+        match self {
+            Self::Command(command) => command.keys(),
+            Self::Script(script) => &script.keys,
+            Self::Compile(_) | Self::Refused(_) => &[],
+        }
+    }
+
+    /// Whether only a runner may run it.
+    pub fn is_lua(&self) -> bool {
+        matches!(self, Self::Script(_) | Self::Compile(_))
+    }
+}
+
+impl Ending {
+    pub(crate) fn stopped(task: usize, error: impl Into<Error>) -> Self {
+        Self::Stopped(Stop { task, error: error.into() })
+    }
+}
+
+impl From<Ending> for Ran {
+    fn from(ending: Ending) -> Self {
+        Self { ending, lacks: BTreeSet::new(), invalid: Vec::new() }
+    }
+}
