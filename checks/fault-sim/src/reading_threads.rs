@@ -52,7 +52,7 @@ impl World {
         let (Some(reader), RequestBody::Read(read)) = (&threads.published, &request.body) else {
             return false;
         };
-        if !is_running || is_cut || !open.is_accepted || reader.cell() != request.cell {
+        if !is_running || is_cut || !open.is_accepted || !reader.is_for(request) {
             return false;
         }
         let Some((reply, served)) = reader.answer(host.clock.read(self.now), request.id, read)

@@ -329,6 +329,8 @@ fn every_planted_bug_is_caught() {
             Bug::NeverSweep | Bug::RepeatFenceAtOnce => &[Promise::Rest],
             Bug::ProposeFencedWrite => &[Promise::Latest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
+            // `guard::` in the tests of the router and of the node catches these.
+            Bug::TrustOneCell | Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
             _ => unreachable!("{bug:?} is not among all bugs"),

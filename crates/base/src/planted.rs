@@ -119,11 +119,17 @@ pub enum Bug {
     ScanPastLock,
     /// Two replicas that have both restarted go on without their excluded third.
     RestartedPairGoesOn,
+    /// A router passes a result on although only its own cell has answered since it began.
+    TrustOneCell,
+    /// A router serves although fewer than half of the cells have answered lately.
+    ServeWithoutHalf,
+    /// A server answers routers of any generation.
+    AnswerAnyHistory,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 43] = [
+    pub const ALL: [Self; 46] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -167,6 +173,9 @@ impl Bug {
         Self::TrustEmptiedServer,
         Self::IgnoreLaterLife,
         Self::RestartedPairGoesOn,
+        Self::TrustOneCell,
+        Self::ServeWithoutHalf,
+        Self::AnswerAnyHistory,
     ];
 
     /// The bug with this name.

@@ -142,7 +142,7 @@ impl Cell {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, me, leader, LosesPackets);
             }
-            (Control::RenewCopies { router, asked_at }, Some(_)) => {
+            (Control::RenewCopies { router, asked_at, .. }, Some(_)) => {
                 let renewal = Question::RenewCopies { connection, router, asked_at };
                 self.reading().answer_after_check(now, renewal);
             }

@@ -147,6 +147,7 @@ impl Driver {
         self.connections.poll(now, context.waker(), &mut self.router);
         self.connections.check_losses(now, &mut self.router);
         self.rediscovery.poll(now, context, &mut self.router);
+        self.router.follow_generation(now);
         self.begin_calls(now);
         loop {
             self.router.advance(now);

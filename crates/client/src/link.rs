@@ -256,7 +256,7 @@ mod tests {
     fn queue(link: &mut Link, value_bytes: usize) {
         let Change { key, edit } = Change::set("key", vec![0; value_bytes]);
         let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
-        link.queue(Request { id: RequestId(1), cell: CellId(0), body });
+        link.queue(Request { id: RequestId(1), cell: CellId(0), history: 0, body });
     }
 
     fn is_written(link: &mut Link, value_bytes: usize) -> bool {
@@ -285,7 +285,7 @@ mod tests {
 
     fn queue_read(link: &mut Link, id: u64) {
         let body = RequestBody::Read(Read::sign_of_life(RouterId(0)));
-        link.queue(Request { id: RequestId(id), cell: CellId(0), body });
+        link.queue(Request { id: RequestId(id), cell: CellId(0), history: 0, body });
     }
 
     #[tokio::test]

@@ -4,14 +4,15 @@
 //! Any of this may be out of date, which costs a refusal and a retry. A request is only ever given
 //! to an open connection, so none can leave after its query has ended.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_placement::Workload;
-use huddle_wire::{CellId, CellStage, KeyHash, Map, ServerId, Slot};
+use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::{CellId, CellStage, KeyHash, Map, RequestId, ServerId, Slot};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
@@ -176,6 +177,12 @@ impl Cluster {
         self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)))
     }
 
+    /// Whether a data connection to any of the cell's servers is open, or opening.
+    pub fn is_calling(&self, cell: CellId) -> bool {
+        let servers = self.seats(cell).into_iter().flatten().filter_map(|id| self.servers.get(&id));
+        servers.into_iter().any(|server| !matches!(server.link, Link::Closed { .. }))
+    }
+
     pub fn leader(&self, cell: CellId) -> Option<ServerId> {
         let leader = self.common.leaderships.read().get(usize::from(cell.0))?.leader?;
         self.seats(cell)?.contains(&leader).then_some(leader)
@@ -184,6 +191,21 @@ impl Cluster {
     /// The last term in which a write that is sent now may be proposed.
     pub fn term_for_writes(&self, cell: CellId) -> u64 {
         self.common.leaderships.read().get(usize::from(cell.0)).map_or(0, |it| it.led_term)
+    }
+
+    /// Queues a request, which only a server of the map's history will take.
+    pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, body: RequestBody) {
+        let history = self.map.history();
+        self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
+    }
+
+    /// Drops every connection.
+    pub fn close_all(&mut self) {
+        let mut servers = BTreeSet::from_iter(self.servers.keys().copied());
+        servers.extend(self.map.servers.iter().map(|it| it.id));
+        for server in servers {
+            self.outputs.extend([Port::Data, Port::Peer].map(|port| Output::Close(server, port)));
+        }
     }
 
     pub fn close_relay(&mut self) {

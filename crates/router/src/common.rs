@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
 
 use huddle_base::Time;
 use huddle_copies::{Copies, Held, Lock, POISONED, Signal};
@@ -58,6 +58,8 @@ pub struct Common {
     pub(crate) starvation: Lock<Starvation>,
     /// The part of `copies` that answers queries.
     pub(crate) held: Arc<Lock<Held>>,
+    /// What takes its place in the next generation.
+    successor: OnceLock<Arc<Common>>,
     copies: Mutex<Copies>,
     liveness: Mutex<FxHashMap<ServerId, Arc<Liveness>>>,
     errands: Mutex<Errands>,
@@ -101,6 +103,7 @@ impl Common {
             held: copies.held(),
             copies: Mutex::new(copies),
             liveness: Mutex::default(),
+            successor: OnceLock::new(),
             errands: Mutex::default(),
             options,
         }
@@ -108,7 +111,25 @@ impl Common {
 
     /// The newest map that any of the routers has seen.
     pub fn map(&self) -> Arc<Map> {
-        Arc::clone(&self.latest.read().map)
+        self.successor().map_or_else(|| Arc::clone(&self.latest.read().map), |it| it.map())
+    }
+
+    /// That of the newest generation, unless this is it.
+    pub(crate) fn successor(&self) -> Option<Arc<Self>> {
+        let next = self.successor.get()?;
+        Some(next.successor().unwrap_or_else(|| Arc::clone(next)))
+    }
+
+    /// Has the routers begin again with `map`. A client keeps this one, so its memory is freed.
+    pub(crate) fn begin_generation(&self, map: Arc<Map>) {
+        let id = RouterId(self.id.0 ^ map.generation().id);
+        self.successor.get_or_init(|| {
+            let background = Arc::clone(&self.background);
+            Arc::new(Self { background, ..Self::new(id, self.options.clone(), map) })
+        });
+        *self.hints.write() = Hints::new(0);
+        *self.copies() = Copies::new(0);
+        *self.held.write() = Held::default();
     }
 
     /// Hold it once for all the keys of a query or a reply, and not once for each.

@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
+use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
+use crate::cluster::Cluster;
 use crate::outages::Service;
 
 /// The shortest delay before a hedge. Guessed. Hedging much earlier was measured, and added 0.06 to
@@ -43,6 +45,8 @@ pub(crate) enum Purpose {
     },
     /// Asks a mirror.
     Mirror,
+    /// A read without keys, for the guard.
+    Ping,
     Write,
     Fence,
     /// A part of a commit's attempt with this number.
@@ -72,14 +76,14 @@ pub(crate) enum Part {
 impl SentRequest {
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
-        matches!(self.purpose, Purpose::Read { .. } | Purpose::Mirror)
+        matches!(self.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping)
     }
 
     /// What an answer to it shows its cell to offer.
     pub fn service(&self) -> Option<Service> {
         match self.purpose {
             Purpose::Read { .. } => Some(Service::Reads),
-            Purpose::Mirror => None,
+            Purpose::Mirror | Purpose::Ping => None,
             _ => Some(Service::Writes),
         }
     }
@@ -101,6 +105,37 @@ impl InFlight {
     pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
         self.last_id.0 += 1;
         (self.last_id, self.by_id.entry(self.last_id).or_insert(sent))
+    }
+
+    /// Sends a request that belongs to no operation.
+    pub fn send(
+        &mut self,
+        now: Time,
+        cluster: &mut Cluster,
+        (cell, server): (CellId, ServerId),
+        purpose: Purpose,
+        body: RequestBody,
+    ) -> RequestId {
+        let (ticket, positions) = (Ticket(0), Vec::new());
+        let sent =
+            SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+        *cluster.server(server).awaited(sent.is_read()) += 1;
+        let (id, _) = self.add(sent);
+        cluster.send(server, id, cell, body);
+        id
+    }
+
+    pub fn last_id(&self) -> RequestId {
+        self.last_id
+    }
+
+    pub fn skip_to(&mut self, last_id: RequestId) {
+        self.last_id = last_id;
+    }
+
+    /// Those that were sent after `id`, oldest first.
+    pub fn after(&self, id: RequestId) -> impl Iterator<Item = &SentRequest> {
+        self.by_id.range(RequestId(id.0 + 1)..).map(|(_, sent)| sent)
     }
 
     pub fn get(&self, id: RequestId) -> Option<&SentRequest> {
@@ -145,7 +180,7 @@ impl InFlight {
     pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
-            Purpose::Read { .. } | Purpose::Mirror => read_timeout,
+            Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping => read_timeout,
             _ => LATE_AFTER_MAX,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);

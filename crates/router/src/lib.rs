@@ -66,6 +66,7 @@
 //! - Only a copy, its own or a mirror's, can affect an answer. The map, the hints and the known
 //!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
 //!   the deadline.
+//! - No result is passed on until several cells have shown that the router's generation is still theirs (`router::guard`).
 //! - A write is sent at most once, unless it is certain that the first attempt did nothing
 //!   (`operation::batch`).
 //! - A query's fan-out counts exactly the servers to whose sockets a request was written.
@@ -84,6 +85,7 @@
 //! | `router` | its inputs, its timers and its bounds |
 //! | `operation` | one query, write or page of a scan, from its keys to its results |
 //! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
+//! | `router::guard` | believing no cell that a recovery gave up |
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |
 //! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
 //! | `mirror` | the same copies, held by a server for all routers |

@@ -17,7 +17,7 @@ use crate::in_flight::InFlight;
 use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
 use crate::overload::Budget;
-use crate::router::Fencing;
+use crate::router::{Fencing, Guard};
 use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
 
@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     pub signal: Arc<Signal>,
     pub cluster: Cluster,
     pub in_flight: InFlight,
+    pub guard: Guard,
     pub outages: Outages,
     pub write_windows: WriteWindows,
     /// The cells in which writes are in doubt: its own, and those of siblings that have gone.
@@ -87,7 +88,8 @@ impl Shared {
     pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
         let number = common.routers.fetch_add(1, Relaxed);
         let seed = common.id.0.wrapping_add(number);
-        let cluster = Cluster::new(Arc::clone(&common), seed);
+        let (mut cluster, mut guard) = (Cluster::new(Arc::clone(&common), seed), Guard::default());
+        guard.follow_map(&cluster.map().clone(), &mut cluster.random);
         Self {
             id: common.id,
             writer: Writer(common.id, number),
@@ -96,6 +98,7 @@ impl Shared {
             closings: Closings::default(),
             options: common.options.clone(),
             in_flight: InFlight::new(),
+            guard,
             outages: Outages::new(common.options.deadline),
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             mirrors: MirrorChooser::default(),
@@ -144,6 +147,7 @@ impl Shared {
         drop(latest);
         if let Some(map) = map {
             self.planner.set_cells(map.live_cells().count());
+            self.guard.follow_map(&map, &mut self.cluster.random);
             self.cluster.set_map(map);
         }
     }

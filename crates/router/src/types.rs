@@ -218,7 +218,8 @@ pub enum Resolution {
     Committed,
     /// It didn't.
     NotCommitted,
-    /// Nobody knows any more: its deciding cell is gone, or was out of reach for minutes.
+    /// Nobody knows any more: its deciding cell is gone or was out of reach for minutes, or too few other
+    /// cells have answered, or there has been a recovery.
     Forgotten,
 }
 
@@ -298,6 +299,8 @@ pub struct Counters {
     pub hedges: u64,
     /// Late reads that weren't hedged at once, because the budget for that was spent.
     pub hedges_withheld: u64,
+    /// Reads without keys, which show that no recovery has left the router behind. They are no fan-out.
+    pub pings: u64,
     /// Queries that sampled one home first, because the hints were incomplete.
     pub queries_sampled: u64,
     /// Keys answered from a copy.

@@ -265,7 +265,7 @@ mod tests {
                 Connection::new(reader, writer)
             });
             let (id, body) = (RequestId(1), RequestBody::Write(Vec::new()));
-            let request = Request { id, cell: CellId(0), body };
+            let request = Request { id, cell: CellId(0), history: 0, body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
             spawn_local(port.clone().serve(served));

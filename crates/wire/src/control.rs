@@ -38,8 +38,8 @@ pub enum Control {
     /// upward.
     GetHints { list: HintList, from: KeyHash },
     /// Asks a leader to start or extend the router's lease on copies. It answers only once it
-    /// has made sure that it still leads.
-    RenewCopies { router: RouterId, asked_at: Time },
+    /// has made sure that it still leads. `history` is as in a request.
+    RenewCopies { router: RouterId, asked_at: Time, history: u32 },
     /// Confirms that every revocation up to `stamp` has been carried out.
     Revoked { router: RouterId, stamp: CopyStamp },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it

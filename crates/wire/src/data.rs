@@ -24,6 +24,8 @@ pub struct Request {
     pub id: RequestId,
     /// The cell that the router takes this server to be in.
     pub cell: CellId,
+    /// That of the router's map: see [`Map::history`](crate::Map::history). A server of another refuses.
+    pub history: u32,
     /// What is asked.
     pub body: RequestBody,
 }
@@ -225,7 +227,7 @@ pub enum Refusal {
     NotLeader,
     /// The server holds no lease, or is rejoining after a start.
     NotReady,
-    /// The server has no seat in that cell: the router's map is old.
+    /// The server has no seat in that cell, or is of another history: one of their maps is old.
     WrongCell,
     /// A queue is full, the read waited too long, or a drain is moving the item.
     Overloaded,

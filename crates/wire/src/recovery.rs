@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CellEntry, CellId, CellStage, Group, Map, Seats, ServerId, SlotRange};
 
+/// A router serves only while half of the cells have answered what it sent within this long. Guessed:
+/// several elections.
+pub const GUARD_SPAN: Duration = Duration::from_secs(8);
 /// For how long a server may answer routers after other cells have vouched for its own. Guessed:
 /// several elections, and less than a write-off takes anyway.
 pub const PASS_SPAN: Duration = Duration::from_secs(8);
@@ -247,6 +250,13 @@ fn are_twins(one: &CellEntry, other: &CellEntry) -> bool {
 }
 
 impl Map {
+    /// Differs between maps of two generations, and between two that have given up different cells. It is
+    /// zero until the first recovery.
+    pub fn history(&self) -> u32 {
+        let generation = self.generation();
+        (generation.id as u32 ^ generation.count.reverse_bits()) ^ self.losses.serial()
+    }
+
     /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
     /// can have reached. It is also the generation of the seats, and the term and index of the new log.
     /// Below format 7 it is the capacity's serial too, since a cell may have logged a later one than

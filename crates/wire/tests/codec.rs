@@ -29,7 +29,7 @@ fn read_request() -> Request {
         reply_bytes_max: 70_000,
         summary,
     };
-    Request { id: RequestId(7), cell: CellId(2), body: RequestBody::Read(read) }
+    Request { id: RequestId(7), cell: CellId(2), history: 5, body: RequestBody::Read(read) }
 }
 
 fn reply(body: ReplyBody) -> Reply {

@@ -52,7 +52,12 @@ async fn flood_without_reading(mode: ReadMode) {
             asks: Vec::new(),
             summary: None,
         };
-        caller.writer.push(&Request { id, cell: CellId(0), body: RequestBody::Read(read) });
+        caller.writer.push(&Request {
+            id,
+            cell: CellId(0),
+            history: 0,
+            body: RequestBody::Read(read),
+        });
     }
     caller.writer.flush().await.unwrap();
     wait_until("replies pile up", || metric(server, "buffered_bytes") >= 2 << 20);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use huddle_router::Ticket;
 use huddle_wire::ServerId;
-use huddle_wire::data::{ReadMode, Request, RequestBody};
+use huddle_wire::data::{Request, RequestBody};
 
 use super::{Checked, Promise, Violation, ensure};
 
@@ -27,12 +27,8 @@ impl Observer {
 
     pub fn saw(&mut self, router: usize, server: ServerId, request: &Request) -> Checked {
         let first_key = match &request.body {
-            // It vouches for a page of a scan. If a query counted it, `ended` would find one too many.
-            RequestBody::Read(read)
-                if read.mode == ReadMode::SignOfLife && read.lookups.is_empty() =>
-            {
-                return Ok(());
-            }
+            // If a query counted a ping, `ended` would find one too many.
+            RequestBody::Read(read) if read.lookups.is_empty() => return Ok(()),
             RequestBody::Read(read) => read.lookups.first().map(|lookup| &lookup.key),
             RequestBody::Mirror(read) => read.keys.first().map(|(_, key)| key),
             _ => return Ok(()),

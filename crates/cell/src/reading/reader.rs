@@ -19,7 +19,9 @@ use std::sync::Arc;
 
 use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_store::{Fetch, FrozenTable};
-use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody};
+use huddle_wire::data::{
+    Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
+};
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
@@ -39,6 +41,7 @@ const READS_PER_ADVICE: u64 = 4;
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
     cell: CellId,
+    history: u32,
     authority: ReadAuthority,
     applied: u64,
     table: FrozenTable,
@@ -81,6 +84,7 @@ impl Cell {
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
+            history: self.context.map.history(),
             authority: ReadAuthority::of(replica),
             applied: replica.applied(),
             table: replica.table_mut().freeze(),
@@ -117,9 +121,9 @@ impl Cell {
 }
 
 impl Reader {
-    /// The cell that it answers for.
-    pub fn cell(&self) -> CellId {
-        self.cell
+    /// Whether the request is for its cell, and from a router of its history.
+    pub fn is_for(&self, request: &Request) -> bool {
+        (request.cell, request.history) == (self.cell, self.history)
     }
 
     /// What to fetch first, if answering the read would wait for the disk.

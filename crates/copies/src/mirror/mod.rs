@@ -261,7 +261,8 @@ impl Mirror {
     }
 
     fn renew(&mut self, cell: CellId, asked_at: Time) {
-        self.tell(cell, Control::RenewCopies { router: self.id, asked_at });
+        // Servers of two generations exchange nothing, so no history is compared.
+        self.tell(cell, Control::RenewCopies { router: self.id, asked_at, history: 0 });
     }
 
     fn tell(&mut self, cell: CellId, control: Control) {

@@ -4,6 +4,7 @@
 use super::Node;
 use crate::rebuilding;
 use crate::replicas::Seat;
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_cell::{Cell, Reader, Served};
 use huddle_store::Fetch;
@@ -32,7 +33,8 @@ impl Node {
             self.note_write_for_countersign();
         }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
-        if let Some(seat) = self.serving_seat(now).filter(|seat| seat.id == request.cell) {
+        let is_ours = self.is_of_history(request.history);
+        if let Some(seat) = self.serving_seat(now).filter(|it| is_ours && it.id == request.cell) {
             if let RequestBody::Mirror(read) = request.body {
                 return self.read_mirror(now, (connection, request.id), read);
             }
@@ -43,7 +45,11 @@ impl Node {
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
         let is_elsewhere = knows_cell && (self.cell().is_none() || self.may_serve(now));
-        let refusal = if is_elsewhere { Refusal::WrongCell } else { Refusal::NotReady };
+        let refusal = if is_elsewhere || (!is_ours && self.map().is_some()) {
+            Refusal::WrongCell
+        } else {
+            Refusal::NotReady
+        };
         let body = ReplyBody::Refused(refusal);
         let reply = Reply { id: request.id, term: 0, leader: None, load: 0, body };
         self.outputs.push_back(Output::Reply(connection, reply));
@@ -158,6 +164,9 @@ impl Node {
                 let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
                 Some(Notice::Ordered { id, result })
             }
+            Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
+                Some(Notice::NotLeader { id: None, leader: None })
+            }
             control => match self.serving_seat(now) {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
@@ -173,6 +182,12 @@ impl Node {
         if let Some(seat) = &mut self.replicas.seat {
             seat.cell.handle_closed(connection);
         }
+    }
+
+    /// Routers of any other history are refused, which is all that their guard rests on.
+    fn is_of_history(&self, history: u32) -> bool {
+        self.map().is_some_and(|map| map.history() == history)
+            || planted::is_on(Bug::AnswerAnyHistory)
     }
 
     pub(super) fn serving_seat(&mut self, now: Time) -> Option<&mut Seat> {

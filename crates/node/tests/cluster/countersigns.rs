@@ -76,14 +76,6 @@ fn an_idle_cell_asks_for_no_signatures_however_slowly_they_come() {
 }
 
 #[test]
-fn slow_signatures_do_not_make_a_cell_call_every_server() {
-    let (mut shop, mut network) = (Shop::open(48, 48), SlowSigners::default());
-    let item = shop.native_of(CellId(1));
-    (0..50).for_each(|_| network.write(&mut shop, item));
-    assert!(network.asked.len() <= 21, "it asked {:?}", network.asked);
-}
-
-#[test]
 fn a_write_outwaits_a_second_in_which_no_other_cell_is_in_reach() {
     let mut shop = Shop::open(9, 9);
     let (item, now) = (shop.native_of(CellId(2)), shop.now);

@@ -19,7 +19,7 @@ fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
     let mut shop = Shop::open(3, 3);
     let (cell, router, asked_at) = (CellId(0), RouterId(77), shop.now);
     let leader = shop.leader_of(cell).unwrap();
-    shop.tell(leader, Control::RenewCopies { router, asked_at });
+    shop.tell(leader, Control::RenewCopies { router, asked_at, history: 0 });
     shop.run(RENEWAL);
 
     let (absent, copied, other) = (ITEMS.end, 0, 1);
@@ -33,7 +33,8 @@ fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
         asks: vec![vec![Ask::Record], Vec::new(), Vec::new()],
         summary: None,
     };
-    let request = Request { id: RequestId(u64::MAX), cell, body: RequestBody::Read(read) };
+    let request =
+        Request { id: RequestId(u64::MAX), cell, history: 0, body: RequestBody::Read(read) };
     shop.deliver(Packet::Request(Cluster::operator(leader), request));
 
     shop.write(copied..copied + 1);
@@ -58,7 +59,9 @@ fn with_many_holders_of(items: u32) -> Shop {
     let (cell, asked_at) = (CellId(0), shop.now);
     let leader = shop.leader_of(cell).unwrap();
     let routers = (1000..1000 + HOLDERS).map(RouterId);
-    routers.clone().for_each(|router| shop.tell(leader, Control::RenewCopies { router, asked_at }));
+    routers.clone().for_each(|router| {
+        shop.tell(leader, Control::RenewCopies { router, asked_at, history: 0 })
+    });
     shop.run(RENEWAL);
     for router in routers {
         let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: true };
@@ -71,7 +74,8 @@ fn with_many_holders_of(items: u32) -> Shop {
             asks: Vec::new(),
             summary: None,
         };
-        let request = Request { id: RequestId(u64::MAX), cell, body: RequestBody::Read(read) };
+        let request =
+            Request { id: RequestId(u64::MAX), cell, history: 0, body: RequestBody::Read(read) };
         shop.deliver(Packet::Request(Cluster::operator(leader), request));
     }
     shop

@@ -135,7 +135,8 @@ fn a_write_that_cannot_be_fenced_is_not_overtaken_by_a_later_one_to_its_key() {
         requests.push(vec![set("key", "first".into()), set("filler", vec![0; LARGE_BYTES])]);
         requests.push(vec![set("key", vec![2; later_bytes])]);
         for (id, writes) in (1..).map(RequestId).zip(requests) {
-            let request = Request { id, cell: CellId(0), body: RequestBody::Write(writes) };
+            let request =
+                Request { id, cell: CellId(0), history: 0, body: RequestBody::Write(writes) };
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }
         let mut is_later_applied = false;
@@ -162,7 +163,7 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     let ends = shop.now + Duration::from_millis(2900);
     while shop.now < ends {
         let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
-        let other_routers = Request { id: RequestId(1), cell: CellId(0), body };
+        let other_routers = Request { id: RequestId(1), cell: CellId(0), history: 0, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         shop.step();
     }

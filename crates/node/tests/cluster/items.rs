@@ -213,7 +213,7 @@ fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
                 Write { key, proof: None, edit }
             };
             let body = RequestBody::Write(items.by_ref().take(100).map(write).collect());
-            let (now, request) = (shop.now, Request { id, cell: CellId(0), body });
+            let (now, request) = (shop.now, Request { id, cell: CellId(0), history: 0, body });
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }
         shop.step();

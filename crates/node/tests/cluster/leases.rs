@@ -49,7 +49,8 @@ fn ask_with_proof(
         asks: Vec::new(),
         summary: None,
     };
-    let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
+    let request =
+        Request { id: RequestId(1), cell: CELL, history: 0, body: RequestBody::Read(read) };
     let (now, node) = (shop.now, shop.node(server));
     node.handle_request(now, Cluster::operator(server), request);
     node.poll_output().map(|output| match output {
@@ -90,7 +91,7 @@ fn value(reply: Option<Reply>) -> Bytes {
 fn take_copy(shop: &mut Shop) -> (u32, u32) {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let asked_at = shop.now;
-    shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+    shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history: 0 });
     shop.wait_until("the lease has come", |cluster| cluster.notices.pop().is_some());
     let reply = ask(shop, leader, item, ReadMode::Lease).unwrap();
     let ReplyBody::Read { answers, .. } = reply.body else { panic!("the read was refused") };
@@ -195,7 +196,7 @@ fn a_holder_that_is_often_late_gets_no_lease_for_a_while() {
         shop.notices.clear();
     }
     let asked_at = shop.now;
-    shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+    shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history: 0 });
     shop.run(seconds(30));
     assert_eq!(shop.notices, []);
     take_copy(&mut shop);
@@ -231,7 +232,8 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
 
     let renew = |shop: &mut Shop| {
         let asked_at = shop.now;
-        shop.tell(leader, Control::RenewCopies { router: READER, asked_at });
+        let history = shop.node(leader).map().unwrap().history();
+        shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history });
         shop.run(MOMENT);
     };
     renew(&mut shop);
@@ -355,7 +357,8 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         asks: vec![vec![Ask::String; 1 << 20]],
         summary: None,
     };
-    let request = Request { id: RequestId(1), cell: CELL, body: RequestBody::Read(read) };
+    let request =
+        Request { id: RequestId(1), cell: CELL, history: 0, body: RequestBody::Read(read) };
     let (now, node) = (shop.now, shop.node(leader));
     node.handle_request(now, Cluster::operator(leader), request);
     let Some(Output::Reply(_, reply)) = node.poll_output() else { panic!("it didn't reply") };

@@ -403,7 +403,8 @@ fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_re
         proof: None,
         edit: Edit::Replace { value: None, condition: Condition::Always },
     };
-    let request = Request { id: ID, cell: CellId(0), body: RequestBody::Write(vec![write]) };
+    let request =
+        Request { id: ID, cell: CellId(0), history: 0, body: RequestBody::Write(vec![write]) };
     shop.deliver(Packet::Request(Cluster::operator(leader), request.clone()));
 
     (3..6).for_each(|server| shop.start(server));

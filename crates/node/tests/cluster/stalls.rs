@@ -107,7 +107,7 @@ fn lose_one_routers_replies(large_writes_a_second: usize) {
             shop.router().write(now, vec![Change::set("small", "")]).unwrap();
         }
         for (body, id) in bodies.into_iter().zip(&mut ids) {
-            let other_routers = Request { id, cell: CellId(0), body };
+            let other_routers = Request { id, cell: CellId(0), history: 0, body };
             shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         }
         shop.step();
@@ -123,7 +123,7 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
     shop.router().write(began, write).unwrap();
     while shop.leader_of(CELL).is_none_or(|it| it == leader) {
         let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
-        let other_routers = Request { id: RequestId(1), cell: CELL, body };
+        let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         if does_router_see_it {
             shop.router().handle_lost_packets(now, ServerId(leader));
@@ -309,7 +309,7 @@ fn assert_few_are_applied(item: Operation, run: Vec<Operation>) {
     let Change { key, edit } = Change::run("large", run);
     let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
     for id in (1..=70).map(RequestId) {
-        let request = Request { id, cell: CellId(0), body: body.clone() };
+        let request = Request { id, cell: CellId(0), history: 0, body: body.clone() };
         shop.node(leader).handle_request(began, ConnectionId(0), request);
     }
     shop.node(leader).set_backed_up_routers(vec![ConnectionId(0)]);

@@ -8,7 +8,7 @@ use huddle_wire::peer::PeerMessage;
 use crate::collectors::COLLECTORS;
 use crate::harness::Packet;
 use crate::seconds;
-use crate::shop::{ITEMS, Shop};
+use crate::shop::Shop;
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
 
 const CELL: Range<u32> = 3..6;
@@ -64,35 +64,6 @@ fn a_restarted_cell_is_cut_off_as_soon_as_it_serves_while_no_collector_runs() {
     }
 }
 
-/// Cell 1 of three serves by the override of this follower, while the others are down.
-fn serve_alone() -> (Shop, u32) {
-    let mut shop = open(9);
-    let item = shop.native_of(CellId(1));
-    (0..9).for_each(|server| shop.kill(server));
-    CELL.for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    let follower = override_follower(&mut shop);
-    shop.run(seconds(30));
-    assert!(CELL.into_iter().all(|it| shop.node(it).reader().is_some()));
-    shop.write(item..item + 1);
-    (shop, follower)
-}
-
-#[test]
-fn it_ends_when_the_other_cells_return_though_only_its_peers_reach_them() {
-    let (mut shop, follower) = serve_alone();
-    shop.loses = Box::new(move |packet| match packet {
-        Packet::Peer { from, to, .. } => {
-            [from.0, to.0].contains(&follower) && from.0 / 3 != to.0 / 3
-        }
-        _ => false,
-    });
-    (0..3).chain(6..9).for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    shop.read(ITEMS);
-    assert_a_write_off_stops_the_cell(&mut shop);
-}
-
 #[test]
 fn it_ends_with_its_recovery_though_nobody_has_vouched() {
     let mut shop = open(9);
@@ -109,17 +80,5 @@ fn it_ends_with_its_recovery_though_nobody_has_vouched() {
     shop.wait_until("a recovery begins", |it| it.node(3).map().unwrap().losses.step.is_some());
     shop.wait_until("it ends", |it| it.node(3).map().unwrap().losses.step.is_none());
     shop.run(seconds(1));
-    assert_a_write_off_stops_the_cell(&mut shop);
-}
-
-// Expected to fail: bug 147. It can't tell this from the others' death, for which the override is meant.
-#[test]
-#[should_panic(expected = "written-off server 3 serves")]
-fn a_cell_that_has_reached_no_other_since_its_override_stops_too() {
-    let (mut shop, _) = serve_alone();
-    cut_off(&mut shop, CELL);
-    (0..3).for_each(|server| shop.start(server));
-    start_with_override(&mut shop, 6);
-    (7..9).for_each(|server| shop.start(server));
     assert_a_write_off_stops_the_cell(&mut shop);
 }

@@ -111,7 +111,11 @@ impl Background {
                 subscriptions.send(cell, Control::Refill { router: shared.id, keys }, cluster);
             }
             for (cell, asked_at) in copies.leases_to_renew(now) {
-                let renewal = Control::RenewCopies { router: shared.id, asked_at };
+                let renewal = Control::RenewCopies {
+                    router: shared.id,
+                    asked_at,
+                    history: cluster.map().history(),
+                };
                 subscriptions.send(cell, renewal, cluster);
             }
         }
@@ -188,7 +192,10 @@ impl Background {
 
     pub fn handle_map(&mut self, now: Time, map: Arc<Map>, shared: &mut Shared) {
         let old = Arc::clone(shared.cluster.map());
-        if map.version <= old.version {
+        if map.ancestry.descends_from(old.generation()) {
+            return shared.common.begin_generation(map);
+        }
+        if map.version <= old.version || map.generation() != old.generation() {
             return;
         }
         probe::hit("router: took a newer map");

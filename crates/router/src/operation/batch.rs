@@ -318,6 +318,18 @@ impl Batch {
         self.unfinished -= 1;
     }
 
+    /// What has been saved needs no fence: it can't be applied again.
+    pub fn withhold(&mut self) {
+        for written in &mut self.written {
+            *written = match written {
+                Written::Applied { .. } | Written::Ran(_) | Written::Unknown => Written::Unknown,
+                Written::ConditionFailed | Written::Full | Written::NotApplied => {
+                    Written::NotApplied
+                }
+            };
+        }
+    }
+
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         shared.write_windows.leave(self.search.ticket);
         self.search.note_misses(now, Service::Writes, shared);

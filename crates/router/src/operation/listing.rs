@@ -95,6 +95,10 @@ impl Listing {
         self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
     }
 
+    pub fn withhold(&mut self) {
+        self.page = None;
+    }
+
     pub fn end(self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Writes, shared);
         Output::Listed(self.search.ticket, self.page)

@@ -107,6 +107,10 @@ impl Locking {
         self.search.for_awaiting(id, sent, |key_search| key_search.retry(now));
     }
 
+    pub fn withhold(&mut self) {
+        self.seen.fill(None);
+    }
+
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Writes, shared);
         let mut unreachable = Vec::new();

@@ -159,6 +159,23 @@ impl Operation {
         }
     }
 
+    /// Its deadline, and whether it is hasty.
+    pub fn patience(&mut self) -> (Time, bool) {
+        let search = self.search();
+        (search.deadline, search.is_hasty)
+    }
+
+    /// Forgets what cells have told it, since they may have been given up. It is about to end.
+    pub fn withhold(&mut self, now: Time, shared: &mut Shared) {
+        match self {
+            Self::Query(query) => query.withhold(),
+            Self::Batch(batch) => batch.withhold(),
+            Self::Commit(commit) => commit.withhold(now, shared),
+            Self::Lock(lock) => lock.withhold(),
+            Self::Listing(listing) => listing.withhold(),
+        }
+    }
+
     pub fn end(self, now: Time, shared: &mut Shared) -> Output {
         match self {
             Self::Query(query) => query.end(now, shared),

@@ -7,14 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, SeededMap, Time, probe};
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
 use super::key_search::{KeySearch, Reason, Stage};
+use crate::Ticket;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::outages::Service;
 use crate::shared::Shared;
-use crate::{Output, Ticket};
 
 /// An operation ends one part in this many before its deadline, so that its error reaches the
 /// client in time. Guessed.
@@ -277,7 +277,7 @@ impl Search {
                 key_search.stage = Stage::Sent(id);
             }
         }
-        shared.cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+        shared.cluster.send(server, id, cell, body);
         id
     }
 

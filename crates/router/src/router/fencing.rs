@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::RequestBody;
 use huddle_wire::{CellStage, RequestId, ServerId};
 
 use super::Router;
-use crate::in_flight::{Purpose, SentRequest};
+use crate::in_flight::Purpose;
 use crate::server::Need;
 use crate::shared::Shared;
-use crate::{Output, Ticket};
 
 /// The pause between tries is one part in this many of the time that they have taken. Guessed.
 const PAUSE_DIVISOR: u32 = 50;
@@ -71,14 +70,8 @@ impl Router {
                 fencing.leader = None;
                 return true;
             };
-            // No operation has this ticket.
-            let (ticket, positions, purpose) = (Ticket(0), Vec::new(), Purpose::Fence);
-            let sent =
-                SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
-            *cluster.server(server).awaited(sent.is_read()) += 1;
-            let (id, body) = (in_flight.add(sent).0, RequestBody::Fence(writer, through));
-            cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
-            fencing.sent = Some(id);
+            let body = RequestBody::Fence(writer, through);
+            fencing.sent = Some(in_flight.send(now, cluster, (cell, server), Purpose::Fence, body));
             true
         });
     }

@@ -5,6 +5,8 @@
 //! all deadlines, pauses and hedges.
 
 mod fencing;
+mod generations;
+mod guard;
 mod replies;
 mod requests;
 pub(crate) mod sweep;
@@ -14,8 +16,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use huddle_base::Time;
+use huddle_base::{Time, probe};
 use huddle_wire::control::Notice;
+use huddle_wire::data::{Read, ReadMode};
 use huddle_wire::{Map, RequestId, RouterId, ServerId};
 
 use crate::background::Background;
@@ -25,6 +28,7 @@ use crate::overload::Admission;
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
 pub(crate) use fencing::Fencing;
+pub(crate) use guard::Guard;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,6 +68,7 @@ impl Router {
     /// [`Self::common`] this is. It opens only data connections, so that first router must keep
     /// running. Each of them needs a [waker](Self::set_waker).
     pub fn sibling(common: Arc<Common>, now: Time) -> Self {
+        let common = common.successor().unwrap_or(common);
         Self::from_parts(None, Shared::new(now, common, Arc::default()))
     }
 
@@ -120,6 +125,7 @@ impl Router {
 
     /// Acts on the inputs so far, and on the time.
     pub fn advance(&mut self, now: Time) {
+        self.follow_generation(now);
         self.shared.catch_up();
         if self.shared.signal.lower() {
             self.sweep_at = now;
@@ -135,6 +141,7 @@ impl Router {
                 self.notice_silent_leaders(now);
                 self.admission.release_late(now, self.shared.in_flight.read_timeout());
             }
+            self.shared.guard.sweep();
             self.to_advance.clear();
             self.to_advance.extend(self.operations.keys());
             self.shared.closings.sweep();
@@ -156,6 +163,7 @@ impl Router {
         }
         self.advance_closings(now);
         self.send_fences(now);
+        self.send_pings(now);
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
             let idle = self.operations.is_empty()
@@ -182,23 +190,57 @@ impl Router {
     fn advance_operations(&mut self, now: Time) {
         self.to_advance.sort_unstable();
         self.to_advance.dedup();
-        for ticket in self.to_advance.drain(..) {
+        let mut tickets = std::mem::take(&mut self.to_advance);
+        for ticket in tickets.drain(..) {
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
-            if !operation.has_ended(now) {
-                operation.advance(now, &mut self.shared);
+            let shared = &mut self.shared;
+            let may_send = shared.guard.may_serve(now) || matches!(operation, Operation::Query(_));
+            if may_send && !operation.has_ended(now) {
+                operation.advance(now, shared);
             }
-            if !operation.has_ended(now) {
+            if may_send && !operation.has_ended(now) {
                 if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
                     self.admission.note_stranded(now, ticket);
                 }
-            } else if let Some(operation) = self.operations.remove(&ticket) {
-                self.keys_in_flight -= operation.len();
-                if let Operation::Query(query) = &operation {
-                    self.admission.finish(now, ticket, query.sample());
-                }
-                let output = operation.end(now, &mut self.shared);
-                self.shared.cluster.outputs.push_back(output);
+                continue;
             }
+            if !shared.guard.has_passed(now, ticket) {
+                let (deadline, is_hasty) = operation.patience();
+                // Its values would only take the room that others need.
+                let is_of_use =
+                    !matches!(operation, Operation::Query(query) if query.is_too_large());
+                if is_of_use && now < deadline && !(is_hasty && shared.guard.is_down(now)) {
+                    shared.guard.hold(ticket);
+                    continue;
+                }
+                if is_of_use {
+                    probe::hit("router: the guard withheld an operation's results");
+                    shared.guard.note_miss(now, shared.options.deadline);
+                }
+                operation.withhold(now, shared);
+            }
+            let operation = self.operations.remove(&ticket).expect("it was just seen");
+            self.end(now, ticket, operation);
+        }
+        self.to_advance = tickets;
+    }
+
+    fn end(&mut self, now: Time, ticket: Ticket, operation: Operation) {
+        self.keys_in_flight -= operation.len();
+        self.shared.guard.end(ticket);
+        if let Operation::Query(query) = &operation {
+            self.admission.finish(now, ticket, query.sample());
+        }
+        let output = operation.end(now, &mut self.shared);
+        self.shared.cluster.outputs.push_back(output);
+    }
+
+    fn send_pings(&mut self, now: Time) {
+        let Shared { guard, cluster, in_flight, counters, options, id, .. } = &mut self.shared;
+        if !self.operations.is_empty() {
+            let mode = if options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
+            let ping = Read { mode, ..Read::sign_of_life(*id) };
+            counters.pings += guard.send_pings(now, &ping, cluster, in_flight);
         }
     }
 

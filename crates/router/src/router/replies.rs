@@ -60,6 +60,7 @@ impl Router {
         let Some(sent) = self.shared.in_flight.get(id) else { return id == SIGN_OF_LIFE };
         match self.operations.get_mut(&sent.ticket) {
             Some(operation) => operation.set_counted(sent.server, true),
+            None if matches!(sent.purpose, Purpose::Ping) => {}
             // Its query has reported its fan-out.
             None if sent.is_read() => return self.take_in_flight(now, id, false).is_none(),
             None => {}
@@ -106,6 +107,13 @@ impl Router {
             return self.fail(now, reply.id, Failure::Lost);
         }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
+        // No peer vouches for a mirror, nor for every answer to a commit.
+        if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Ping | Purpose::List) {
+            self.shared.guard.note_answer(now, (reply.id, &sent), &mut self.to_advance);
+        }
+        if matches!(sent.purpose, Purpose::Ping) {
+            return self.shared.cluster.server(server).served_read();
+        }
         if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
             self.handle_fenced(now, reply.id);
         }

@@ -1,6 +1,6 @@
 //! Beginning the caller's queries, writes and scans.
 //!
-//! Each is checked against the limits and the cluster's format version, and is then rejected or
+//! Each is checked against the limits, and is then rejected or
 //! given a ticket. A write or a scan begins at once. A query first waits for `overload` to admit it.
 
 use bytes::Bytes;
@@ -196,6 +196,10 @@ impl Router {
     }
 
     fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
+        // For reads on leases, it is enough that half of the cells have answered lately.
+        if !(self.shared.options.trusts_clocks && matches!(operation, Operation::Query(_))) {
+            self.shared.guard.begin(ticket, self.shared.in_flight.last_id());
+        }
         self.operations.insert(ticket, operation);
         self.to_advance.push(ticket);
         self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);

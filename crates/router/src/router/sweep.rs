@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::RequestId;
-use huddle_wire::data::{Read, Request, RequestBody};
+use huddle_wire::data::{Read, RequestBody};
 
 use super::Router;
 use crate::in_flight::Purpose;
@@ -64,8 +64,8 @@ impl Router {
                     cluster.suspect_leader(sent.cell);
                 }
             }
-            // Only a leader takes a write.
-            if sent.is_read() || matches!(sent.purpose, Purpose::List) {
+            // Only a leader takes a write, and the guard repeats its own pings.
+            if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::List) {
                 self.unhedged.push_back(id);
             }
         }
@@ -88,7 +88,7 @@ impl Router {
                     // A write may wait long at a leader that is well. This is answered at once, so the
                     // silence goes on only if the leader can't be heard.
                     let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::sign_of_life(*router)));
-                    cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+                    cluster.send(server, id, cell, body);
                 }
             } else if leader.is_some_and(|leader| leader != server)
                 && !sent.is_read()

@@ -5,6 +5,7 @@ mod crowds;
 mod failover;
 mod fake_cluster;
 mod finding;
+mod guard;
 mod hints;
 mod outages;
 mod overload;

@@ -1,7 +1,7 @@
 //! The frames of reads at a mirror. As in `reads`, keys and values are slices of the frame.
 //!
 //! ```text
-//! request  2, or 3 if it trusts clocks, postcard(id, cell, width), count: u32,
+//! request  2, or 3 if it trusts clocks, postcard(id, cell, history, width), count: u32,
 //!          then for each key: postcard(its owner), length: u32, the key's bytes
 //! reply    2, postcard(id, term, leader, load, width_max), count: u32,
 //!          then for each answer: a value's length or one of two larger numbers: u32,
@@ -25,7 +25,7 @@ const DECLINED: usize = MISSING - 1;
 pub(super) fn put_request(head: &mut BytesMut, request: &Request, read: &MirrorRead) {
     head.reserve(32 + read.keys.iter().map(|(_, key)| 7 + key.len()).sum::<usize>());
     head.put_u8(if read.trusts_clocks { TRUSTING_MIRROR_READ } else { MIRROR_READ });
-    put_postcard(head, &(request.id, request.cell, read.width));
+    put_postcard(head, &(request.id, request.cell, request.history, read.width));
     head.put_u32_le(read.keys.len() as u32);
     for (owner, key) in &read.keys {
         put_postcard(head, owner);
@@ -37,7 +37,7 @@ pub(super) fn put_request(head: &mut BytesMut, request: &Request, read: &MirrorR
 /// The frame's first byte must be [`MIRROR_READ`] or [`TRUSTING_MIRROR_READ`].
 pub(super) fn take_request(frame: &Bytes) -> Result<Request, Malformed> {
     let mut cursor = Cursor(&frame[1..]);
-    let (id, cell, width) = cursor.postcard()?;
+    let (id, cell, history, width) = cursor.postcard()?;
     let count = cursor.count()?;
     let mut keys = Vec::with_capacity(count);
     for _ in 0..count {
@@ -46,7 +46,12 @@ pub(super) fn take_request(frame: &Bytes) -> Result<Request, Malformed> {
     }
     cursor.finish()?;
     let trusts_clocks = frame[0] == TRUSTING_MIRROR_READ;
-    Ok(Request { id, cell, body: RequestBody::Mirror(MirrorRead { width, trusts_clocks, keys }) })
+    Ok(Request {
+        id,
+        cell,
+        history,
+        body: RequestBody::Mirror(MirrorRead { width, trusts_clocks, keys }),
+    })
 }
 
 pub(super) fn put_reply(head: &mut BytesMut, reply: &Reply, body: &MirrorReply) {

@@ -1,7 +1,7 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, router, mode, wants_values, summary, limit, asks), count: u32,
+//! request  1, postcard(id, cell, history, router, mode, wants_values, summary, limit, asks), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
 //! reply    1, postcard(id, term, leader, load, grant),
 //!          count: u32, bytes of all values: u32,
@@ -49,7 +49,10 @@ impl Message for Request {
         let Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary } = read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.cell, router, mode, wants_values, summary));
+        put_postcard(
+            head,
+            &(self.id, self.cell, self.history, router, mode, wants_values, summary),
+        );
         put_postcard(head, &(reply_bytes_max, asks));
         head.put_u32_le(lookups.len() as u32);
         for Lookup { key, proof, wants_copy } in lookups {
@@ -70,7 +73,7 @@ impl Message for Request {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, cell, router, mode, wants_values, summary) = cursor.postcard()?;
+        let (id, cell, history, router, mode, wants_values, summary) = cursor.postcard()?;
         let (reply_bytes_max, asks) = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
@@ -83,7 +86,7 @@ impl Message for Request {
         }
         cursor.finish()?;
         let read = Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary };
-        Ok(Self { id, cell, body: RequestBody::Read(read) })
+        Ok(Self { id, cell, history, body: RequestBody::Read(read) })
     }
 }
 

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use huddle_base::{Time, backoff};
 use huddle_wire::commit::shares::CommitRequest;
-use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, RequestId, ServerId};
 
+use crate::Ticket;
 use crate::cluster::Cluster;
 use crate::in_flight::{InFlight, Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::server::Need;
-use crate::{Output, Ticket};
 
 /// Derived: each of three replicas may be tried once without a pause.
 const FAILURES_WITHOUT_PAUSE: u32 = 2;
@@ -79,7 +79,7 @@ impl Call {
             SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
         *cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, body) = (in_flight.add(sent).0, RequestBody::Commit(request.into()));
-        cluster.outputs.push_back(Output::Request(server, Request { id, cell, body }));
+        cluster.send(server, id, cell, body);
         (self.awaited, self.leader) = (Some((id, server)), cluster.leader(cell));
         self.open_copies += 1;
         id

@@ -47,6 +47,8 @@ struct Closing {
     shares: Vec<(OpenShare, Call)>,
     /// Whether the deciding cell keeps an outcome that should soon be replaced.
     is_large: bool,
+    /// Whether the guard withheld its results.
+    is_withheld: bool,
 }
 
 /// By their attempts' numbers.
@@ -55,6 +57,8 @@ pub(crate) struct Closings {
     all: BTreeMap<u64, Closing>,
     /// Those that have something to do before the next sweep.
     touched: Vec<u64>,
+    /// Commits that have ended, though their callers have just been told that the outcome is unknown.
+    resolved: Vec<Ticket>,
 }
 
 impl Closings {
@@ -67,7 +71,7 @@ impl Closings {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.touched.is_empty()
+        !self.touched.is_empty() || !self.resolved.is_empty()
     }
 
     pub(super) fn add(
@@ -80,8 +84,33 @@ impl Closings {
         let with_call = |share: OpenShare| (Call::new(share.cell, LAZY), share);
         let shares = shares.into_iter().map(with_call).map(|(call, share)| (share, call)).collect();
         let cancel = Call::new(id.decider, LAZY);
-        self.all.insert(id.number, Closing { id, ending, cancel, shares, is_large });
+        self.all.insert(
+            id.number,
+            Closing { id, ending, cancel, shares, is_large, is_withheld: false },
+        );
         self.touched.push(id.number);
+    }
+
+    pub(super) fn add_resolved(&mut self, ticket: Ticket) {
+        self.resolved.push(ticket);
+    }
+
+    pub(super) fn withhold(&mut self, ticket: Ticket) {
+        let is_its = |it: &&mut Closing| matches!(it.ending, Ending::Unknown(own) if own == ticket);
+        self.all.values_mut().rfind(is_its).into_iter().for_each(|it| it.is_withheld = true);
+    }
+
+    /// Resolves all, since their generation has ended. The cells settle what is left.
+    pub fn forget(&mut self, cluster: &mut Cluster) {
+        for mut closing in std::mem::take(&mut self.all).into_values() {
+            closing.resolve(Resolution::Forgotten, Ending::Aborted, cluster);
+        }
+        self.tell_resolved(cluster);
+    }
+
+    fn tell_resolved(&mut self, cluster: &mut Cluster) {
+        let outputs = self.resolved.drain(..).map(|it| Output::Resolved(it, Resolution::Forgotten));
+        cluster.outputs.extend(outputs);
     }
 
     /// Has them all looked at.
@@ -97,6 +126,7 @@ impl Closings {
         cluster: &mut Cluster,
         in_flight: &mut InFlight,
     ) {
+        self.tell_resolved(cluster);
         for number in self.touched.drain(..) {
             let Some(closing) = self.all.get_mut(&number) else { continue };
             closing.advance(now, cluster, in_flight);
@@ -180,6 +210,7 @@ impl Closing {
     fn resolve(&mut self, resolution: Resolution, ending: Ending, cluster: &mut Cluster) {
         if let Ending::Unknown(ticket) = self.ending {
             probe::hit("router: an unknown outcome was resolved");
+            let resolution = if self.is_withheld { Resolution::Forgotten } else { resolution };
             cluster.outputs.push_back(Output::Resolved(ticket, resolution));
             self.ending = ending;
         }

@@ -295,6 +295,25 @@ impl Committing {
         firsts.map(|at| self.cutter.commit.key(at).clone()).collect()
     }
 
+    /// Nobody is ever told that it took effect, since that may have been in a cell that was given up.
+    pub fn withhold(&mut self, now: Time, shared: &mut Shared) {
+        if self.result.is_none() {
+            self.give_up(now, shared);
+        }
+        let (ticket, keys) = (self.search.ticket, self.keys(|_| true));
+        self.result = Some(Err(match self.result {
+            Some(Ok(_)) => {
+                shared.closings.add_resolved(ticket);
+                Uncommitted::Unknown { keys }
+            }
+            Some(Err(Uncommitted::Unknown { .. })) => {
+                shared.closings.withhold(ticket);
+                Uncommitted::Unknown { keys }
+            }
+            _ => Uncommitted::Unreachable { keys },
+        }));
+    }
+
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         shared.write_windows.leave(self.search.ticket);
         if self.result.is_none() {

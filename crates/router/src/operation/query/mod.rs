@@ -155,6 +155,10 @@ impl Query {
         self.value_bytes_max < usize::MAX
     }
 
+    pub fn is_too_large(&self) -> bool {
+        self.too_large
+    }
+
     /// Whether it would fail for good, since all queries' values are too many.
     pub fn is_crowded_out(&self) -> bool {
         self.too_large && !self.can_be_cut()
@@ -179,6 +183,11 @@ impl Query {
 
     pub fn has_ended(&self, now: Time) -> bool {
         self.unanswered == self.given_up || self.too_large || self.search.deadline <= now
+    }
+
+    pub fn withhold(&mut self) {
+        self.found.fill(Found::Unreachable);
+        self.unanswered = self.keys.len();
     }
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {

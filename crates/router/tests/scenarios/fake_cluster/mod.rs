@@ -78,7 +78,11 @@ pub struct FakeCluster {
     pub refills: bool,
     /// Whether it is answered at all.
     pub answers_refills: bool,
-    /// Everything written to a socket.
+    /// Cells that have heard of no recovery. They answer every router, and give it no map.
+    pub given_up: BTreeSet<CellId>,
+    /// Where each ping went.
+    pub pings: Vec<ServerId>,
+    /// Everything else that was written to a socket.
     pub requests: Vec<(ServerId, Request)>,
     pub controls: Vec<(ServerId, Control)>,
     /// The queries that were refused for overload.
@@ -146,6 +150,8 @@ impl FakeCluster {
             stamp: None,
             refills: false,
             answers_refills: true,
+            given_up: BTreeSet::new(),
+            pings: Vec::new(),
             requests: Vec::new(),
             controls: Vec::new(),
             refused: BTreeSet::new(),
@@ -247,7 +253,9 @@ impl FakeCluster {
     }
 
     pub fn servers_asked(&self) -> BTreeSet<ServerId> {
-        self.requests.iter().map(|&(server, _)| server).collect()
+        let asked =
+            self.requests.iter().filter(|(_, it)| !matches!(it.body, RequestBody::Fence(..)));
+        asked.map(|&(server, _)| server).collect()
     }
 
     pub fn begin_write(&mut self, changes: Vec<Change>) -> Ticket {
@@ -309,7 +317,14 @@ impl FakeCluster {
                 Output::Request(server, request) => {
                     assert!(self.open.contains(&(*server, Port::Data)));
                     self.requested_at.insert(request.id, self.now);
-                    self.requests.push((*server, request.clone()));
+                    match &request.body {
+                        RequestBody::Read(read)
+                            if read.lookups.is_empty() && read.mode != ReadMode::SignOfLife =>
+                        {
+                            self.pings.push(*server)
+                        }
+                        _ => self.requests.push((*server, request.clone())),
+                    }
                 }
                 Output::Control(server, control) => self.controls.push((*server, control.clone())),
                 Output::Close(server, port) => {

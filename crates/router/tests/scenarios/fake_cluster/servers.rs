@@ -31,6 +31,9 @@ impl FakeCluster {
         let has_lease = leader
             .is_some_and(|leader| !self.dead.contains(&leader) && !self.paused.contains(&leader));
         let body = match request.body {
+            _ if request.history != self.map.history() && !self.given_up.contains(&cell) => {
+                ReplyBody::Refused(Refusal::WrongCell)
+            }
             RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
                 ReadMode::SignOfLife => ReplyBody::Read { answers: Vec::new(), grant: None },
@@ -108,7 +111,9 @@ impl FakeCluster {
         let (cell, (term, leader)) = (cell_of(server), self.view(server));
         let (leads, map_version) = (leader == Some(server), self.map.version);
         Some(match control {
-            Control::GetMap { known_version } if known_version < map_version => {
+            Control::GetMap { known_version }
+                if known_version < map_version && !self.given_up.contains(&cell) =>
+            {
                 Notice::Map(Arc::new(self.map.clone()))
             }
             Control::GetStatus { id } => {

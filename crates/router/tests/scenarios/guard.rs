@@ -1,0 +1,189 @@
+//! A router believes no cell alone, and follows the cluster into a new generation.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_wire::generation::Generation;
+use huddle_wire::{CellId, Map};
+
+use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+use crate::{assert_whole, plain};
+
+/// A router that has just read a key of cell 0.
+fn serving(cells: u16, options: Options) -> (FakeCluster, Vec<Bytes>) {
+    let mut cluster = FakeCluster::warm(cells, options);
+    let key = Vec::from_iter(keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(0)));
+    cluster.put(&key, None);
+    assert_whole(&cluster.read(&key));
+    cluster.wait(millis(100));
+    cluster.pings.clear();
+    (cluster, key)
+}
+
+fn descendant(map: &Map, id: u64) -> Map {
+    let mut map = Map { version: map.version + 1, ..map.clone() };
+    let parent = map.generation();
+    map.ancestry.ancestors.insert(parent);
+    map.ancestry.generation = Generation { count: parent.count + 1, id };
+    map
+}
+
+/// A recovery gives up the first cells. The others refuse the router, which gets no map from them.
+fn give_up(cluster: &mut FakeCluster, count: u16) {
+    cluster.map = Map { version: cluster.map.version, ..descendant(&cluster.map, 77) };
+    cluster.given_up = (0..count).map(CellId).collect();
+}
+
+fn gets_a_value(cluster: &mut FakeCluster, key: &[Bytes]) -> bool {
+    cluster.read(key).found != [Found::Unreachable]
+}
+
+#[test]
+fn fewer_cells_than_the_guard_has_fool_no_router_however_its_clock_stood_still() {
+    for (cells, given_up) in [(3, 1), (4, 1), (5, 2), (6, 2), (7, 3), (8, 3), (30, 3)] {
+        let (mut cluster, key) = serving(cells, plain());
+        give_up(&mut cluster, given_up);
+        let write = cluster.begin_write(vec![Change::delete(key[0].clone())]);
+        assert!(!gets_a_value(&mut cluster, &key), "{given_up} of {cells} cells answered");
+        assert_eq!(cluster.end_write(write), [Written::Unknown]);
+    }
+}
+
+#[test]
+fn fewer_than_half_of_the_cells_serve_for_8_seconds_at_most_and_are_then_sent_no_write() {
+    let (mut cluster, key) = serving(9, plain());
+    give_up(&mut cluster, 4);
+    cluster.wait(millis(8000));
+    assert!(!gets_a_value(&mut cluster, &key));
+    assert_eq!(cluster.write(vec![Change::delete(key[0].clone())]), [Written::NotApplied]);
+    assert!(cluster.requests.is_empty());
+}
+
+#[test]
+fn trusting_clocks_spares_only_reads_their_pings() {
+    let (mut cluster, key) = serving(3, Options { trusts_clocks: true, ..plain() });
+    assert_whole(&cluster.read(&key));
+    assert_eq!(cluster.pings, []);
+    give_up(&mut cluster, 1);
+    assert_eq!(cluster.write(vec![Change::delete(key[0].clone())]), [Written::Unknown]);
+    cluster.wait(millis(8000));
+    assert!(!gets_a_value(&mut cluster, &key));
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn without_either_rule_given_up_cells_are_believed() {
+    use huddle_base::planted::{self, Bug};
+    for (bug, cells, given_up, wait) in
+        [(Bug::TrustOneCell, 3, 1, 0), (Bug::ServeWithoutHalf, 9, 4, 8000)]
+    {
+        let (mut cluster, key) = serving(cells, plain());
+        give_up(&mut cluster, given_up);
+        cluster.wait(millis(wait));
+        planted::plant(Some(bug));
+        assert!(gets_a_value(&mut cluster, &key), "{bug:?}");
+        planted::plant(None);
+    }
+}
+
+#[test]
+fn pings_go_beside_the_visit_are_counted_and_are_no_fan_out() {
+    for (cells, pings) in [(1, 0), (2, 0), (3, 1), (6, 2), (40, 3)] {
+        let (mut cluster, key) = serving(cells, plain());
+        let (began, before) = (cluster.now, cluster.router.counters().pings);
+        assert_eq!(cluster.read(&key).fanout, 1);
+        assert_eq!(cluster.now - began, millis(1));
+        assert_eq!(cluster.pings.len(), pings);
+        assert_eq!(cluster.router.counters().pings - before, pings as u64);
+    }
+}
+
+#[test]
+fn a_wide_query_needs_no_ping_and_an_idle_router_sends_none() {
+    let (mut cluster, _) = serving(8, plain());
+    let wide = keys("wide", 100);
+    cluster.put(&wide, None);
+    assert_whole(&cluster.read(&wide));
+    cluster.pings.clear();
+    assert_whole(&cluster.read(&wide));
+    cluster.wait(millis(20_000));
+    assert_eq!(cluster.pings, []);
+}
+
+#[test]
+fn queries_that_begin_together_share_their_pings() {
+    let (mut cluster, key) = serving(8, plain());
+    let tickets = Vec::from_iter((0..20).map(|_| cluster.begin_read(&key, Want::Values)));
+    tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
+    assert!(cluster.pings.len() <= 6, "{} pings", cluster.pings.len());
+}
+
+#[test]
+fn a_busy_router_of_a_large_cluster_keeps_to_half_of_the_cells() {
+    let (mut cluster, key) = serving(40, plain());
+    for _ in 0..2000 {
+        let began = cluster.now;
+        assert_whole(&cluster.read(&key));
+        assert_eq!(cluster.now - began, millis(1));
+        cluster.wait(millis(10));
+    }
+    assert_eq!(BTreeSet::from_iter(cluster.pings.iter().map(|it| it.0 / 3)).len(), 20 - 1);
+}
+
+#[test]
+fn half_of_the_cells_may_die_or_fall_silent_and_cost_one_short_wait() {
+    for (cells, is_silent) in [(3, false), (3, true), (8, false), (8, true), (20, true)] {
+        let (mut cluster, key) = serving(cells, plain());
+        assert_whole(&cluster.read(&key));
+        // First those that it relies on.
+        let pinged = cluster.pings.iter().map(|it| CellId(it.0 as u16 / 3));
+        let mut lost = BTreeSet::from_iter(pinged);
+        for cell in (1..cells).map(CellId) {
+            lost.extend((lost.len() < usize::from(cells / 2)).then_some(cell));
+        }
+        for server in lost.into_iter().flat_map(seats) {
+            if is_silent { _ = cluster.paused.insert(server) } else { cluster.kill(server) }
+        }
+        let mut slow = 0;
+        for _ in 0..1000 {
+            let began = cluster.now;
+            assert_whole(&cluster.read(&key));
+            assert!(cluster.now - began < millis(500), "{:?}", cluster.now - began);
+            slow += usize::from(cluster.now - began > millis(5));
+            cluster.wait(millis(20));
+        }
+        assert!(slow <= 1, "{slow} queries were slow among {cells} cells");
+    }
+}
+
+#[test]
+fn a_router_and_its_sibling_follow_a_descendant_and_no_answer_of_before_counts() {
+    let (first, key) = serving(3, plain());
+    let mut cluster = first.sibling();
+    cluster.put(&key, None);
+    assert_whole(&cluster.read(&key));
+    give_up(&mut cluster, 1);
+    let ticket = cluster.begin_read(&key, Want::Values);
+    cluster.wait(millis(50));
+
+    cluster.map.version += 1;
+    (cluster.first().map, cluster.given_up) = (cluster.map.clone(), BTreeSet::new());
+    assert_eq!(cluster.end_read(ticket).found, [Found::Unreachable]);
+    assert_eq!(cluster.router.map().generation(), cluster.map.generation());
+    assert_whole(&cluster.read(&key));
+}
+
+#[test]
+fn it_never_goes_back_and_takes_no_unrelated_generation() {
+    let (mut cluster, key) = serving(3, plain());
+    let first = cluster.map.clone();
+    cluster.map = descendant(&first, 1);
+    cluster.wait(millis(1500));
+    for other in [descendant(&first, 2), descendant(&descendant(&first, 2), 3), first] {
+        cluster.router.handle_map(cluster.now, Arc::new(Map { version: 99, ..other }));
+        assert_whole(&cluster.read(&key));
+        assert_eq!(cluster.router.map().generation(), cluster.map.generation());
+    }
+}
