@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, why one won, and the
 wrong guesses. Figures belong to the commit at which they were taken; the current ones are in
-[BENCHMARKS.md](../BENCHMARKS.md) and [the limits](../docs/limits.md), and the logs of runs in [docs/runs](../docs/runs/README.md).
+[BENCHMARKS.md](../BENCHMARKS.md) and [the limits](../docs/limits.md), and the logs of runs in [journal/runs](runs/README.md).
 Where an option lost by argument and was never built, its entry says so.
 
 ## Placement
@@ -124,6 +124,6 @@ names, or else the one below.
 | the scripts *gateway_costs*, *contended_key*, *pipelines*, *slow_server*, *rebuild* and *growth* | `49d9341` | the system `tls` or `watched` of `scripts/compare.py` for the first; nothing times the others |
 | the script *idle* | `df4642b` | `scripts/background.py` |
 | the examples *layouts*, *searches* and *protocol*, and the store's feature *index-alone* | `49d9341` | nothing: those designs lost |
-| the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](../docs/runs/placement.md#rivals) |
+| the rivals *groups*, *triples* and *at-once* | `49d9341` | their figures, with those that beat Huddle, stay in [placement](runs/placement.md#rivals) |
 | caution in bids, and the third anchor of a split set | `6108f74` | nothing: [they were worth too little](pruning.md#what-went) |
 | `huddle audit`, and its script of planted bugs | `bbd399d` | [the independent audit](audit.md#one-audit) |

@@ -27,7 +27,7 @@ In the simulator, with a modelled CPU, it gathers as well as ten times as much. 
 
     huddle simulate builtin:NAME --servers 120 --rate RATE --slack 5 --routers 24 --visit-micros 110 --item-micros 16 --move-price 8
 
-On [120 separate machines](../docs/runs/peak-120.txt), through gateways and in a closed loop, three runs each in turn. These are queries a second, with the fan-out.
+On [120 separate machines](runs/peak-120.txt), through gateways and in a closed loop, three runs each in turn. These are queries a second, with the fan-out.
 
 | | `auto` | 10,000,000 | `auto`'s share, by medians | 0.3's default, one run |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Why did one cell set the peak of `tallow`?
 
-**The problem.** We rehearsed the [large run](../docs/runs/0.3-scale.md#tallows-rates-all-at-once) on 48 two-core machines, with
+**The problem.** We rehearsed the [large run](runs/0.3-scale.md#tallows-rates-all-at-once) on 48 two-core machines, with
 Tallow's rates for each server and values of 512 bytes. The p99 passed 20 ms at about 23,000 queries a second, while the
 average machine was a quarter busy. Each server's counters showed why:
 

@@ -8,7 +8,7 @@ Since 0.3 such a read is [set aside](reading-threads.md#not-waiting-for-the-disk
 
 ## The problem
 
-Offered Tallow's rate with nothing in the kernel's cache, [large cells](../docs/runs/0.3-scale.md#large-cells)
+Offered Tallow's rate with nothing in the kernel's cache, [large cells](runs/0.3-scale.md#large-cells)
 stopped answering. We expected the disk: a query waited for 110 values in turn, and those disks give
 19,000 reads a second one at a time, against 120,000 when asked for 110 together.
 
@@ -18,7 +18,7 @@ Followers kept losing their leases, so reads went to the leader, which was too b
 ## What each step did
 
 Two cells of 5.5 million items, 4,500 queries a second, all six caches emptied. The command is that of
-[the log of large clusters](../docs/runs/0.3-scale.md#large-cells), with no warm-up and `--force-moves 1600`. One run each, and each row adds to the one above.
+[the log of large clusters](runs/0.3-scale.md#large-cells), with no warm-up and `--force-moves 1600`. One run each, and each row adds to the one above.
 
 | | queries answered | times that a server lost or regained its lease or role | after a minute |
 |---|---|---|---|

@@ -118,7 +118,7 @@ Another client's longest wait was 1.2 s in the first, as 40 processes started, a
 second. It was about 25 ms before either. Where all fits, a snapshot now sends what is read twice.
 
 `measure_hints -- 60000000` takes 12 s to put Tallow's hints into a table, in the order of a snapshot.
-[The log of large clusters](../docs/runs/0.3-scale.md) adds these up. A hash takes 9.5 bytes on the wire; we didn't pack it.
+[The log of large clusters](runs/0.3-scale.md) adds these up. A hash takes 9.5 bytes on the wire; we didn't pack it.
 
 **Best-sellers used up the guesses.** With hints for three best-sellers and none for the set, a query
 spent all its guesses on them, and sent the set's keys to their homes. We saw it while reading the code

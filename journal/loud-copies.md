@@ -63,7 +63,7 @@ a leader's visits, but did not lower the p99. We kept it because a query then no
 
 ## Where it ended
 
-[Three climbing runs each](../docs/runs/peak-48.txt), alternating with 0.3 and twemproxy; `scripts/peak_plot.py` prints the table. These are the
+[Three climbing runs each](runs/peak-48.txt), alternating with 0.3 and twemproxy; `scripts/peak_plot.py` prints the table. These are the
 medians of the last rate before the p99 first passed the bound, in thousands a second, with the range.
 
 | p99 within | `tallow`: 20 ms | 50 ms | `flash`: 20 ms | 50 ms | `bazaar`: 20 ms | 50 ms |
@@ -78,7 +78,7 @@ medians of the last rate before the p99 first passed the bound, in thousands a s
   the credit of all loud copies. `44c3d3c` mends both. Tails remain. In the one run that we examined, 923 of 1,038 slow queries came from one client's machine, which
   had 25 times the others' retransmissions, and its gateway refused some. We did not show whether that machine was full, or the gateway's limit too strict.
 - **A written set with half of all queries** fails from about 20,000 a second, against 12,000 for one cell, with the median server at 22%
-  ([one run](../docs/runs/peak-48-more.txt)). It gathered while the cluster was idle, so one leader has all its revocations. Nothing scatters a set that is copied.
+  ([one run](runs/peak-48-more.txt)). It gathered while the cluster was idle, so one leader has all its revocations. Nothing scatters a set that is copied.
 - **One hot key** was read 165,000 times a second at a p99 of 24 ms, where the run ended. Its cell alone had 34 ms at 12,000, and 77 at 44,000.
 
 ## What failed

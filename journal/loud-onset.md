@@ -1,6 +1,6 @@
 # Why did reads fail in a loud set's first seconds, and stall when a gateway died?
 
-**The problem.** In [the five-minute run](../docs/runs/0.4-five-minutes.md), a gathered set suddenly took 30,000 reads and 3,000 writes a second. Copies carried it from its
+**The problem.** In [the five-minute run](runs/0.4-five-minutes.md), a gathered set suddenly took 30,000 reads and 3,000 writes a second. Copies carried it from its
 fifth second on, but 57,838 reads had failed by then. [Our earlier changes](written-loud-sets.md) had been tried only at 8,000 reads a second: there `d998f6b` failed no read on
 120 one-core servers, and `df4642b` failed 73,187. Later in the run a gateway's machine was lost, and for one second the *median* read of all the others took 234 ms.
 

@@ -97,7 +97,7 @@ rejected on paper: a new set would take as many times longer to be noticed.
 ## What it gave, live
 
 These are from before the release: `git show 1a1ed07:docs/placement.md` ends with the runs, their commits and their commands.
-[0.3's benchmarks](../docs/runs/0.3-benchmarks.md) have the release's.
+[0.3's benchmarks](runs/0.3-benchmarks.md) have the release's.
 
 | on one quiet machine | aim | reached | |
 |---|---|---|---|

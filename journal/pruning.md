@@ -21,7 +21,7 @@ plus the price of a move times the moves for each query. *Busiest* is the busies
 | `hot` and `giant` | `--servers 39 --rate 30 --read-limit 200 --copies 0` |
 | six in full cells | `--servers 39 --rate 30 --copies 0`, and `--slack` from 0 to 0.1 |
 | busy `tallow` and `bazaar`, at `scale=0.15` | `--servers 48 --slack 5 --routers 12 --visit-micros 110 --item-micros 16 --move-price 8`, and `--rate` 11000 or 6000 |
-| the two [real traces](../docs/runs/placement.md#real-traces) | `--servers 120 --slack 0.1 --copies 0`, and `--servers 39 --copies 200`; `--passes` 50 or 15 |
+| the two [real traces](runs/placement.md#real-traces) | `--servers 120 --slack 0.1 --copies 0`, and `--servers 39 --copies 200`; `--passes` 50 or 15 |
 
 **Live,** in 80 runs. The clusters that are compared ran at the same time, on a machine that was busy with other work. So we judged by counts, and CPU is only a hint.
 Two equal clusters differed by up to 3% in fan-out, and by a fifth in their busiest server. No answer was wrong. Six runs had errors while the machine was overloaded; the tables mark them with †.

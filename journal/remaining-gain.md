@@ -10,7 +10,7 @@ clusters 0.2 could cost more than hashing.
 Commit `ab72bc1` has the options behind environment variables, as in `K_SIGMAS=6 huddle simulate ...`.
 Most figures were taken while the policy was being built, between `75d8bef` and that commit, so compare
 only within a table. Full-size `bazaar` here is seed 1 of a separate generator with the statistics of
-`builtin:bazaar`. [Placement](../docs/runs/placement.md) has the release's figures.
+`builtin:bazaar`. [Placement](runs/placement.md) has the release's figures.
 
 ## What was chosen
 

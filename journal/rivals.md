@@ -4,7 +4,7 @@
 
 **The problem.** The reference workloads are kind, and we had tuned the policy on them. Beating hashing
 there says little. We needed traffic that we hadn't tuned on, and rivals that could win.
-[docs/runs/placement.md](../docs/runs/placement.md) has the final figures; this is how we got to them.
+[journal/runs/placement.md](runs/placement.md) has the final figures; this is how we got to them.
 
 `SMALL` stands for `huddle simulate builtin:NAME,scale=0.2 --servers 78 --rate 60 --move-budget 600
 --read-limit 200 --evidence-bytes 16384`, where hashing touches about 24 servers.

@@ -2,7 +2,7 @@
 
 **The problem.** Every part had been tried on a few dozen servers with a few thousand items each.
 We listed what we expected to break at full size, and measured each. The figures and their commands
-are in [the log of large clusters](../docs/runs/0.3-scale.md). This is what we changed, and what we got wrong.
+are in [the log of large clusters](runs/0.3-scale.md). This is what we changed, and what we got wrong.
 
 ## Suspects that were innocent
 

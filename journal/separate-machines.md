@@ -1,6 +1,6 @@
 # Why did balance do nothing on separate machines?
 
-The set-up, the commands and the final figures are in [the log of large clusters](../docs/runs/0.3-scale.md#separate-machines): 48 one-core
+The set-up, the commands and the final figures are in [the log of large clusters](runs/0.3-scale.md#separate-machines): 48 one-core
 servers, and 128 clients in a closed loop, each with its own router.
 
 ## The problem

@@ -137,7 +137,7 @@ These options add to `--wide`, and leave its own seeds as they are.
 
 ### What it found
 
-[The log](../docs/runs/0.5-simulation.md) has the runs. On 0.4 it finds bugs 1 to 4 and 6 to 10, each within 1,000 seeds. Three planted bugs take out the fixes of 1, 2 and 4, and `cargo test` requires that it finds them.
+[The log](runs/0.5-simulation.md) has the runs. On 0.4 it finds bugs 1 to 4 and 6 to 10, each within 1,000 seeds. Three planted bugs take out the fixes of 1, 2 and 4, and `cargo test` requires that it finds them.
 It also found these in drafts of the fixes:
 
 - A leader took a superseded machine's welcome, kept what it knew of the stand-in's log, and had the first apply entries that were never committed.

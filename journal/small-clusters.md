@@ -1,6 +1,6 @@
 # How does placement notice that it can't win?
 
-**The problem.** On 12 servers, 13 of 29 workloads ran at under 0.95 of hash placement's rate ([the runs](../docs/runs/small.csv)).
+**The problem.** On 12 servers, 13 of 29 workloads ran at under 0.95 of hash placement's rate ([the runs](runs/small.csv)).
 Among four cells a query can save at most three visits, about a quarter of its CPU. The losers were of three kinds.
 
 | kind | examples | what the runs showed |

@@ -2,7 +2,7 @@
 
 *[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
 
-[0.3's benchmarks](../docs/runs/0.3-benchmarks.md) have the results. This is how we got there, at 399 servers on one
+[0.3's benchmarks](runs/0.3-benchmarks.md) have the results. This is how we got there, at 399 servers on one
 32-core virtual machine with one disk. Its host had other tenants, and most trials below are single
 runs of a few seconds on different machines of that kind: trust large differences only. Those that
 changed several things at once say so. To repeat one, build the commit and run

@@ -102,7 +102,7 @@ That last p99 was worse in both runs, and we don't know why.
 
 We measured `9d25702` again with nothing else running, and with the sources on 20 cores instead of 6.
 It was **worse than the table above**: 2.8 to 3.9 ms while filling, which is 4.3 to 5.4 times the p99
-before. With ledgers it was 1.1 to 2.3 times. [The log of large clusters](../docs/runs/0.3-scale.md#moves) has each run.
+before. With ledgers it was 1.1 to 2.3 times. [The log of large clusters](runs/0.3-scale.md#moves) has each run.
 
 A quiet machine has a lower p99 to begin with, but that isn't all of it. We guess that operators with more
 cores send their look-ups in sharper bursts, since ledgers, which make none, fill as fast and hurt less.

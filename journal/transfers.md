@@ -5,7 +5,7 @@
 ## The problem
 
 In 0.2 the giver froze one view of its table, and sent it page by page. In the largest cell that we ran
-([the log of large clusters](../docs/runs/0.3-scale.md)) that went wrong in three ways. The table can't reuse space while a view is
+([the log of large clusters](runs/0.3-scale.md)) that went wrong in three ways. The table can't reuse space while a view is
 open, so it grew by 10 MB/s until the disk was full, and the cell was down to one server. The log since
 the view stayed in memory, over 1 GB of it. And pages were read from a cold disk on the thread that
 answers reads, whose p99 rose to 1.2 s.
@@ -42,7 +42,7 @@ One cell with a cold cache, 400 reads a second at the leader, and 4 MB/s of over
 
 **This shows the cost, and hardly the gain.** The rests make a rebuild a third longer. We had expected 0.2 to
 do badly here, but 800 MB on a quick disk is too little to hurt it: the 1.2 s came from 5 million items at
-full load, with more data than memory. At 9 million items it is [now 12.6 ms](../docs/runs/0.3-scale.md#large-cells).
+full load, with more data than memory. At 9 million items it is [now 12.6 ms](runs/0.3-scale.md#large-cells).
 
 The growth above is mostly the log, and the holes that overwrites leave in any case. What a rebuild adds
 depends on how long it takes, so here the new replica runs 1% of the time for a minute. One run each, in

@@ -1,4 +1,4 @@
-"""The runs of defaults.py as one short line each, as docs/runs keeps them, and their table."""
+"""The runs of defaults.py as one short line each, as journal/runs keeps them, and their table."""
 
 import csv
 from statistics import median

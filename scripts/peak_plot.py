@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plots the p99 against the offered rate, from climbing runs of `peak.py`, and prints their tables. Needs matplotlib.
 
-    scripts/peak_plot.py docs/runs/curve-120.txt docs/plots/peak.png
+    scripts/peak_plot.py journal/runs/curve-120.txt docs/plots/peak.png
 
 A run with --twemproxy is Redis, one with a --program whose name ends in "old" is 0.3, one with
 --server="--placement hash" is hashing, and any other is this build.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Reruns the whole comparison of placement policies, and rewrites the tables of docs/runs/placement.md.
+"""Reruns the whole comparison of placement policies, and rewrites the tables of journal/runs/placement.md.
 
-Runs are recorded in docs/runs/placement/runs.jsonl, and only missing ones are made: use `--again adaptive`
+Runs are recorded in journal/runs/placement/runs.jsonl, and only missing ones are made: use `--again adaptive`
 after a change to the policy, or `--again .` for all. They take about two hours of one core, and
 1.5 GB of memory for each job. Plots need matplotlib, and --real needs mtkahypar.
 """

@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import NamedTuple
 
-DOCS = Path(__file__).resolve().parent.parent / "docs" / "runs"
+DOCS = Path(__file__).resolve().parent.parent / "journal" / "runs"
 MOVING = ["at-once", "ski-rental", "periodic", "groups"]
 POLICIES = ["adaptive", "hash", "triples", *MOVING]
 # Their recorded runs stay in the tables. Only a build of 49d9341 or earlier can make them again.

@@ -1,4 +1,4 @@
-"""Turns the runs that placement.py recorded into the tables and the plot of docs/runs/placement.md."""
+"""Turns the runs that placement.py recorded into the tables and the plot of journal/runs/placement.md."""
 
 import re
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The runs behind docs/runs/0.4-benchmarks.md. Each call makes one round, in which the builds take turns.
+# The runs behind journal/runs/0.4-benchmarks.md. Each call makes one round, in which the builds take turns.
 #
 #   release_figures.sh large SEED WORKLOADS    399 servers on disk
 #   release_figures.sh small SEED WORKLOADS    12 servers on disk, with a quarter of the catalogue

@@ -16,7 +16,7 @@
 the upgrade's end, asks again. The judge counts a successor's lost disk once it had claimed the seat, and then demands that the override ends the wait and loses nothing, if a holder has every write.
 
 **Test.** `an_emptied_host_does_not_rely_on_the_older_of_its_peers_maps`, in `crates/node/tests/cluster/revivals.rs`. `two_backups_that_hear_of_the_upgrade_…` in `upgrades.rs`, and
-`a_successor_that_loses_its_disk_after_its_claim_…` in `successors.rs`, both in `crates/replica/tests/group`. [The log](../../docs/runs/0.5-simulation.md) has the later runs.
+`a_successor_that_loses_its_disk_after_its_claim_…` in `successors.rs`, both in `crates/replica/tests/group`. [The log](../runs/0.5-simulation.md) has the later runs.
 
 **Cost.** In a cluster of three, an emptied host of a coordinator without a leader joins 0.25 s later.
 

@@ -2,7 +2,7 @@
 
 **Fixed.** Found by the check of the promises.
 
-**How it showed.** In [the check of the promises](../../docs/runs/0.5-promises.md), two servers of a cell had been restored from copies, and had caught up. After a power cut both had lost their identities, and the cell stayed down.
+**How it showed.** In [the check of the promises](../runs/0.5-promises.md), two servers of a cell had been restored from copies, and had caught up. After a power cut both had lost their identities, and the cell stayed down.
 It needs no load and no old disk. Stop a cell's three servers, copy each folder with `cp -a`, start them on the copies, write, and cut the power.
 `identity`, `manifest`, the maps and the older log files then have 0 bytes. `--trust-own-disk` brings nothing back. 0.4 does the same. With a `sync` after the copy, nothing is lost.
 

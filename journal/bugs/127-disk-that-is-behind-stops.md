@@ -32,7 +32,7 @@ Either needs a stop that can be taken back, and a mistake there erases the only 
 
 **Test.** `doubted_disks`, in `crates/replica/tests/group`. Four tests are expected to fail, one of them for the whole group's wait. Three play the twins, and one the way out.
 `fixtures::the_status_says_why_a_server_waits_during_an_upgrade`, in `huddle/tests/cluster`.
-Seeds 9042256 and 9054793 with `--wide` [end in the like wait of a kept disk](../../docs/runs/0.5-simulation.md#the-last-runs).
+Seeds 9042256 and 9054793 with `--wide` [end in the like wait of a kept disk](../runs/0.5-simulation.md#the-last-runs).
 `write_offs_in_upgrades::replacing_a_healthy_server_…`, in `crates/node/tests/cluster`, shows that `replace` gives no sound server's seat to [such a disk](09-two-old-disks.md).
 
 **Cost.** The wait. During an upgrade, a status makes one more connection to each host of the coordinator, and to each server that isn't ready.

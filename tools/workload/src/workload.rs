@@ -110,7 +110,7 @@ pub enum Mix {
 /// A recipe for a trace. As text: `NAME[,scale=X][,seed=N][,hours=N]`.
 #[derive(Clone, Copy, Debug, PartialEq, clap::Args)]
 pub struct Workload {
-    /// The kind of traffic. docs/runs/placement.md names more, which model services or are meant to hurt.
+    /// The kind of traffic. journal/runs/placement.md names more, which model services or are meant to hurt.
     #[arg(value_name = "NAME")]
     pub mix: Mix,
     /// Multiplies the numbers of items, sets and queries (0.001 to 100).

@@ -15,7 +15,7 @@ use self::rivals::{Hashing, Periodic, Rival, SkiRental};
 use crate::Config;
 use crate::cluster::{Cluster, Ended, Place};
 
-/// The policies that can be replayed. The hidden ones are rivals, which docs/runs/placement.md compares.
+/// The policies that can be replayed. The hidden ones are rivals, which journal/runs/placement.md compares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum PolicyName {

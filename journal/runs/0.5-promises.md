@@ -44,7 +44,7 @@ With seed 1, 0.4 kept all six. Each scenario was also run with a sabotage, and t
 | C3 | `loud_sets` | Five gathered sets that turned loud were each copied within 0.02 s. | `--copies 0` |
 
 With seed 51101, five were kept again, and `zones` broke `near`: the own zone had 75% of the visits, where it asks for 80%. The check was wrong.
-On the busy machine, dozens of reads took several times the usual 1.4 ms, and after each a gateway [rightly](../gateway.md#who-answers-a-read) reads elsewhere for a while.
+On the busy machine, dozens of reads took several times the usual 1.4 ms, and after each a gateway [rightly](../../docs/gateway.md#who-answers-a-read) reads elsewhere for a while.
 It still asks for 80%, but a shortfall that such reads explain is now no case at all. `loud_sets` likewise judges only while the servers are busy enough for a set to be loud.
 The new `zones` passed with that seed (98%), and still objected to its sabotage (27%).
 The first run of `library` broke `whole` through a mistake of its own program, which took an absent hash for an error. That was mended.
@@ -97,7 +97,7 @@ No record had a wrong answer.
 | An upgrade from 0.4 by `SIGKILL`, with a fault after each step, and orders between | No breach |
 | 16 freezes of servers and gateways with their clocks, beside copies, mirrors and moves | No breach. A first run ended early: two paused processes got a `SIGHUP` just as the shell that had started it ended. |
 | Two machines with one id take turns, 7 times | No breach |
-| On ext4: an order, and at once a power cut or a cut-off, and an old or empty disk | **[Bug 102](../../journal/bugs/102-copied-folder-is-not-synced.md): P12 and B16 broke.** Two folders that had been restored a minute before were lost in a power cut. With a `sync` after each restore, none was. |
+| On ext4: an order, and at once a power cut or a cut-off, and an old or empty disk | **[Bug 102](../bugs/102-copied-folder-is-not-synced.md): P12 and B16 broke.** Two folders that had been restored a minute before were lost in a power cut. With a `sync` after each restore, none was. |
 | The coordinator is rebuilt while its hosts are dead, paused or cut off, and they return | Only `one_owner` objected: see below. |
 
 A case for bug 102 alone also loses saved writes (B1, B15), in 0.4 too.
@@ -166,7 +166,7 @@ Five of the further scenarios then ran with the same seed, and kept G25, O18, O1
 The further scenarios kept those six, R1 among them. No fault of one server stopped its cell for more than 1.3 s, or 1.99 s on a lossy link.
 
 The same tester's own load and checker found no wrong answer in 16 million values read, 550,000 confirmed writes, 330 faults and 867,000 moves.
-But testers broke promises with loads and orders that the check doesn't have: P15, P20, P22, P24, P26, P28, O6, O7, O11, S2, A1, G1 and G18 among them. Those are [bugs 134 and up](../../journal/bugs/README.md).
+But testers broke promises with loads and orders that the check doesn't have: P15, P20, P22, P24, P26, P28, O6, O7, O11, S2, A1, G1 and G18 among them. Those are [bugs 134 and up](../bugs/README.md).
 
 ## 0.5 (`08aba5d`), seed 36187
 
@@ -181,7 +181,7 @@ Five further scenarios kept G25, O18, O19 and K4. **P7, C3 and R1 weren't exerci
 The further scenarios didn't run.
 
 Seed 46819 ran on the same commit at a load average of about 200: **110 kept, none broken, 7 not exercised.** P7 was kept in a run of `tight` with seed 46820.
-Three testers then broke promises with loads and orders that the check doesn't have, among them B1, B4, B8, B15, P22, P28, O11 and K4. Those are [bugs 167 and up](../../journal/bugs/README.md).
+Three testers then broke promises with loads and orders that the check doesn't have, among them B1, B4, B8, B15, P22, P28, O11 and K4. Those are [bugs 167 and up](../bugs/README.md).
 
 ## 0.5 (`a0a76f6`), seeds 15013, 62989 and 87541
 
@@ -190,7 +190,7 @@ No fault of one server stopped its cell for more than 1.34 s, or 1.80 s on a los
 
 The further scenarios, with seed 15013, kept O18, O19, K4 and R1. **G25 and C3 have no verdict:** seven slow reads made the own zone's 79.4% no case, and the servers were too idle for a set to be loud.
 
-A later tester broke K4 in 2 of 6 runs of `imports`: [bug 155](../../journal/bugs/155-restore-writes-a-key-twice.md) is open in part.
+A later tester broke K4 in 2 of 6 runs of `imports`: [bug 155](../bugs/155-restore-writes-a-key-twice.md) is open in part.
 
 The check doesn't reach [the known issues](../../docs/known-issues.md), each of which still breaks a promise.
 
@@ -203,7 +203,7 @@ On a lossy link, one server's fault once stopped its cell for 2.99 s (bug 74).
 Eight more runs of that scenario had no breach. With only the observer stalled, it reported 4 in 10,395 queries, and a judge that uses the kernel's stamps reported none. Both found all 53 planted ones.
 
 **K4 was broken** in `imports`, in 2 of 6 runs by one tester and 1 of 95 imports by another: an import gave up beside a fault and moves, and said so ([bug 155](../../docs/known-issues.md)).
-G25, C3, P7, O18, O19 and R1 were kept. Testers then broke promises with clients and loads that the check doesn't have, among them B4, B11, P15, P22 and G6. Those are [bugs 182 and up](../../journal/bugs/README.md).
+G25, C3, P7, O18, O19 and R1 were kept. Testers then broke promises with clients and loads that the check doesn't have, among them B4, B11, P15, P22 and G6. Those are [bugs 182 and up](../bugs/README.md).
 
 ## 0.5.0 (`fc782b6`), seeds 28411, 66029 and 90847
 

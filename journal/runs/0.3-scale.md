@@ -1,7 +1,7 @@
 # Large clusters and separate machines, in 0.2 and 0.3
 
 **This is a log of 2027-01-04.** Its figures, defaults and limits are 0.3's, or 0.2's where it says so, but for the
-arithmetic about relays. To size a cluster, use [sizing](../sizing.md).
+arithmetic about relays. To size a cluster, use [sizing](../../docs/sizing.md).
 
 What a cluster needs, worked out for *Tallow*, the shop that Huddle is designed for: 2 billion items
 of 2 KB on 400 servers, with 400 gateways, and 300,000 queries, 30,000 writes and 50,000 moves a
@@ -20,12 +20,12 @@ names, and each cell's *feed* keeps those fresh. With more than 16 routers, up t
 
 - **The run on 400 machines was not made for this release.** We twice asked for the machines, and didn't get them.
 - **One very hot key that is also written is limited by its cell's three servers,** once there are hundreds of routers. [That is the next limit.](#the-next-limit)
-- **A network that is offered more than it can carry** stays [mostly useful](../../journal/overload.md), and the excess reads are refused. Still, leave it slack.
-- **A value of 2 KB takes 3 KB** of disk under steady overwrites, and each overwrite then writes 15 KB: see [packs](../../journal/packs.md).
+- **A network that is offered more than it can carry** stays [mostly useful](../overload.md), and the excess reads are refused. Still, leave it slack.
+- **A value of 2 KB takes 3 KB** of disk under steady overwrites, and each overwrite then writes 15 KB: see [packs](../packs.md).
 - **The largest cell that we ran has 9 million items**, not 15. Its p99 was 5.7 to 9.8 ms, against an aim of 5.
 - **On 48 separate one-core machines `tallow` gained 1.6x over hashing, and `bazaar` 1.1x.** The aims were 1.8x and 1.3x.
   At full load their p99 was **worse** than hashing's, 1.3 and 1.9 times. Their network makes bytes dear. That was measured before
-  the changes for [best-sellers](../../journal/best-sellers.md) and [loud sets](../../journal/loud-sets.md), and not since.
+  the changes for [best-sellers](../best-sellers.md) and [loud sets](../loud-sets.md), and not since.
 - **On `flash` the busiest of those servers used 1.4 times the mean CPU,** against an aim of 1.3.
 - **Reloading hints was measured a cell at a time.** Tallow's 20 to 30 s for 133 cells is extrapolated.
 - **With 400 routers, the busiest idle server takes 0.7 to 0.9% of a core,** against an aim of 0.5%. The mean is 0.3%.
@@ -59,11 +59,11 @@ best-sellers' included, and its cell takes 225 writes and
 
 It is **the cell of the hottest key.** Copies spare a cell the reads of a best-seller only while each router reads it several times
 between two writes. With 400 routers on `tallow` that is 2.7 times, so its cell must answer every read: about 60,000 a second at
-Tallow, where the mean cell answers 10,000 requests. [Measured on one key](../../journal/best-sellers.md#what-is-left-one-hot-key), a cell of
+Tallow, where the mean cell answers 10,000 requests. [Measured on one key](../best-sellers.md#what-is-left-one-hot-key), a cell of
 two-core servers passes a p99 of 20 ms below 37,000 reads a second, and one of four-core servers answers 140,000 at 12 ms. Any cell may
 own that key, which is why **every server needs 4 cores.** Fewer and busier routers help too: with 48, copies work, and fan-out is 2.2 instead of 4.2.
 
-Since 0.4, above 64 routers, [mirrors](../../journal/mirrors.md) share such a key's reads. On 48 one-core servers, a key that is read 1,000 times for
+Since 0.4, above 64 routers, [mirrors](../mirrors.md) share such a key's reads. On 48 one-core servers, a key that is read 1,000 times for
 each write was served 45,000 times a second within 20 ms, where its cell alone served 10,000. They haven't been shown to raise the peak of `tallow`,
 so the advice on cores stands.
 
@@ -71,7 +71,7 @@ After it come the hints. Within days nearly every item is displaced, and
 a gateway holds hints only for those being read. Any other item costs a visit to its home first.
 
 **Restarting every gateway.** Each loads the hints of the items being read. This is worked out from
-[runs](../../journal/hints.md#starting-in-an-old-cluster) of 40 gateways and 2 or 5 cells.
+[runs](../hints.md#starting-in-an-old-cluster) of 40 gateways and 2 or 5 cells.
 
 | | measured | at 133 cells and 400 gateways |
 |---|---|---|
@@ -123,7 +123,7 @@ A client can judge the age only of items that it writes, which is a thirteenth o
 [Its p99](machines-48-hashed.txt) was within 20 ms up to about 7,200 queries a second, 27 to 61 ms up to 26,000, and 221 at 31,000. So at 20 ms
 Huddle held five times its rate. But those steps are of 2 s, and hashing's p99 rose slowly: **at 50 ms the gain shown is only 1.4 times.** We did not search for Huddle's peak.
 
-**The network** can't carry values of 2 KB at this rate, even with no store. With 1 KB, an earlier rehearsal of 0.3 on other machines [collapsed](../../journal/full-network.md).
+**The network** can't carry values of 2 KB at this rate, even with no store. With 1 KB, an earlier rehearsal of 0.3 on other machines [collapsed](../full-network.md).
 
     scripts/bare_network.py client --hosts 'db{}' --servers 48 --at T --value-bytes 2048,1024,512,256 --seconds 3 --in-flight 2
 
@@ -136,7 +136,7 @@ harder: a new set lies on 70 cells and not 16, and the hottest key's cell gets e
 
 ## Background work
 
-The script *idle* made these, with `--servers 30 120 400 1000 --gateways 1 40 400`. It has [since been removed](../../journal/README.md#what-was-removed).
+The script *idle* made these, with `--servers 30 120 400 1000 --gateways 1 40 400`. It has [since been removed](../README.md#what-was-removed).
 
 One machine with 32 cores, at `b901397`. CPU is in percent of a core. On a machine with 8 cores, `389b7e7`
 took about half as much; we didn't run both on one machine.
@@ -170,11 +170,11 @@ machine with 32 cores ran it all, and other work took up to a third of them. Fig
 
 The aim was within 15% of the simulator. Hashing touches 90 servers here. The sets are still gathering
 when the second half begins, and fan-out ends at about 2.4. We didn't look into the p99.
-[Three earlier runs](../../journal/scale.md#mistakes-in-measuring) failed, on a machine that other work had filled.
+[Three earlier runs](../scale.md#mistakes-in-measuring) failed, on a machine that other work had filled.
 
-After each run, `huddle audit` ([since retired](../../journal/audit.md#one-audit)) checked the cluster for a minute while the killing went on. Durability,
+After each run, `huddle audit` ([since retired](../audit.md#one-audit)) checked the cluster for a minute while the killing went on. Durability,
 latest values, complete answers, capacity and the budget all held. It couldn't check single ownership or the
-count of fan-out from outside. [The independent audit](../../journal/independent-audit.md) checks those too, on
+count of fan-out from outside. [The independent audit](../independent-audit.md) checks those too, on
 1,000 servers of its own, under a lighter load.
 
 With all three of the coordinator's hosts dead for five minutes, 45,000 queries and 4,485 writes
@@ -194,7 +194,7 @@ all succeeded. It was back 0.9 s after they were.
 | bytes a hint, at 500 million | 4.2 | 5 |
 | `steady` with room for all the hints, a quarter, none | 1.00, 1.16, 2.17 | 4 with none |
 | a router's CPU for a feed of 140,000 moves a second, from 133 cells ([below](#moves)) | 5.0 to 5.1%, with a small table: 1.8% for 50,000 | 10% |
-| what a table of 500 million hints adds, for 50,000 | 7.8% on a busy machine; 5.2% [earlier](../../journal/hints.md) | |
+| what a table of 500 million hints adds, for 50,000 | 7.8% on a busy machine; 5.2% [earlier](../hints.md) | |
 | 40 gateways restarted at once, with 3 million items displaced and room for all (an earlier snapshot): fan-out in the first seconds | 4.2, 3.2, 2.1, 1.0 | usual in 30 s |
 | meanwhile: the busiest of 12 servers; another client's longest wait | 58% of a core for 5 s; 26 ms | no overload |
 | the same with 3% of them read, and room for only those, at `9d25702`: first second, worst | 1.01, 1.03; it was 1.9 or more after 30 s | usual in 30 s |
@@ -219,9 +219,9 @@ The last is one run of an earlier commit, on 8 cores.
 On 8 cores, earlier commits moved 45,000 a second at 399 servers. At 999 that machine was overloaded:
 17,400 a second, and 673 of 7,000 reads failed.
 
-These are whole sets, in 0.2. [Cheap moves](../../journal/cheap-moves.md) has 0.3's figures, for items that move one by one.
+These are whole sets, in 0.2. [Cheap moves](../cheap-moves.md) has 0.3's figures, for items that move one by one.
 
-**A storm,** in 0.2; 0.3 has [1.1 to 1.4 times](../../journal/cheap-moves.md). 15 cells aim every item at one, whose servers each answer 750 queries a second. Values are
+**A storm,** in 0.2; 0.3 has [1.1 to 1.4 times](../cheap-moves.md). 15 cells aim every item at one, whose servers each answer 750 queries a second. Values are
 2 KB, on disk, and the inbound rate is 16 MiB/s. One quiet machine, at `9d25702`, alternating:
 
     taskset -c 0-19 scripts/moves.py storm --servers 48 --items 150000 --rate 2250 \
@@ -232,7 +232,7 @@ These are whole sets, in 0.2. [Cheap moves](../../journal/cheap-moves.md) has 0.
 | 256 operators | 102% | 0.8, 3.4, 1.8; 0.5, 2.8, 1.0; 0.8, 3.9, 2.1 ms | **4.3x, 5.4x, 5.1x** |
 | ledgers | 101% | 0.7, 1.3, 1.2; 2.2, 2.3, 1.9; 0.9, 2.1, 1.4 ms | 1.8x, 1.1x, **2.3x** |
 
-At 1.5 MB/s, which is twice Tallow's rate, [an earlier build](../../journal/storms.md) had 0.8x to 1.3x. No read failed.
+At 1.5 MB/s, which is twice Tallow's rate, [an earlier build](../storms.md) had 0.8x to 1.3x. No read failed.
 
 The capacity always held. The rate may be passed by a tenth of a second's worth and one move, which is
 5% of that window or more. A cell is sent values uninvited at no more than that rate, and invites others
@@ -274,7 +274,7 @@ Nothing else failed.
 | | 9 million items | 0.2, at 5 to 5.5 million |
 |---|---|---|
 | loading both cells | 3 minutes | |
-| disk for an item | 2,260 bytes fresh; 2,650 after 20 minutes and still growing, toward [3,013](../../journal/packs.md) | 4,200 |
+| disk for an item | 2,260 bytes fresh; 2,650 after 20 minutes and still growing, toward [3,013](../packs.md) | 4,200 |
 | a server's CPU | 0.42 to 0.49 of a core; 0.76 to 1.03 while a peer was rebuilt | 0.35 to 0.8 |
 | a server's own memory | 105 to 175 MB; 680 to 860 MB during a rebuild, and nearly as much after it | 50 to 75 MB; up to 1.1 GB |
 | a rebuild from an empty disk, under load | 348 and 406 s | 262 and 319 s |
@@ -283,13 +283,13 @@ Nothing else failed.
 
 For the rebuild, kill a follower, delete its folder, start it again, and run `scripts/machines.py ready` beside it.
 Every write that was acknowledged was read back (`--read-back`). The run also showed that
-[the log's folder grew without limit](../../journal/bugs.md#the-logs-folder-grew-without-limit), which is fixed, and is in the figures above.
+[the log's folder grew without limit](../bugs.md#the-logs-folder-grew-without-limit), which is fixed, and is in the figures above.
 
 These were measured only in 0.2, at `c54174a`, with 5.5 million items:
 
 | | measured |
 |---|---|
-| all six caches emptied, at the full rate | 8% of 70 s of queries failed, all in the first 13 s, and no write. The median was under 50 ms after 19 s. [Before](../../journal/cold-caches.md), 93% failed |
+| all six caches emptied, at the full rate | 8% of 70 s of queries failed, all in the first 13 s, and no write. The median was under 50 ms after 19 s. [Before](../cold-caches.md), 93% failed |
 | a follower restarts with a cold cache, under load | 41 s, of which 37 to check the table; no failure. With no load, whole cells took 36 to 83 s |
 | a follower is down for 4 minutes | no failure; p99 about 20 to 75 ms, with the leader's thread full |
 | a follower is wiped during a bulk load of 100 MB/s | rebuilt in 40 s at the first try, at 1 million items; the load fell to about a tenth meanwhile |
@@ -323,7 +323,7 @@ nothing, kept their data, and were measured for 12 s after 4 or 10. Nothing fail
 
 That change makes balance see what the network costs. It seems to cost hashing 4%, which flatters the ratios in bold by
 as much. Huddle's median is lower than hashing's: 9 to 10 ms against 16 on `bazaar`, and 6 against 15 on `tallow`. 0.2 had 0.61x
-on traffic like `bazaar`, and about 1x on `tallow`. [The journal](../../journal/separate-machines.md) says what limits the gain.
+on traffic like `bazaar`, and about 1x on `tallow`. [The journal](../separate-machines.md) says what limits the gain.
 
 | the busiest over the mean CPU (aim: 1.3) | `bazaar` | `tallow` | `flash` | `tallow`, without `02dc7d3` |
 |---|---|---|---|---|

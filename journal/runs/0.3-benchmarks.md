@@ -25,13 +25,13 @@ A figure is the median of its runs, with the worst in brackets. [Sizing](0.3-sca
 - **Redis placed by hand is still faster** on `steady`. Huddle has 0.83 (0.83) of its peak, and 0.98 (0.98) of its closed loop.
   The aim was 1.15. Through gateways it has 0.50 (0.49) and 0.61 (0.58), and the aim was 0.8.
 - **0.3 is little faster than 0.2 where sets last.** Its peak is 1.08 (1.07) times 0.2's on `steady`, and 1.13 (1.13) on `tallow`,
-  where the aim was 1.4. A moved item still costs [more than a third](../../journal/loud-sets.md#three-figures-that-we-had-not-explained) of the CPU that it did.
+  where the aim was 1.4. A moved item still costs [more than a third](../loud-sets.md#three-figures-that-we-had-not-explained) of the CPU that it did.
 - **Redis has the better p99 on `bazaar`:** 10 ms against 18 for reads, and 11 against 31 for writes. Huddle holds
   10 ms there only up to 5,360 queries a second, which is 60% of its closed loop.
 - **Gathering makes load uneven.** At 399 servers the busiest used 3.0 times the mean CPU on `tallow`, and 4.2 on `bazaar`
   (at worst 9.3), against 1.6 with hash placement. Only a server that is really busy sheds load.
 - **Moving delays the slowest reads.** With one scattered item moving for six queries, at 70% of the peak, the p99 rose
-  [1.8 to 2.3 times](../../journal/loud-sets.md#three-figures-that-we-had-not-explained) at `3d426d3`. The aim was 1.25.
+  [1.8 to 2.3 times](../loud-sets.md#three-figures-that-we-had-not-explained) at `3d426d3`. The aim was 1.25.
 - **On 48 separate machines the gain was smaller, and the p99 worse** than with hash placement: see [sizing](0.3-scale.md#separate-machines).
 - **These runs are short, and have an ample move budget.** The default is 60,000 moves a minute. At these rates `tallow` makes
   about 100,000 and `bazaar` 300,000, so set `--move-budget`. [Placement](placement.md#the-budget) shows what a short budget costs.
@@ -61,7 +61,7 @@ Every answer is checked. **No answer was wrong, and no request failed in a close
 
 The systems alternate, and each ratio is of three pairs of runs from the same round. The first machine lacked Redis, which
 cut its rounds short, so the other systems ran on a second one, beside Huddle again. Huddle's own figures are of all six runs.
-[Every run](README.md) is kept. The journal says [how the benchmark measures](../../journal/benchmark.md).
+[Every run](README.md) is kept. The journal says [how the benchmark measures](../benchmark.md).
 
 ## 399 servers
 
@@ -185,7 +185,7 @@ of 12 servers used twice the mean CPU. On `flip-flop` the busiest of 48 used 14 
 ### While a server fails
 
 At 70% of the peak, no read failed when a server of the busiest cell was killed or paused. The longest wait was
-108 ms for a follower, and 390 ms for a leader. [The promises](../promises.md) has the stalls of 0.3.
+108 ms for a follower, and 390 ms for a leader. [The promises](../../docs/promises.md) has the stalls of 0.3.
 
 ### What TLS and watching cost
 

@@ -1,6 +1,6 @@
 # The fault simulation, for 0.5
 
-2027-01-05. [The journal](../../journal/simulation.md#the-wide-mode) describes the wide mode, and what it excuses. Bugs have the numbers of `journal/bugs`.
+2027-01-05. [The journal](../simulation.md#the-wide-mode) describes the wide mode, and what it excuses. Bugs have the numbers of `journal/bugs`.
 
     cargo run --profile checked -p huddle-fault-sim -- --wide --first FIRST --seeds SEEDS --probes
 
@@ -65,7 +65,7 @@ Bug 60's four seeds pass at `284f8fd`. Every change to the servers shifts what a
 
 ## After bug 99's fix
 
-At `7f2e70c`, 30,000 seeds of `--wide` from 500000 on, with 420,123 faults: [four fail](../../journal/bugs/100-wide-seeds-that-fail.md).
+At `7f2e70c`, 30,000 seeds of `--wide` from 500000 on, with 420,123 faults: [four fail](../bugs/100-wide-seeds-that-fail.md).
 
 ## After bug 100
 
@@ -104,7 +104,7 @@ These excuses were used in the rows of `b656974` and from `0859a4f` on, in about
 | A backup from the upgrade waits to be emptied | 3 |
 | The override ends the wait for a successor's lost disk | 1 |
 
-The first is granted to two old disks without asking whether a witness of [a milestone](../../journal/rejoining.md#milestones) was up.
+The first is granted to two old disks without asking whether a witness of [a milestone](../rejoining.md#milestones) was up.
 
 
 ## Seeds that end in a wait which the judge doesn't know
@@ -120,7 +120,7 @@ Each was traced to a wait that the promises name, and for which the guide gives 
 
 ## After the fixes of bugs 134 to 162
 
-At `08aba5d`, 20,000 seeds with `--wide` from 7200000: two fail ([bug 165](../../journal/bugs/165-a-stopped-old-pair-stays-joined.md)).
+At `08aba5d`, 20,000 seeds with `--wide` from 7200000: two fail ([bug 165](../bugs/165-a-stopped-old-pair-stays-joined.md)).
 At `b1c77fb`, 10,000 from 7100000: four failed. One is bug 163. The other three pass at `08aba5d`, which undoes a part of bug 9's fix.
 
 At `08aba5d`, 3,000 with `--wide --repairs` from 7300000: eight end without rest (7300353, 7300738, 7301044, 7301634, 7301756, 7301769, 7302240 and 7302433). In each, a cell with three empty disks waits after a rebuild.
@@ -131,9 +131,9 @@ That looks like the cost of bug 159's fix, whose way out is a write-off that the
 At `71b5299`, 12,000 seeds with `--wide` from 8000000 passed.
 At `a0a76f6`, 100,000 ran with `--wide` from 9000000. **Four end without rest,** and no other check failed.
 
-The first two are the wait of a kept disk, which is a cost of [bug 9](../../journal/bugs/09-two-old-disks.md)'s fix, and is among the known issues under [bug 127](../../journal/bugs/127-disk-that-is-behind-stops.md).
+The first two are the wait of a kept disk, which is a cost of [bug 9](../bugs/09-two-old-disks.md)'s fix, and is among the known issues under [bug 127](../bugs/127-disk-that-is-behind-stops.md).
 A server that was once readmitted is replaced during the upgrade, and gets a seat in that group again after it. It says `it keeps its disk`, and takes no part. The other two have a leader, and save further entries.
-The simulation's operator doesn't move that disk aside, as [the guide](../operating.md#when-things-break) says to. The judge is unchanged, and both seeds are in [the list of cases](../../checks/faults/bugs.txt).
+The simulation's operator doesn't move that disk aside, as [the guide](../../docs/operating.md#when-things-break) says to. The judge is unchanged, and both seeds are in [the list of cases](../../checks/faults/bugs.txt).
 
 | seed | replaced, in format 6 | seated again, in format 7 | waits in |
 |---|---|---|---|
@@ -143,10 +143,10 @@ The simulation's operator doesn't move that disk aside, as [the guide](../operat
 Neither trace shows a lost write: when the server was replaced, the other two had logs at least as late as its own, and the checks of durability held throughout. But a run that ends without rest skips the last reads, and the check of the clients' histories.
 
 The promises name this wait for a server that *died*. These two were running when they were replaced.
-In 9042256 the other two also exclude and readmit the waiting server over and over, about every 0.7 s. That was [bug 182](../../journal/bugs/182-kept-disk-is-readmitted-over-and-over.md).
+In 9042256 the other two also exclude and readmit the waiting server over and over, about every 0.7 s. That was [bug 182](../bugs/182-kept-disk-is-readmitted-over-and-over.md).
 
 In 9088021 two backups are restored during an upgrade, and the third, whose log is 19 entries longer, stops them. That is the promised wait of bug 9, and the simulation's operator doesn't end it there.
-In 9098725 two *sound* disks stopped as a fork. That was [bug 183](../../journal/bugs/183-restarted-pair-stops-as-the-upgrade-ends.md), and the seed now passes.
+In 9098725 two *sound* disks stopped as a fork. That was [bug 183](../bugs/183-restarted-pair-stops-as-the-upgrade-ends.md), and the seed now passes.
 
 With the fixes of bugs 182 and 183, and the last rules of bugs 4, 163 and 165, 8,000 seeds with `--wide` from 10004000 passed, and so did 1,500 with `--death` from 10200000.
 Of 2,500 with `--wide --repairs` from 10100000, three end without rest after a rebuild: 10100458, 10101440 and 10101710. They do so without those fixes too.
@@ -154,7 +154,7 @@ Each trace ends in the wait of bug 159's fix: the rebuilt map calls the last cel
 The way out is a write-off, which the simulation's operator doesn't give. We read only their ends, and the judge is unchanged.
 
 With bug 163's rule for old programs, and the override that lapses (bug 145), one of 4,000 seeds with `--wide` from 10200000 ends without rest. No seed's probes show either rule.
-That one, 10200474, ends in the wait that [bug 163](../../journal/bugs/163-a-new-cell-begins-twice.md) names as a cost: a new cell's first command reached one disk, another then led, and the third was emptied.
+That one, 10200474, ends in the wait that [bug 163](../bugs/163-a-new-cell-begins-twice.md) names as a cost: a new cell's first command reached one disk, another then led, and the third was emptied.
 Of 1,500 with `--wide --repairs` from 10210000, which show neither rule either, three end without rest: 10210078, 10210083 and 10210430. In each a cell waits with three empty disks, in a plot with a rebuild. They aren't traced further.
 
 ## 0.5.0
@@ -163,6 +163,6 @@ At `fc782b6`, 100,000 ran with `--wide` from 11000000. **Twelve end without rest
 
 | seeds | how they end |
 |---|---|
-| 11003551, 11013112, 11023042, 11025063, 11049240, 11052544, 11062434 | A cell that has no keys yet waits with two empty disks. In five, the probes show that the rule of [bug 163](../../journal/bugs/163-a-new-cell-begins-twice.md) emptied one. |
+| 11003551, 11013112, 11023042, 11025063, 11049240, 11052544, 11062434 | A cell that has no keys yet waits with two empty disks. In five, the probes show that the rule of [bug 163](../bugs/163-a-new-cell-begins-twice.md) emptied one. |
 | 11071709 | A kept disk waits (bug 127). |
-| 11002823, 11073804, 11005568, 11074714 | Waits that aren't traced: [bug 191](../../journal/bugs/191-four-seeds-end-in-a-wait.md). |
+| 11002823, 11073804, 11005568, 11074714 | Waits that aren't traced: [bug 191](../bugs/191-four-seeds-end-in-a-wait.md). |

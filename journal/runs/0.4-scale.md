@@ -57,7 +57,7 @@ The load below is light: two queries of `tallow` a second for each server, with 
 Of the background work, it is **the coordinator's leader.** With 1,024 cells, which is the most that a hint can name, it would send 20 to 30 MB a second
 and need a third of a core or more. That is worked out from the rows above. Its host also serves a cell.
 
-Under real load, another limit comes sooner: [the cell of the hottest key, with hundreds of gateways](../limits.md#where-it-gains-nothing-or-loses).
+Under real load, another limit comes sooner: [the cell of the hottest key, with hundreds of gateways](../../docs/limits.md#where-it-gains-nothing-or-loses).
 And 1,000 servers with 400 gateways haven't been shown to work at all.
 
 ## A thousand servers, while some die

@@ -2,7 +2,7 @@
 
 *Tallow* is the shop that Huddle is designed for: 400 servers, with 300,000 queries, 30,000 writes and 50,000 moves a second. This is the share of 120 servers,
 through gateways, with default options and 10 million items. It is **one run, of `d998f6b`.** The release's last changes
-[came from it](../../journal/loud-onset.md), and our allowance of machine time didn't cover a second run.
+[came from it](../loud-onset.md), and our allowance of machine time didn't cover a second run.
 
 **The rate held and no answer was wrong, but every aim for the p99 was missed, and reads failed when a set turned loud.**
 
@@ -40,9 +40,9 @@ The servers had three cores. Each of 48 client machines had four, and ran a gate
 
 - **The loud set.** Its readers filled its cell's links before the gateways had copies. Two of the 47 gateways got theirs in time, and failed no read.
 - **The lost gateway** cost more than the lost servers: the p99 was 44 to 234 ms in the seconds of the servers' loss, and 499 in that of the gateway's. Writes to its copies waited for its lease,
-  and the other gateways' reads waited for those writes. [The journal](../../journal/loud-onset.md) has what we changed for both.
+  and the other gateways' reads waited for those writes. [The journal](../loud-onset.md) has what we changed for both.
 - **Otherwise,** we don't know. The queries over 20 ms spent half of their time on one server's reply, and no server had more than 4% of them. The clients' p99 ran from 20 to 116 ms.
-  These machines [stall for tens of milliseconds](../../journal/loud-copies.md#what-the-slowest-1-wait-for) when they are busy, and a new set's queries wait for the slowest of 35 servers.
+  These machines [stall for tens of milliseconds](../loud-copies.md#what-the-slowest-1-wait-for) when they are busy, and a new set's queries wait for the slowest of 35 servers.
 
 ## The network
 

@@ -29,7 +29,7 @@ With default options that is 1.9 to 5.3 times 0.3's rate, and 1.7 to 2.1 times 0
         scripts/release_figures.sh small $seed tallow,bazaar,steady,flash
     done
     for round in 1 2; do scripts/release_figures.sh real $round online-retail.trace.xz,ego-facebook.trace.xz; done
-    scripts/report.py results.jsonl         # or docs/runs/0.4.csv, which has every run
+    scripts/report.py results.jsonl         # or journal/runs/0.4.csv, which has every run
 
 A virtual machine with 32 cores and one disk ran the servers, two gateways and 64 clients, and nothing else. Each client waits for its answer, and 0.4's `huddle bench` made
 the load for every build. Values are 2 KB. Each run has a new cluster with default options. It warms up for 15 s and is measured for 5, or for 6 and 4 with fewer than 399 servers.

@@ -2,7 +2,7 @@
 
 **This is a log of 2027-01-05,** from shortly before 0.4's last changes. [BENCHMARKS.md](../../BENCHMARKS.md) has the same comparison on 120 machines, and describes the traffic.
 
-![The p99 against the offered rate, for Huddle and for Redis behind twemproxy, on three kinds of traffic](../plots/peak-48.png)
+![The p99 against the offered rate, for Huddle and for Redis behind twemproxy, on three kinds of traffic](../../docs/plots/peak-48.png)
 
 A line is the median of three runs, and its band is their range. The *p99* is the time within which 99% of reads were answered, and the *p50* half of them.
 A *set* is a group of keys that are read together, not Redis's type. A *loud* set takes a large share of all queries.
@@ -15,7 +15,7 @@ A *set* is a group of keys that are read together, not Redis's type. A *loud* se
 - **Where sets overlap and soon end (`bazaar`), its p99 is no better.** It was worse than Redis's at five of the eight rates, and at low rates worse than 0.3's.
   Only its p50 gains: 5 ms against 38, at 7,900 a second.
 
-[The limits](../limits.md) has the other traffic on which Huddle gains nothing, and what it does under overload and faults.
+[The limits](../../docs/limits.md) has the other traffic on which Huddle gains nothing, and what it does under overload and faults.
 
 ## The rate that each held
 
@@ -55,4 +55,4 @@ Install `redis-server` and `nutcracker`, build Huddle, and run this on each of t
 
 [Its output](peak-48.txt) has the words of every run, with fan-out, writes and CPU for each step. This makes the chart and the table from it:
 
-    scripts/peak_plot.py docs/runs/peak-48.txt docs/plots/peak-48.png
+    scripts/peak_plot.py journal/runs/peak-48.txt docs/plots/peak-48.png

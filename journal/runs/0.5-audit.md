@@ -12,9 +12,9 @@ That is a fifth of the default time for faults. Four to eight scenarios ran at o
 
 | scenario | what happened | why | afterwards |
 |---|---|---|---|
-| `lost_while_draining` | After a drain, the loss of one cell took the coordinator with it. | [Bug 124](../../journal/bugs/124-two-hosts-in-one-cell.md) | It passes with a debug build that prefers a cell without a host. |
+| `lost_while_draining` | After a drain, the loss of one cell took the coordinator with it. | [Bug 124](../bugs/124-two-hosts-in-one-cell.md) | It passes with a debug build that prefers a cell without a host. |
 | `unaware_holders` | Its `REPLACE` was refused, so nothing was tested. So it was on 0.4. | Its cut also silenced the cell's heartbeats. | The cut is now one-way until the order is answered. 0.4 and 0.5 pass, and 0.3 gives old values. |
-| `upgrade_half_done` | It couldn't replace a running server. Then it had no spare, and then a drain waited. | [An upgrade](../../journal/rejoining.md#during-an-upgrade) defers all three. The drain's wait wasn't documented, and no log says why it waits. | It follows the guide now, and asks that the drain ends after the upgrade. It passes. |
+| `upgrade_half_done` | It couldn't replace a running server. Then it had no spare, and then a drain waited. | [An upgrade](../rejoining.md#during-an-upgrade) defers all three. The drain's wait wasn't documented, and no log says why it waits. | It follows the guide now, and asks that the drain ends after the upgrade. It passes. |
 | `move_orders` | A key went to a cell that no order had named. | That was its home, and its tag on disk showed an eviction. | It excuses only that. The new `move_orders_alone` has no evictions, and excuses nothing. Both pass. |
 | `upgrade_waits` | 69 requests failed in a rolling restart. | The load average was 330 to 600 then. | Alone on the 8 cores, none failed. |
 | `shed_sets` | No set was shed. | Its starved clients made the cell only 5% busy. | Alone, the cell was 30% busy, and shed 16. |
@@ -37,8 +37,8 @@ They judged 5.6 million reads of keys and 308,616 saved writes, and read every k
 |---|---|---|
 | `release-0.2.py` | 11 of 11 | |
 | `commands.py` | 13 of 13 | |
-| `replicas.py` | 9 of 10 | `empty_disk_beside_a_restart` waits, which is the cost of [bug 2](../../journal/bugs/02-backup-and-emptied-former-member.md). |
-| `overload.py` | 8 of 10 | Goodput in two surges was 57% and 66% of capacity, where they ask for 80%: [bug 125](../../journal/bugs/125-goodput-falls-in-a-surge.md). |
+| `replicas.py` | 9 of 10 | `empty_disk_beside_a_restart` waits, which is the cost of [bug 2](../bugs/02-backup-and-emptied-former-member.md). |
+| `overload.py` | 8 of 10 | Goodput in two surges was 57% and 66% of capacity, where they ask for 80%: [bug 125](../bugs/125-goodput-falls-in-a-surge.md). |
 
 ## For the release
 
@@ -48,7 +48,7 @@ They judged 5.6 million reads of keys and 308,616 saved writes, and read every k
 
 | scenarios | what happened |
 |---|---|
-| `starved` | A server panicked: [bug 181](../../journal/bugs/181-start-panics-without-threads.md). |
+| `starved` | A server panicked: [bug 181](../bugs/181-start-panics-without-threads.md). |
 | `huge_writes`, `huge_writes_and_faults` | An election, and two servers that didn't catch up in time (bug 62). |
 | `full_script_turns`, `many_script_turns` | Elections, and plain writes that failed behind the scripts of 96 and 60 gateways. |
 | `loud_crowd`, `many_mirrored`, `more_holders`, `together_in_a_crowd` | Beside 70 routers or more, not every server was ready in time. The three logs that we read show many elections. |

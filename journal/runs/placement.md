@@ -1,14 +1,14 @@
 # Placement, against the alternatives
 
 **This is a log of 2027-01-05, made with the policy and defaults of 0.4** (`0bbf9a8`; `2e13d9d` for the default copies, the drawn workloads and the live check). The figures of three deleted rivals and of Mt-KaHyPar are older, and so are
-a few others, which say so. [The limits](../limits.md) say what holds now.
+a few others, which say so. [The limits](../../docs/limits.md) say what holds now.
 
 On a drifting shop with 399 servers, hashing touches 69 servers a query. Huddle touches 1.3 with the default number of leased copies, 1.8 with 2,000, and 2.9
 with none. The best rival touches 1.65 with 2,000, and 3.7 with none. On restless traffic with too small a budget, hashing
 touches 57 and Huddle 19. **It misses two of the goals that were set for it,** both with 2,000 copies, which 0.3 met. It meets the others, on the reference workloads and on two real
 traces.
 
-[Concepts](../concepts.md) defines the words. The *read limit* is the most items that one server should serve in a second.
+[Concepts](../../docs/concepts.md) defines the words. The *read limit* is the most items that one server should serve in a second.
 Moving an item has a *price*, which is 10 visits here unless a
 table says otherwise. A real cluster starts at 10, and then measures its own.
 
@@ -18,7 +18,7 @@ worth in queries a second.
 
 ## Where Huddle loses, or gains little
 
-- **Few copies.** Since 0.4, [loud sets are copied too](../../journal/loud-copies.md), and take room from the best-sellers. With `--copies 2000`, `popular` touches 1.35 servers and `tallow` 1.79,
+- **Few copies.** Since 0.4, [loud sets are copied too](../loud-copies.md), and take room from the best-sellers. With `--copies 2000`, `popular` touches 1.35 servers and `tallow` 1.79,
   where 0.3 touched 1.00 and 1.51. With the default of 10,000 they touch 0.80 and 1.30. Many more writes also wait for a copy: on `bazaar` 53%, where 0.3 had 24%.
 - **Queries with nothing in common.** On `random` nothing can be gathered, and Huddle rightly moves
   nothing. Random triples of replicas would touch a fifth fewer servers than its fixed cells do.
@@ -37,10 +37,10 @@ worth in queries a second.
   times to pay for its moves. Shorter-lived ones stay where they are. On 9 servers `drift` touches 2.03, where 0.3 touched 1.31. Live, such a cluster is
   [often slower than with hashing](0.3-benchmarks.md#12-and-48-servers).
 - **Pipelines that merge many users' pages** look like one large set. The pages are not each gathered: a few cells fill up to
-  1.75 times their share of the keys, and then it stops ([journal](../../journal/shared-connections.md)). The same bound splits a real set
+  1.75 times their share of the keys, and then it stops ([journal](../shared-connections.md)). The same bound splits a real set
   that is a large part of all the keys.
 - **The read limit holds on average.** Over seconds the busiest server passes it, and the default of
-  `simulate`, three times the mean, allows far higher bursts ([journal](../../journal/balance.md)).
+  `simulate`, three times the mean, allows far higher bursts ([journal](../balance.md)).
 - **A cluster with no slack** gathers only in part, where rivals reach 1.0.
 - **The simulator misses its goal of 50,000 queries a second** on most workloads. In 0.3, on one core of a busy machine, it played 18,000 to 68,000.
 
@@ -50,10 +50,10 @@ worth in queries a second.
   50,000. Evictions that keep a cell within its capacity or load, or that even out busy cells, are outside this bound, and a new
   coordinator leader starts with a new 50,000.
 - **Counting rent** is outside that bound. It is kept to a sample while it doesn't pay, but on 12 and 48 servers
-  some workloads have still run at [0.8 to 0.9 of hashing's rate](../../journal/sampling.md).
+  some workloads have still run at [0.8 to 0.9 of hashing's rate](../sampling.md).
 - **Against hindsight,** for one item and the anchor that it is given: 9.1 times at the default price.
 
-[The journal](../../journal/remaining-gain.md) says why, and what the last bound doesn't cover.
+[The journal](../remaining-gain.md) says why, and what the last bound doesn't cover.
 
 ## The reference workloads
 
@@ -146,7 +146,7 @@ have since been deleted: their figures are those of 0.3, and commit `49d9341` ha
 The last four are favoured. They decide in one place, know every item's rate and every cell's load at
 once, and only `groups` has a limit on its memory. `periodic` partitions in no time; at two billion
 items it would have to digest 18 million queries a minute. But we tuned them less than Huddle, and
-they are our own implementations. `ski-rental` and `periodic` run at the price of 4 that they were tuned at. [The journal](../../journal/rivals.md) has what we tried.
+they are our own implementations. `ski-rental` and `periodic` run at the price of 4 that they were tuned at. [The journal](../rivals.md) has what we tried.
 
 In brackets is the share of the budget used in the second half. The best is in bold. † marks a run
 whose busiest server passed 220, which doesn't count.
@@ -267,7 +267,7 @@ On `giant` the busiest server just passes 220.
 Each seed of `builtin:drawn` has its own sizes, overlap, noise, writes and kinds of drift, and gets its
 own cluster of 12 to 999 servers, with its own rate, budget, slack and limits. These 30 seeds played no
 part in making the policy. Figures are geometric means. Release 0.2 had a fan-out of 2.81 on them, which is 5% lower
-([the journal](../../journal/remaining-gain.md) has a like loss in 0.3, and what it bought).
+([the journal](../remaining-gain.md) has a like loss in 0.3, and what it bought).
 
 | | Huddle | ski-rental | periodic |
 |---|---|---|---|
@@ -278,7 +278,7 @@ part in making the policy. Figures are geometric means. Release 0.2 had a fan-ou
     scripts/held_out.py --seeds 101-130 target/release/huddle{,:ski-rental,:periodic}
 
 `ski-rental` is more than 2% lower on one seed, by 16%, and `periodic` on six, by 26% at most. `huddle simulate --causes` shows
-where the remaining visits go, and [the journal](../../journal/held-out.md) how few of them could be saved.
+where the remaining visits go, and [the journal](../held-out.md) how few of them could be saved.
 
 ## How far to trust the simulator
 
@@ -307,7 +307,7 @@ deterministic; Mt-KaHyPar varies by about 1%. The opening of
 
 ## On a live cluster
 
-`simulate` is told the price of a move. A cluster [measures its own](../../journal/move-price.md): on 399 servers of one machine it
+`simulate` is told the price of a move. A cluster [measures its own](../move-price.md): on 399 servers of one machine it
 was 3 to 4 visits on `steady`, about 9 on `tallow`, and 10 to 13 on `bazaar`. `huddle status` shows it, and what was saved.
 [0.3's benchmarks](0.3-benchmarks.md) have the live runs on one machine, and [another log](0.3-scale.md#separate-machines) those on separate ones.
 

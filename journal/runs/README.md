@@ -1,7 +1,7 @@
 # Logs of runs
 
 These are records, with our own aims and the misses. Each figure belongs to its commit, and is not brought up to date.
-[BENCHMARKS.md](../../BENCHMARKS.md) and [the limits](../limits.md) say what holds now. Runs that served one decision are in [the journal](../../journal/README.md).
+[BENCHMARKS.md](../../BENCHMARKS.md) and [the limits](../../docs/limits.md) say what holds now. Runs that served one decision are in [the journal](../README.md).
 
 | date | release | log | what it has |
 |---|---|---|---|
@@ -30,7 +30,7 @@ Every run in [0.3's benchmarks](0.3-benchmarks.md), in the order made. Each file
 | [small.csv](small.csv) | `224c335` | 12 and 48 servers. Two runs outran their trace, and were made again on a longer one. The last has no partner, since time ran out. |
 | [costs-0.2.jsonl](costs-0.2.jsonl) | `0b89cd0` | 0.2's runs of faults, TLS and watching |
 
-    scripts/report.py docs/runs/{first,second,small}.csv    # the tables
+    scripts/report.py journal/runs/{first,second,small}.csv    # the tables
     scripts/report.py --csv results.jsonl                   # such rows, from runs of your own
 
 `passes` is how many times the run went through its trace. `probes` has each rate that the search for the peak tried, as
