@@ -86,13 +86,15 @@ What we got wrong:
 - The first version said "no other server answers" from its first instant, and logged nothing while it waited for a paused server. With real processes that was 20 s of a false reason.
 - A new gateway reported the last seed's error, so one dead seed could hide that the others were old. A refusal now outranks silence.
 - Our script expected a gateway of 0.3 to give the reason to its clients. It only logs it, so the script now looks in the log of every old gateway.
+- `long-dead` first required the two servers beside a long-dead one to serve after the upgrade, and they did. The fix of bug 9 then made two restarted servers wait for the third, and the scenario timed out from all three releases.
+  It now requires that the status names the wait, and that nothing is lost once the third is back. The guide says to replace a dead server first.
 - A test killed a server of a fixture before the map had its new address, and then looked for its wait in the status. It failed in one run of two, and now waits for the map first.
 
 [`run.py`](../checks/upgrade/run.py) has seven ways through the upgrade, on six servers, with six writers and moves throughout:
 
     checks/upgrade/run.py OLD_PROGRAM target/debug/huddle
 
-From each of 0.3, 0.4 and 0.5, all seven lost nothing, with 5,000 to 17,000 confirmed writes in a run. The rolling one also passed with mutual TLS, from 0.5.
+From each of 0.3, 0.4 and 0.5, all seven lost nothing, with 5,000 to 27,000 confirmed writes in a run. The rolling one also passed with mutual TLS, from 0.5.
 As a check of the check, we put back folders that lacked the last few dozen writes, and it failed at once.
 It has not been run on separate machines, or with much data.
 

@@ -44,6 +44,9 @@ class Upgrade:
     def logs(self, name: str, text: str) -> None:
         wait_until(f"{name} logs {text!r}", lambda: text in self.cluster.log(name))
 
+    def shows(self, text: str) -> None:
+        wait_until(f"the status has {text!r}", lambda: text in self.cluster.command(self.new, "status").stdout, 0.5)
+
     def refuses(self, gateway: int, text: str) -> None:
         def is_refused() -> bool:
             try:
@@ -89,20 +92,21 @@ def killed_twice(upgrade: Upgrade) -> None:
 
 
 def long_dead(upgrade: Upgrade) -> None:
-    """The other two servers of its cell serve without it."""
+    """Its cell has long served without it. Once the other two have restarted, they wait for it."""
     upgrade.cluster.stop([5])
     time.sleep(SILENCE_SECONDS)
     upgrade.load.goes_on()
     upgrade.cluster.stop_all()
     upgrade.start(range(5))
-    upgrade.load.goes_on()
+    upgrade.shows("until server 5 answers")
     upgrade.cluster.start(upgrade.new, [5])
 
 
 def just_dead(upgrade: Upgrade) -> None:
-    """A server doesn't come back with the rest. Its cell may wait for it."""
+    """A server doesn't come back with the rest. Its cell waits for it."""
     upgrade.cluster.stop_all()
     upgrade.start(range(5))
+    upgrade.shows("until server 5 answers")
     time.sleep(SILENCE_SECONDS)
     upgrade.cluster.start(upgrade.new, [5])
 
@@ -148,8 +152,8 @@ def stragglers(upgrade: Upgrade) -> None:
     for server in range(4):
         upgrade.logs(f"server-{server}", "upgrading the folder")
     cluster.send([4, 5], signal.SIGCONT)
-    named = [f"server {server}: it runs an earlier release" for server in (4, 5)]
-    wait_until("both are named", lambda: all(it in cluster.command(upgrade.new, "status").stdout for it in named), 0.5)
+    upgrade.shows("server 4: it runs an earlier release")
+    upgrade.shows("server 5: it runs an earlier release")
     time.sleep(SILENCE_SECONDS)
     upgrade.swap(4, upgrade.new)
     upgrade.swap(5, upgrade.new)
