@@ -2,4 +2,5 @@
 
 mod budget;
 mod membership;
+mod upgrading;
 mod world;

@@ -12,6 +12,7 @@ use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Effect, Heartbeat, HeartbeatReply, Order, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
+use huddle_wire::version::{FormatVersion, WIRE_VERSION};
 use huddle_wire::{
     CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId, Settings,
     SlotRange,
@@ -59,6 +60,8 @@ pub struct World {
     pub addresses: BTreeMap<u32, String>,
     /// Servers that send no heartbeat.
     pub silent: BTreeSet<u32>,
+    /// Servers that support the next format too.
+    pub upgraded: BTreeSet<u32>,
     /// Servers that say that they haven't caught up.
     pub lagging: BTreeSet<u32>,
     /// The disks that each server has had.
@@ -89,6 +92,7 @@ impl World {
             servers,
             domains: "",
             addresses: BTreeMap::new(),
+            upgraded: BTreeSet::new(),
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
@@ -243,7 +247,9 @@ impl World {
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
             usage: None,
-            newest_version: huddle_wire::version::WIRE_VERSION,
+            newest_version: FormatVersion(
+                WIRE_VERSION.0 + u16::from(self.upgraded.contains(&server)),
+            ),
             server: ServerEntry { id, address, peer_address, domain },
             incarnation: 1,
             wants_reply: false,
