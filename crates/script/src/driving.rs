@@ -30,6 +30,10 @@ use crate::work::{Ending, Ran, Stop, Task, Work};
 const RECORD_BYTES_MAX: usize = COMMIT_BYTES_MAX;
 /// So much is never refused. Guessed: about what an idle connection holds.
 const FREE_BYTES_MAX: usize = 8 << 10;
+/// Commands on so little run on the gateway's own thread, and any others in a runner. Guessed: they take
+/// about a millisecond at most.
+const LIGHT_RECORD_BYTES_MAX: usize = 64 << 10;
+const LIGHT_TASKS_MAX: usize = 64;
 const NO_ROOM: &str = "the gateway has no room for the script's items or reply just now";
 
 /// Why some parts have no replies.
@@ -152,8 +156,11 @@ impl Driver {
         }
     }
 
-    pub async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, Unrun> {
-        if !work.tasks.iter().any(Task::is_lua) {
+    async fn run(&self, work: &Work, deadline: Instant) -> Result<Ran, Unrun> {
+        let record_bytes: usize = work.records.iter().flat_map(|it| &it.1).map(Bytes::len).sum();
+        let is_light =
+            record_bytes <= LIGHT_RECORD_BYTES_MAX && work.tasks.len() <= LIGHT_TASKS_MAX;
+        if is_light && !work.tasks.iter().any(Task::is_lua) {
             return Ok(perform(work, &drop));
         }
         self.runners.run(work, deadline).await.map_err(|why| failed(ClientError::Unavailable(why)))

@@ -18,13 +18,10 @@ pub(crate) fn crashed(task: usize) -> Ending {
 pub fn perform(work: &Work, if_never_ending: &dyn Fn(Ending)) -> Ran {
     let mut overlay = Overlay::new(work, if_never_ending);
     let (mut lacks, mut invalid, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-    let (has_lua, mut reply_bytes) = (work.tasks.iter().any(Task::is_lua), 0);
+    let mut reply_bytes = 0;
     let result = work.tasks.iter().enumerate().try_for_each(|(place, task)| {
         overlay.task = place;
-        if has_lua {
-            // A runner holds up nobody else, and its time is bounded.
-            overlay.keys.renew_allowance();
-        }
+        overlay.keys.renew_allowance();
         if task.is_lua() && !overlay.is_guessing() {
             if_never_ending(crashed(place));
         }

@@ -16,7 +16,7 @@ pub const COMMAND_KEYS_MAX: usize = 1 << 16;
 /// The work that one cell's share of a commit may do, counted in bytes read, made or copied. Guessed: on the
 /// widest hashes, a server's thread takes a tenth of a second for it. It also fits a command that reads
 /// and returns the longest string.
-pub const WORK_BYTES_MAX: usize = (16 << 20) + 2 * VALUE_BYTES_MAX;
+pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * VALUE_BYTES_MAX;
 /// The longest script. Guessed.
 pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
 /// The most that a script's keys and arguments may take. Guessed: any string, and several large hashes.

@@ -14,12 +14,17 @@ const OUT_OF_MEMORY: &str = "not enough memory";
 const OUT_OF_STACK: &str = "out of Lua stack";
 /// How Lua says that calls are nested too deeply. Our own frames count too, and near the limit an error
 /// can't be looked at, so it might have been another limit's.
-const TOO_DEEP: [&str; 2] = ["stack overflow", "error in error handling"];
+pub const TOO_DEEP: [&str; 2] = ["stack overflow", "error in error handling"];
 
 /// An error with a code of its own, such as a command's, on its way through Lua.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Raised(String);
+
+/// Refuses to make a string that Lua couldn't hold.
+pub fn check_length(bytes: usize) -> mlua::Result<()> {
+    if bytes > MEMORY_BYTES_MAX { Err(Error::runtime(OUT_OF_MEMORY)) } else { Ok(()) }
+}
 
 pub fn raise(error: impl Into<String>) -> Error {
     Error::external(Raised(error.into()))

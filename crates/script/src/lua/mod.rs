@@ -6,15 +6,20 @@
 //! | `calls`, `redis` | `redis.call`, and the rest of that table |
 //! | `replies`, `numbers` | replies as Lua's values and the reverse, and numbers as text |
 //! | `errors` | how an error is worded, and which ones are Huddle's own limits |
-//! | `cjson`, `random` | JSON, and `math.random` |
+//! | `cjson`, `cmsgpack`, `bit`, `packing`, `random` | Redis's libraries, with `struct` and `math.random` |
+//! | `arguments` | what those are given |
 //!
 //! Invariants: each run has a new Lua state, so nothing passes from one script to the next. Its memory
 //! is bounded, and it reaches nothing but its overlay. Its time is bounded by `runner`.
 
+mod arguments;
+mod bit;
 mod calls;
 mod cjson;
+mod cmsgpack;
 mod errors;
 mod numbers;
+mod packing;
 mod random;
 mod redis;
 mod replies;
@@ -181,6 +186,9 @@ fn prepare(
 fn library(lua: &Lua, name: Value) -> mlua::Result<Option<Table>> {
     match name.as_string().map(|name| name.as_bytes()).as_deref() {
         Some(b"cjson") => cjson::table(lua).map(Some),
+        Some(b"cmsgpack") => cmsgpack::table(lua).map(Some),
+        Some(b"bit") => bit::table(lua).map(Some),
+        Some(b"struct") => packing::table(lua).map(Some),
         _ => Ok(None),
     }
 }

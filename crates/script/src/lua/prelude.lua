@@ -64,7 +64,6 @@ for _, name in ipairs({"dofile", "loadfile", "print", "newproxy", "getfenv", "se
 
 -- Redis has more in its libraries. A script that fails after it has looked for that must change nothing.
 local raw_get, raw_set, globals, setmetatable = rawget, rawset, _G, setmetatable
-local lacking = {bit = true, cmsgpack = true, struct = true}
 local partial = {}
 local function lacks(_, name) note_lack(tostring(name)) end
 local function in_part(names)
@@ -74,7 +73,7 @@ end
 in_part(redis)
 local function find_library(name)
   local found = library(name)
-  if found then raw_set(globals, name, in_part(found)) elseif lacking[name] then note_lack(name) end
+  if found then raw_set(globals, name, in_part(found)) end
   return found
 end
 function rawget(from, name)

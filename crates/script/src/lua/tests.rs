@@ -102,7 +102,7 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "redis.call('LPUSH', 'k', 1)",
         "pcall(string.rep, 'x', 1e8)",
         "xpcall(function() return string.rep('x', 1e8) end, function() end)",
-        "return cmsgpack.pack(1)",
+        "return cjson.new()",
         "local all = {} for i = 1, 100 do all[i] = string.rep('x', 1e6) .. i end",
         "local v = string.rep('x', 1e6) for i = 1, 100 do redis.call('SET', 'k', v) end",
         "local v = string.rep('x', 1e6) return {v, v, v, v, v, v, v, v, v}",
@@ -204,7 +204,7 @@ fn a_short_life_of_a_new_key_runs_from_the_commit_even_after_time_was_read() {
 
 #[test]
 fn a_library_that_was_looked_for_with_rawget_is_lacking_too() {
-    for lacking in ["rawget(_G, 'bit').band(1, 1)", "rawget(cjson, 'new')()"] {
+    for lacking in ["rawget(redis, 'none')()", "rawget(cjson, 'new')()"] {
         let ending = run(&format!("redis.call('SET', 'k', 1) {lacking}"));
         assert!(matches!(ending, Ending::Stopped(_)), "{lacking}: {ending:?}");
     }
@@ -336,6 +336,10 @@ fn a_first_line_that_redis_would_refuse_is_refused() {
 fn the_rest_of_redis_7_2_is_there() {
     for (text, expected) in [
         ("redis.set_repl(redis.REPL_ALL) return redis.acl_check_cmd('get', 'k')", ":1"),
+        ("return {bit.tohex(-1, -4), bit.tobit(2^40 + 1.5), bit.bor(1, 6)}", "*3 $4 FFFF :2 :7"),
+        ("return {struct.unpack('>hc0', struct.pack('>hc0', 2, 'abc'))}", "*2 $2 ab :5"),
+        ("return (cmsgpack.unpack(cmsgpack.pack({-200, 'a'}, {b = 1.5})))", "*2 :-200 $1 a"),
+        ("return {cmsgpack.unpack_limit('\\1\\2\\3', 2, 1)}", "*3 :-1 :2 :3"),
         ("return redis.error_reply(1)", "-ERR wrong number or type of arguments"),
         ("return redis.pcall('MULTI')", "-ERR This Redis command is not allowed from script"),
         (
