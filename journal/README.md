@@ -46,6 +46,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [coming-back](coming-back.md) | What does a server do with a disk that may be old? |
 | [founding](founding.md) | How is a cluster founded once, and told from another? |
 | [upgrading](upgrading.md) | How did two releases run in one cluster, and what keeps the whole-cluster upgrade to 0.6 safe? |
+| [the cluster's id](cluster-id.md) | Why must a gateway be told which cluster it serves? |
 | [no mixed releases](no-mixed-releases.md) | Why does 0.6 talk to no earlier program? |
 | [exclusion](exclusion.md) | How can a server restart while another is dead? |
 | [former-holders](former-holders.md) | What keeps a replaced server that hasn't heard so from reviving its group? |

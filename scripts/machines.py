@@ -70,7 +70,7 @@ def init(options, more):
 
 def gateway(options, more):
     listen = ["--listen", f"0.0.0.0:{options.port}", "--insecure"]
-    become(options, "gateway", "--seeds", seeds(options), *listen, *more)
+    become(options, "gateway", "--cluster-id=any", "--seeds", seeds(options), *listen, *more)
 
 
 def client(options, more):

@@ -31,7 +31,7 @@ def found(options, number, seeds, outcomes):
     folder.mkdir(parents=True)
     client, end, first = Client(folder, "founder"), time.monotonic() + options.seconds, None
     with open(folder / "gateway.log", "w") as log:
-        command = [options.program, "gateway", "--seeds", seeds, "--listen", address, "--threads", "1"]
+        command = [options.program, "gateway", "--cluster-id=any", "--seeds", seeds, "--listen", address, "--threads", "1"]
         gateway = subprocess.Popen(command, stderr=log)
     try:
         time.sleep(number * options.gap)

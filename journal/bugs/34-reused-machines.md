@@ -1,6 +1,6 @@
 # 34. Reused machines join their old cluster, while `init` exits with 0
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the reviews and tests of 0.4.
 
 **How it showed.** Three drained machines were emptied and started for a new cluster of the same name. The old one took them in, and `init`
 succeeded. Separately, two folders of an earlier cluster gave a new gateway that cluster's values. Each was seen once.
@@ -23,3 +23,5 @@ cluster that is running again after a stop. Servers and `init` must accept that.
 servers do call, and outnumber them, [the rule for bug 92](92-init-founds-a-second-cluster.md) now refuses new gateways. The shipped `gateway.toml`
 now names the id.
 A second review agrees. Servers must serve after a plain restart, so they serve here.
+
+**Closed.** A gateway and the library now [require the cluster's id](../cluster-id.md), so they refuse any other cluster. The test is `founding::a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back`.

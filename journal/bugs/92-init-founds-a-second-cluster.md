@@ -1,6 +1,6 @@
 # 92. `init` on three emptied hosts founds a second cluster, in which saved keys are absent
 
-**Fixed in part.** Found by the check of the promises.
+**Fixed in 0.6** (see the end). **Fixed in part in 0.5.** Found by the check of the promises.
 
 **How it showed.** A cluster grows from three servers to six. The first three come back empty while the others are down, and `init` is run again.
 The others return with a saved key on their sound disks, and a new gateway reads it as absent. With `--founders 6`, `init` failed, and no answer was wrong.
@@ -28,3 +28,5 @@ wrong cluster. It now gives up at such a refusal, and a gateway begins again wit
 So a seed of the right cluster no longer helps if a contested one answers first. A seed of the wrong one that answers first is still believed.
 A second review agrees with the proof, which reaches up to the first call. It found that a gateway which had already joined went on after that, which led to the idle connections.
 A third review found that a host which died while contested kept the gateway stopped for good. The other hosts' word now ends that (`it_goes_on_also_if_a_host_has_died_meanwhile`).
+
+**Closed.** A gateway and the library now [require the cluster's id](../cluster-id.md), so they refuse any other cluster. The test is `founding::a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back`.

@@ -39,7 +39,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | **fixed in part** |
 | [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
 | [33](33-backup-over-an-unreadable-one.md) | A backup overwrites an earlier one that it can't read | fixed |
-| [34](34-reused-machines.md) | Reused machines join their old cluster, while `init` exits with 0 | **fixed in part** |
+| [34](34-reused-machines.md) | Reused machines join their old cluster, while `init` exits with 0 | fixed |
 | [35](35-own-limits-ignored.md) | A server's `--capacity` and `--move-budget` are silently ignored, even at the founding | fixed |
 | [36](36-capacity-after-a-rebuild.md) | After a rebuild, a confirmed capacity is passed | fixed |
 | [37](37-budget-after-a-rebuild.md) | After a rebuild, the budget is passed, or a confirmed one is forgotten | fixed |
@@ -97,7 +97,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [89](89-old-giver-splices-two-transfers.md) | A giver of 0.3 splices two transfers, and an upgraded server keeps old values | fixed |
 | [90](90-late-write-of-a-restore.md) | A restore's late write undoes one that was confirmed after the restore had ended | fixed |
 | [91](91-damage-after-the-checksum.md) | A bit that flips just after a value's check reaches the client | fixed |
-| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | **fixed in part** |
+| [92](92-init-founds-a-second-cluster.md) | `init` on three emptied hosts founds a second cluster, in which saved keys are absent | fixed |
 | [93](93-dbsize-while-items-move.md) | Above 20,000 keys, `DBSIZE` is wrong while items move | fixed |
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | fixed |
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |

@@ -30,6 +30,10 @@ def id_from(init):
     return json.loads(output)["cluster_id"] if init.returncode == 0 else None
 
 
+def bind(gateway, cluster_id):
+    gateway.command[gateway.command.index("--cluster-id") + 1] = cluster_id
+
+
 def set_aside(run, suffix):
     """Stops every server, and leaves it without a folder."""
     faults.stop_all(run.cluster.servers)
@@ -41,6 +45,8 @@ def racing_inits(run):
     """On empty servers, several inits run at once, while they and the servers are killed. One cluster results."""
     run.start("--servers", 7)
     cluster, rng, end = run.cluster, run.rng, time.monotonic() + run.options.seconds
+    for gateway in cluster.gateways:
+        bind(gateway, "any")
     while time.monotonic() < end:
         faults.restart(cluster.servers + cluster.gateways, 0, lambda: [server.wipe() for server in cluster.servers])
         inits = [start_init(run, rng.sample(cluster.servers, 3), "--listen-for", 1, "--timeout", 40) for _ in range(4)]
@@ -102,7 +108,7 @@ def found_twice(run):
             run.expect(promise, all(map(is_error, replies)), f"{gateway.name}: {replies}")
 
     set_aside(run, ".real")
-    cluster.gateways[2].command += ["--cluster-id", first]
+    bind(cluster.gateways[1], "any")
     faults.restart(cluster.servers + cluster.gateways[1:], 0)
     time.sleep(3)
     expect_errors(cluster.gateways, "empty servers found nothing")

@@ -20,6 +20,7 @@ fn option(name: &str) -> Result<String> {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let mut options = Options::default();
+    options.takes_any_cluster = true;
     if option("--reads").is_ok_and(|reads| reads == "quorum") {
         options.router.reads = Reads::Leader;
     }

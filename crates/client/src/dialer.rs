@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use huddle_net::{CONTESTED, Connection, Hello, Port, Security, Welcome};
+use huddle_net::{Connection, Hello, Port, Security, Welcome};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::founding::ClusterId;
+use huddle_wire::generation::Generation;
 use huddle_wire::{Map, ServerEntry, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +18,8 @@ use crate::{Error, Options, lock};
 const SEED_INTERVAL: Duration = Duration::from_millis(100);
 /// How long one seed may take to give its map. Guessed.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a client that has a map waits for the other seeds to name their generations. Guessed.
+const OTHER_SEEDS_WAIT: Duration = Duration::from_millis(250);
 /// Refusals are logged no more often than this. Guessed.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -39,7 +42,7 @@ struct Problem {
 }
 
 impl Dialer {
-    /// Asks the seeds in turn, over and over, until one has a map, one is contested, or the time is up.
+    /// Asks the seeds in turn, over and over, until one has a map or the time is up.
     pub async fn discover(seeds: &[String], options: &Options) -> Result<(Self, Arc<Map>), Error> {
         let deadline = Instant::now() + options.connect_timeout;
         let mut problem =
@@ -51,16 +54,18 @@ impl Dialer {
             let mut pause = std::pin::pin!(sleep(SEED_INTERVAL));
             loop {
                 tokio::select! {
-                    Some(Ok(attempt)) = attempts.join_next() => match attempt {
-                        Ok((dialer, map)) => return Ok((Self { seeds: seeds.into(), ..dialer }, map)),
-                        // Another seed may belong to the other cluster, and know of no doubt.
-                        Err(it) if it.text.contains(CONTESTED) => return Err(no_map(it.text)),
-                        // A seed that is down must not hide what the others say.
-                        Err(it) if it.is_refusal || !problem.is_refusal => problem = it,
-                        Err(_) => {}
-                    },
-                    () = &mut pause => break,
+                                    Some(Ok(attempt)) = attempts.join_next() => match attempt {
+                                        Ok((dialer, map)) => {
+                let dialer = Self { seeds: seeds.into(), ..dialer };
+                let map = dialer.latest_generation(map).await?;
+                return Ok((dialer, map));
                 }
+                                        // A seed that is down must not hide what the others say.
+                                        Err(it) if it.is_refusal || !problem.is_refusal => problem = it,
+                                        Err(_) => {}
+                                    },
+                                    () = &mut pause => break,
+                                }
             }
             if Instant::now() >= deadline {
                 break;
@@ -69,18 +74,54 @@ impl Dialer {
         Err(no_map(problem.text))
     }
 
-    /// Asks every seed once more, and returns the newest map that any has of this same cluster.
-    pub async fn rediscover(self) -> Option<Arc<Map>> {
-        let options = Options {
-            security: self.security,
+    /// The map of the generation that descends from those of all seeds that answer promptly. Only
+    /// a seed of another generation than that of `map` is asked for its own.
+    async fn latest_generation(&self, mut map: Arc<Map>) -> Result<Arc<Map>, Error> {
+        let ask = |seed: &String| {
+            let (seed, options, known) = (seed.clone(), self.options(), map.clone());
+            async move {
+                let hello = hello_to_seed(&options);
+                let greeting = huddle_net::connect(&seed, &options.security, &hello);
+                let (_, welcome) = timeout(OTHER_SEEDS_WAIT, greeting).await.ok()?.ok()?;
+                if is_covered(welcome.generation, &known) {
+                    return None;
+                }
+                Some(ask_seed(seed, options).await.ok()?.1)
+            }
+        };
+        let asking: JoinSet<_> =
+            self.seeds.iter().filter(|_| self.seeds.len() > 1).map(ask).collect();
+        let mut maps = Vec::from_iter(asking.join_all().await.into_iter().flatten());
+        maps.push(map.clone());
+        map = maps.iter().max_by_key(|it| (it.generation(), it.version)).cloned().unwrap_or(map);
+        match maps.iter().find(|other| !is_covered(other.generation(), &map)) {
+            None => Ok(map),
+            Some(other) => Err(Error::Refused(format!(
+                "its seeds are of generations {} and {}, which two separate recoveries began: run \
+                 `huddle recover` with all of them as seeds, and choose one",
+                map.generation(),
+                other.generation()
+            ))),
+        }
+    }
+
+    /// Asks every seed once more, and returns the newest map that any has of the generation of `known`, or
+    /// of a descendant.
+    pub async fn rediscover(self, known: Arc<Map>) -> Option<Arc<Map>> {
+        let attempts: JoinSet<_> =
+            self.seeds.iter().map(|seed| ask_seed(seed.clone(), self.options())).collect();
+        let maps = attempts.join_all().await.into_iter().flatten().map(|(_, map)| map);
+        maps.filter(|map| is_covered(known.generation(), map)).max_by_key(|map| map.version)
+    }
+
+    /// Those with which a seed of another cluster refuses.
+    fn options(&self) -> Options {
+        Options {
+            security: self.security.clone(),
             cluster: Some(self.cluster.to_string()),
             cluster_id: Some(self.cluster_id),
             ..Options::default()
-        };
-        let attempts: JoinSet<_> =
-            self.seeds.iter().map(|seed| ask_seed(seed.clone(), options.clone())).collect();
-        let maps = attempts.join_all().await.into_iter().flatten().map(|(_, map)| map);
-        maps.max_by_key(|map| map.version)
+        }
     }
 
     /// Why a server refused a call, if it did so at `since` or later.
@@ -119,22 +160,21 @@ impl Dialer {
         }
         connected
     }
+}
 
-    /// Calls a peer port as a new router would. Whoever answers may be of another cluster.
-    pub async fn dial_without_id(
-        &self,
-        server: &ServerEntry,
-    ) -> Result<Connection, huddle_net::Error> {
-        let hello =
-            Hello { cluster: Some(self.cluster.to_string()), ..Hello::from_router(Port::Peer) };
-        Ok(huddle_net::connect(&server.peer_address, &self.security, &hello).await?.0)
-    }
+/// Whether `map` is of that generation, or of a descendant.
+fn is_covered(generation: Generation, map: &Map) -> bool {
+    map.generation() == generation || map.ancestry.descends_from(generation)
+}
+
+fn hello_to_seed(options: &Options) -> Hello {
+    let (cluster, cluster_id) = (options.cluster.clone(), options.cluster_id);
+    Hello { cluster, cluster_id, ..Hello::from_router(Port::Peer) }
 }
 
 async fn ask_seed(seed: String, options: Options) -> Result<(Dialer, Arc<Map>), Problem> {
-    let Options { security, cluster, cluster_id, .. } = options;
+    let (hello, security) = (hello_to_seed(&options), options.security);
     let asking = async {
-        let hello = Hello { cluster, cluster_id, ..Hello::from_router(Port::Peer) };
         let (mut connection, welcome) = huddle_net::connect(&seed, &security, &hello).await?;
         let cluster_id = welcome.cluster_id.ok_or_else(|| {
             huddle_net::Error::Refused(

@@ -5,7 +5,6 @@ mod admin_connections;
 mod commands;
 mod commit;
 mod connections;
-mod contests;
 mod crowded;
 mod dialer;
 mod driver;
@@ -59,7 +58,6 @@ pub use unsaved::Unsaved;
 
 use admin::MoveCounts;
 use admin_connections::AdminConnections;
-use contests::Contests;
 use dialer::Dialer;
 use driver::{Call, Caller, Patience, Task};
 
@@ -69,6 +67,10 @@ const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
 const FOR_EVER: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 /// More memory for hints means this much. Derived: four bytes for each of four billion items.
 const HINT_BYTES_MAX: usize = (u32::MAX as usize).saturating_mul(4);
+
+/// What to tell somebody who has given no cluster id.
+pub const WHERE_TO_FIND_ID: &str =
+    "`huddle init` printed the cluster's id, and each server logs it as cluster_id when it starts";
 
 /// A handle on one router. Clones are cheap, and share it. It stops when the last is dropped.
 #[derive(Clone)]
@@ -83,7 +85,6 @@ struct Inner {
     admin: Arc<AdminConnections>,
     moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
-    contests: Arc<Contests>,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
 }
@@ -91,6 +92,11 @@ struct Inner {
 impl Client {
     /// Gets the map from any of `seeds`: the `HOST:PORT` of servers' peer ports.
     pub async fn connect(seeds: &[impl AsRef<str>], mut options: Options) -> Result<Self, Error> {
+        if options.cluster_id.is_none() && !options.takes_any_cluster {
+            return Err(Error::Refused(format!(
+                "set `Options::cluster_id`: {WHERE_TO_FIND_ID}. Or set `takes_any_cluster`"
+            )));
+        }
         options.connect_timeout = options.connect_timeout.min(FOR_EVER);
         options.router.deadline = options.router.deadline.min(FOR_EVER);
         options.router.hint_bytes_max = options.router.hint_bytes_max.min(HINT_BYTES_MAX);
@@ -102,13 +108,8 @@ impl Client {
 
         let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
         let (task, settled) = Task::spawn(router, &admin.dialer);
-        let mut contests = Contests::default();
-        if options.cluster_id.is_none() {
-            contests.watch(&admin.dialer, &task.common);
-        }
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let contests = Arc::new(contests);
-        let inner = Arc::new(Inner { task, admin, moves, deadline, contests, _first: None });
+        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
         Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
@@ -121,12 +122,12 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, moves, deadline, contests, .. } = &*self.inner;
+        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
-        let (deadline, contests) = (*deadline, contests.clone());
-        let inner = Inner { task, admin, moves, deadline, contests, _first: Some(first) };
+        let deadline = *deadline;
+        let inner = Inner { task, admin, moves, deadline, _first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 
@@ -258,7 +259,6 @@ impl Client {
     }
 
     async fn call<T>(&self, call: impl FnOnce(Caller<T>) -> Call) -> Result<T, Error> {
-        self.inner.contests.check()?;
         let (caller, result) = oneshot::channel();
         self.inner
             .task

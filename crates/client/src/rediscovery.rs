@@ -38,7 +38,7 @@ impl Rediscovery {
             self.next_attempt =
                 now + if router.is_in_crowd() { CROWD_ATTEMPT_INTERVAL } else { ATTEMPT_INTERVAL };
             if router.is_cut_off() {
-                self.attempt = Some(Box::pin(self.dialer.clone().rediscover()));
+                self.attempt = Some(Box::pin(self.dialer.clone().rediscover(router.map().clone())));
             }
         }
         let Some(attempt) = &mut self.attempt else { return };

@@ -24,9 +24,13 @@ pub struct Options {
     pub security: Security,
     /// The name that the cluster must have. Without one, whichever the seeds belong to will do.
     pub cluster: Option<String>,
-    /// The id that the cluster must have, as `huddle init` printed it. With or without one, a
-    /// client never changes cluster: if its own is gone, its calls fail.
+    /// The id that the cluster must have, as `huddle init` printed it. It is required.
     pub cluster_id: Option<ClusterId>,
+    // Gains a start without the id. Off because a seed may belong to an earlier cluster of the same
+    // name, whose keys would be served. Turn it on for trials. See journal/cluster-id.md.
+    /// Without an id, take whichever cluster the seeds belong to. Even then a client never changes
+    /// cluster: if its own is gone, its calls fail.
+    pub takes_any_cluster: bool,
     /// Deadlines, replicas, copies, hints and bounds.
     pub router: huddle_router::Options,
     /// How long [`Client::connect`](crate::Client::connect) keeps asking the seeds for the map.
@@ -39,6 +43,7 @@ impl Default for Options {
             security: Security::Plain,
             cluster: None,
             cluster_id: None,
+            takes_any_cluster: false,
             router: huddle_router::Options::default(),
             connect_timeout: Duration::from_secs(10),
         }

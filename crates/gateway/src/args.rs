@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use huddle_client::WHERE_TO_FIND_ID;
 use huddle_client::{Reads, RouterOptions};
 
 use crate::cluster_mode::Endpoint;
@@ -23,8 +24,8 @@ const ROUTER_SHARES_MAX: usize = 4;
 /// Serves a cluster to Redis clients.
 #[derive(clap::Args, Clone, Debug)]
 #[command(after_help = "Examples:
-  huddle gateway --seeds 10.0.0.1:7001,10.0.0.2:7001 --http 127.0.0.1:8080
-  huddle gateway --seeds db1:7001 --certs certs --listen 0.0.0.0:6379 --password-file password")]
+  huddle gateway --seeds 10.0.0.1:7001,10.0.0.2:7001 --cluster-id 6f1c0a9e2b7d4c35 --http 127.0.0.1:8080
+  huddle gateway --seeds db1:7001 --cluster-id any --certs certs --listen 0.0.0.0:6379 --password-file password")]
 pub struct Args {
     /// The peer addresses of one or more of the cluster's servers
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
@@ -32,9 +33,9 @@ pub struct Args {
     /// The cluster's name; another cluster is refused [default: whichever answers]
     #[arg(long, value_name = "NAME")]
     pub cluster: Option<String>,
-    /// The cluster's id, as `huddle init` printed it; another is refused [default: the first found]
-    #[arg(long, value_name = "ID")]
-    pub cluster_id: Option<huddle_client::ClusterId>,
+    /// The cluster's id, as `huddle init` printed it. It is required; `any` takes the first cluster found
+    #[arg(long, value_name = "ID|any")]
+    pub cluster_id: Option<WantedId>,
     /// Where Redis clients connect
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:6379")]
     pub listen: String,
@@ -146,6 +147,20 @@ pub enum ReadsOption {
     Leader,
     /// The least loaded replica
     Any,
+}
+
+/// The value of `--cluster-id`. None stands for any.
+#[derive(Clone, Copy, Debug)]
+pub struct WantedId(pub Option<huddle_client::ClusterId>);
+
+impl std::str::FromStr for WantedId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let id = (text != "any").then(|| text.parse()).transpose();
+        id.map(Self)
+            .map_err(|_| format!("it must be 16 hexadecimal digits, or any: {WHERE_TO_FIND_ID}"))
+    }
 }
 
 impl Args {

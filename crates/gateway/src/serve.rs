@@ -20,6 +20,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::args::WantedId;
 use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login};
 use crate::gateway::{Gateway, Worker};
 use crate::observe::Record;
@@ -44,7 +45,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let tls = tls.map(|(certificate, key)| huddle_net::public_acceptor(certificate, key));
     let mut options = Options::default();
     options.router = args.router_options();
-    (options.cluster, options.cluster_id) = (args.cluster.clone(), args.cluster_id);
+    let Some(WantedId(cluster_id)) = args.cluster_id else {
+        anyhow::bail!(
+            "give --cluster-id: {}. Or give --cluster-id any, to serve whichever cluster the seeds belong to",
+            huddle_client::WHERE_TO_FIND_ID
+        );
+    };
+    (options.cluster, options.cluster_id) = (args.cluster.clone(), cluster_id);
+    options.takes_any_cluster = cluster_id.is_none();
     options.security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     let gateway = Arc::new(Gateway::new(args, passwords));
     let runtime = Builder::new_current_thread().enable_all().build()?;

@@ -29,13 +29,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 /// busy to greet would only be made busier by another call. Guessed; `journal/handshakes.md`
 /// measures what a short limit cost.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
-/// How the refusal begins when two clusters claim a server, and a router hasn't said which it means.
-pub const CONTESTED: &str = "two clusters claim this server";
-
-/// How that refusal goes on, in a server of the cluster `id`.
-pub fn contested_in(id: ClusterId) -> String {
-    format!("{CONTESTED}: its folder belongs to {id}")
-}
 
 const MAGIC: &[u8] = b"huddle";
 /// Builds before this version give one number, not a range.

@@ -33,9 +33,7 @@ mod strangers;
 mod tcp_state;
 
 pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
-pub use hello::{
-    CONTESTED, Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect, contested_in,
-};
+pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
 pub use password::{Password, read_password};

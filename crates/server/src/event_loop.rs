@@ -28,7 +28,6 @@ use huddle_wire::founding::Sender;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
-use tokio::sync::futures::Notified;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep_until;
 
@@ -273,21 +272,12 @@ fn sender_of(hello: &Hello) -> Option<Sender> {
 }
 
 /// Serves one connection to the peer port until it ends.
-pub async fn serve_peer(
-    server: Shared,
-    connection: Connection,
-    hello: Hello,
-    hang_up: Option<Notified<'_>>,
-) {
+pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let (caller, sender) = (hello.caller, sender_of(&hello));
     let id = server.borrow_mut().add_peer(sender, writer, task);
-    let mut hang_up = pin!(hang_up);
     let ended = poll_fn(|context| {
-        if hang_up.as_mut().as_pin_mut().is_some_and(|it| it.poll(context).is_ready()) {
-            return Poll::Ready(Ok(()));
-        }
         let mut server = server.borrow_mut();
         server.inbound.flush(id);
         let result = server.poll_peer(context, (id, sender), &mut reader);

@@ -24,7 +24,6 @@ mod ports;
 mod privacy;
 mod readers;
 mod restart;
-mod rivals;
 mod status_log;
 mod unsent;
 mod upgrading;

@@ -5,7 +5,6 @@
 //! servers, so routers can't use them all. TLS is done before a call gets here, on threads that do
 //! nothing else (see [`Listener`]).
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,7 +12,7 @@ use std::sync::atomic::Ordering;
 
 use huddle_net::{
     Call, Caller, Connection, HANDSHAKE_TIMEOUT, Hello, Listener, Port, Security, StrangerLimits,
-    Welcome, clock,
+    Welcome,
 };
 use huddle_wire::founding::Sender;
 use tokio::net::TcpListener;
@@ -22,7 +21,6 @@ use tokio::task::{JoinHandle, spawn_local};
 use crate::data_port::DataPort;
 use crate::event_loop::{self, Shared};
 use crate::inbound::Totals;
-use crate::rivals::Rivals;
 
 /// The most inbound connections, if the limit on open files allows. Guessed.
 const CONNECTIONS_MAX: usize = 32_768;
@@ -123,21 +121,16 @@ impl Handshakes {
 /// Accepts connections to the peer port for ever.
 pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listener: Listener) {
     let mut handshakes = Handshakes::new(accept_config.clone(), Port::Peer);
-    let rivals = Rc::new(RefCell::new(Rivals::default()));
     loop {
         let (call, server) = (listener.accept().await, server.clone());
         let me = accept_config.welcome(&server);
-        let (rivals, screener, welcome) = (rivals.clone(), server.clone(), me.clone());
-        let contested = rivals.borrow().contested.clone();
+        let screener = server.clone();
         let screen = move |hello: &Hello| {
             screener.borrow_mut().note_call(hello);
-            let Some(map) = screener.borrow().node.map().cloned() else { return Ok(()) };
-            rivals.borrow_mut().screen(clock::now(), hello, &welcome, &map)
+            Ok(())
         };
         handshakes.begin(call, me, screen, async move |connection, hello| {
-            let is_unsure = hello.caller == Caller::Router && hello.cluster_id.is_none();
-            let hang_up = is_unsure.then(|| contested.notified());
-            event_loop::serve_peer(server, connection, hello, hang_up).await;
+            event_loop::serve_peer(server, connection, hello).await;
         });
     }
 }

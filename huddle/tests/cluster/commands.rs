@@ -250,7 +250,7 @@ fn a_gateway_without_its_cluster_says_so_and_recovers() {
 fn a_gateway_is_not_opened_to_other_machines_by_accident() {
     for option in ["--listen", "--http"] {
         fails_saying(
-            huddle(&format!("gateway --seeds 127.0.0.1:1 {option} 0.0.0.0:0")),
+            huddle(&format!("gateway --seeds 127.0.0.1:1 --cluster-id any {option} 0.0.0.0:0")),
             "--insecure",
         );
     }

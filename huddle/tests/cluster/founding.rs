@@ -3,10 +3,8 @@
 use std::fs;
 use std::process::{Command, Output, Stdio};
 
+use huddle_client::{Client, Options};
 use huddle_launch::{Process, Signal};
-use huddle_net::{Caller, Error, Hello, Port, Security};
-use huddle_wire::ServerId;
-use huddle_wire::founding::ClusterId;
 use redis::Commands;
 use serde_json::Value;
 
@@ -110,118 +108,52 @@ fn found_a_second_cluster() -> (TestCluster, String) {
     (cluster, second)
 }
 
-/// Whether a new gateway takes it for the only one, after the rest has come back or not.
-fn is_a_second_cluster_served(rest_returns: bool) -> bool {
-    let (mut cluster, second) = found_a_second_cluster();
-    if rest_returns {
-        (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        for host in cluster.manifest.servers[..3].iter().map(|it| &it.peer_address) {
-            let hello = Hello::from_router(Port::Peer);
-            let call = || runtime.block_on(huddle_net::connect(host, &Security::Plain, &hello));
-            wait_until("it refuses new routers", || matches!(call(), Err(Error::Refused(_))));
-        }
-    }
-    let log = cluster.log_path(GATEWAY);
-    let (has_reached, has_refused) = (format!("cluster_id={second}"), "two clusters claim");
-    let has_logged = |text: &str| fs::read_to_string(&log).unwrap().contains(text);
-    cluster.restart(GATEWAY).unwrap();
-    wait_until("it decides", || has_logged(&has_reached) || has_logged(has_refused));
-    if has_logged(&has_reached) {
-        return true;
-    }
-    // The operator's way out.
-    cluster.kill(GATEWAY);
-    cluster.manifest.gateways[0].command.push(format!("--cluster-id={second}"));
-    cluster.restart(GATEWAY).unwrap();
-    wait_until("it serves the one that it was given", || has_logged(&has_reached));
-    false
+fn give_gateway_id(cluster: &mut TestCluster, id: &str) {
+    let command = &mut cluster.manifest.gateways[0].command;
+    let at = command.iter().position(|word| word == "--cluster-id").unwrap() + 1;
+    command[at] = id.into();
 }
 
 #[test]
-fn a_new_gateway_refuses_a_second_cluster_once_the_first_has_called_it() {
-    assert!(!is_a_second_cluster_served(true));
-}
-
-#[test]
-fn a_gateway_that_had_joined_the_second_stops_while_the_first_calls_unless_it_has_its_id() {
+fn a_new_gateway_refuses_a_second_cluster_whether_or_not_the_first_is_back() {
     let (mut cluster, second) = found_a_second_cluster();
     let get = |cluster: &TestCluster| {
         let client = redis::Client::open(format!("redis://{}", cluster.address()))?;
         client.get_connection()?.get::<_, Option<String>>("k")
     };
-    let is_refused =
-        |it: &TestCluster| get(it).is_err_and(|it| it.to_string().contains("two clusters"));
-    cluster.restart(GATEWAY).unwrap();
-    wait_until("it serves the second", || get(&cluster).is_ok());
-    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
-    wait_until("it stops", || is_refused(&cluster));
-
-    (3..6).for_each(|id| cluster.kill(Process::Server(id)));
-    wait_until("it goes on", || get(&cluster).is_ok());
-
-    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
-    wait_until("it stops again", || is_refused(&cluster));
-    cluster.manifest.gateways[0].command.push(format!("--cluster-id={second}"));
+    for rest_returns in [false, true] {
+        (3..6)
+            .filter(|_| rest_returns)
+            .for_each(|id| cluster.restart(Process::Server(id)).unwrap());
+        cluster.restart(GATEWAY).unwrap();
+        let error = eventually("it listens", || match get(&cluster) {
+            Ok(_) => panic!("a second cluster is served"),
+            Err(error) => (error.code() == Some("UNAVAILABLE")).then_some(error),
+        });
+        assert!(error.to_string().contains("another cluster of the same name"), "{error}");
+    }
+    give_gateway_id(&mut cluster, &second);
     cluster.restart(GATEWAY).unwrap();
     wait_until("it serves the one that it was given", || get(&cluster).is_ok());
 }
 
 #[test]
-fn it_goes_on_also_if_a_host_has_died_meanwhile() {
-    let (mut cluster, _) = found_a_second_cluster();
-    let get = |cluster: &TestCluster| {
-        let client = redis::Client::open(format!("redis://{}", cluster.address()))?;
-        client.get_connection()?.get::<_, Option<String>>("k")
-    };
-    cluster.restart(GATEWAY).unwrap();
-    wait_until("it serves the second", || get(&cluster).is_ok());
-    (3..6).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
-    let log = cluster.log_path(GATEWAY);
-    wait_until("every host has refused it", || {
-        fs::read_to_string(&log).unwrap().matches("serving nothing").count() >= 3
-    });
+fn a_gateway_and_the_library_need_the_id_that_init_prints_and_up_passes() {
+    let cluster = TestCluster::start(3);
+    let id = init(&cluster)["cluster_id"].as_str().unwrap().to_owned();
+    let command = &cluster.manifest.gateways[0].command;
+    assert!(command.windows(2).any(|it| it == ["--cluster-id", &id]), "{command:?}");
 
-    (2..6).for_each(|id| cluster.kill(Process::Server(id)));
-    wait_until("it goes on", || get(&cluster).is_ok());
-}
-
-#[test]
-fn new_routers_are_refused_if_another_cluster_has_most_of_the_servers_but_not_for_a_few() {
-    let (cluster, runtime) = (TestCluster::start(5), tokio::runtime::Runtime::new().unwrap());
-    let (host, router) =
-        (&cluster.manifest.servers[0].peer_address, Hello::from_router(Port::Peer));
-    let call = |hello: &Hello| runtime.block_on(huddle_net::connect(host, &Security::Plain, hello));
-    let me = call(&router).unwrap().1;
-    let is_refused_after = |rivals: &[u32]| {
-        for &id in rivals {
-            _ = call(&Hello {
-                cluster: Some(me.cluster.clone()),
-                cluster_id: me.cluster_id.map(|it| ClusterId(!it.0)),
-                caller: Caller::Server(ServerId(id)),
-                server: Some(me.server),
-                ..router.clone()
-            });
-        }
-        matches!(call(&router), Err(Error::Refused(_)))
-    };
-    assert!(!is_refused_after(&[1, 2, 9]));
-    wait_until("it refuses", || is_refused_after(&[1, 2, 3]));
-
-    // For all that a router knows, the next seed is a server of the other cluster.
-    let seeds = [host, &cluster.manifest.servers[4].peer_address];
-    wait_until("a router that is refused so asks no other seed", || {
-        let connecting = huddle_client::Client::connect(&seeds, Default::default());
-        is_refused_after(&[1, 2, 3])
-            && runtime.block_on(connecting).is_err_and(|it| it.to_string().contains("two clusters"))
-    });
-}
-
-// Expected to fail: bug 92.
-#[test]
-#[should_panic(expected = "a second cluster is served")]
-fn a_new_gateway_refuses_a_second_cluster_while_the_first_is_down() {
-    assert!(!is_a_second_cluster_served(false), "a second cluster is served");
+    let seed = &cluster.manifest.servers[0].peer_address;
+    for wrong in ["", "--cluster-id shop"] {
+        let refused = huddle(format!("gateway --listen 127.0.0.1:0 --seeds {seed} {wrong}").trim());
+        fails_saying(refused, "`huddle init` printed the cluster's id");
+    }
+    let (runtime, mut options) = (tokio::runtime::Runtime::new().unwrap(), Options::default());
+    let error = runtime.block_on(Client::connect(&[seed], options.clone())).err().unwrap();
+    assert!(error.to_string().contains("`huddle init` printed the cluster's id"), "{error}");
+    options.cluster_id = id.parse().ok();
+    runtime.block_on(Client::connect(&[seed], options)).unwrap();
 }
 
 #[test]
@@ -236,10 +168,12 @@ fn a_gateway_and_a_folder_that_outlive_their_cluster_are_refused_by_the_next() {
     cluster.kill(server);
     fs::rename(&dir, &kept).and_then(|()| fs::create_dir(&dir)).unwrap();
     restart_empty(&mut cluster, &[0, 1, 2]);
-    assert_eq!(init(&cluster)["new"], true);
+    let second = init(&cluster);
+    assert_eq!(second["new"], true);
 
     wait_for_log(&cluster, GATEWAY, "can't use a server");
     assert_eq!(old_client.get::<_, Option<String>>("k").unwrap_err().code(), Some("UNAVAILABLE"));
+    give_gateway_id(&mut cluster, second["cluster_id"].as_str().unwrap());
     cluster.restart(GATEWAY).unwrap();
     cluster.wait_ready().unwrap();
     wait_until("a write succeeds", || {

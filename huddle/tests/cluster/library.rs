@@ -12,6 +12,7 @@ pub fn connect(cluster: &TestCluster, runtime: &Runtime, router: RouterOptions) 
     let seeds: Vec<_> =
         cluster.manifest.servers.iter().map(|server| &server.peer_address).collect();
     let mut options = Options::default();
+    options.takes_any_cluster = true;
     options.router = router;
     runtime.block_on(Client::connect(&seeds, options)).unwrap()
 }
@@ -255,6 +256,7 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
 fn options_may_stand_for_no_limit() {
     let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
     let mut options = Options::default();
+    options.takes_any_cluster = true;
     (options.connect_timeout, options.router.deadline) = (Duration::MAX, Duration::MAX);
     (options.router.hint_bytes_max, options.router.copies) = (usize::MAX, usize::MAX);
     let seeds = [&cluster.manifest.servers[0].peer_address];

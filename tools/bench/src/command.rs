@@ -154,6 +154,7 @@ fn choose_target(args: &Args, trace: &Trace) -> anyhow::Result<Target> {
 fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     let cluster = gateway.cluster()?;
     let mut options = Options::default();
+    options.cluster_id = Some(cluster.cluster_id.parse()?);
     options.security =
         huddle_net::Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
@@ -167,7 +168,7 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
         Some(ReadsFrom::Any) => Reads::AnyReplica,
     };
     let server_count = gateway.status()?.servers.len();
-    Ok(Target::Direct { gateway, seeds: cluster.seeds, options, server_count })
+    Ok(Target::Direct { gateway, seeds: cluster.seeds, options: options.into(), server_count })
 }
 
 fn load(fleet: &Fleet, items: Vec<Item>) -> anyhow::Result<()> {

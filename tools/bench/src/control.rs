@@ -44,6 +44,7 @@ impl Usage {
 #[derive(Deserialize)]
 pub struct Cluster {
     pub seeds: Vec<String>,
+    pub cluster_id: String,
     pub copies: usize,
     /// An older gateway doesn't say.
     pub mirrors: Option<String>,

@@ -10,7 +10,7 @@ use huddle_net::Security;
 use huddle_server::init::{Init, Progress};
 use rustix::process::Signal;
 
-use crate::layout::Layout;
+use crate::layout::{GatewayEntry, Layout};
 use crate::processes::Processes;
 use crate::{Gateway, Manifest, Options, Ports, Process, http_get};
 
@@ -93,7 +93,7 @@ impl Cluster {
                 pause(self, &process.to_string())?;
             }
         }
-        while let Err(error) = self.learn_cells() {
+        while let Err(error) = self.learn_cells().and_then(|()| self.learn_id()) {
             pause(self, &format!("the cluster's status ({error})"))?;
         }
         self.manifest.save(&self.options.dir)
@@ -214,6 +214,22 @@ impl Cluster {
         let security =
             Security::load(self.options.certs.as_deref(), self.options.password_file.as_deref())?;
         Ok(Init::new(seeds.collect(), Some(cluster.clone()), security, Duration::ZERO))
+    }
+
+    /// Binds the gateways' later starts to the cluster that they have found.
+    fn learn_id(&mut self) -> anyhow::Result<()> {
+        if self.layout.cluster_id.is_some() {
+            return Ok(());
+        }
+        let cluster = self.gateway(0)?.json(&["HUDDLE.CLUSTER"])?;
+        let id = cluster["cluster_id"].as_str().context("it names no cluster id")?;
+        for GatewayEntry { command, .. } in &mut self.manifest.gateways {
+            if let Some(at) = command.windows(2).position(|it| it == ["--cluster-id", "any"]) {
+                command[at + 1] = id.into();
+            }
+        }
+        self.layout.cluster_id = Some(id.into());
+        self.layout.save(&self.options.dir)
     }
 
     fn learn_cells(&mut self) -> anyhow::Result<()> {

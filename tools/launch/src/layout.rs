@@ -87,6 +87,9 @@ pub struct Layout {
     /// Set once `init` has succeeded, so that servers with emptied folders are never founded anew.
     #[serde(default)]
     pub is_founded: bool,
+    /// Known once it has first been ready. Until then its random name keeps gateways from any other.
+    #[serde(default)]
+    pub cluster_id: Option<String>,
     /// The settings that were last asked for.
     pub settings: SettingsArgs,
     /// Each server's data, peer and HTTP port.
@@ -130,6 +133,7 @@ impl Layout {
             cluster: format!("local-{number:08x}"),
             founders: options.servers,
             is_founded: false,
+            cluster_id: None,
             settings: options.settings.clone(),
             servers: Vec::new(),
             gateways: Vec::new(),
@@ -240,6 +244,9 @@ impl Layout {
         add("--listen", address.clone());
         add("--http", http.clone());
         add("--seeds", seeds.join(","));
+        if !options.gateway_args.iter().any(|word| word.starts_with("--cluster-id")) {
+            add("--cluster-id", self.cluster_id.clone().unwrap_or_else(|| "any".into()));
+        }
         if let Some(copies) = options.copies {
             add("--copies", copies.to_string());
         }

@@ -29,7 +29,7 @@ pub enum Target {
         /// Servers' peer addresses.
         seeds: Vec<String>,
         /// The routers' options.
-        options: Options,
+        options: Box<Options>,
         /// How many servers there are.
         server_count: usize,
     },
@@ -52,7 +52,7 @@ impl Target {
                 Connection::Gateway { reads: Link::open(gateway)?, writes: Link::open(gateway)? }
             }
             Self::Direct { seeds, options, .. } => {
-                Connection::Direct(Client::connect(seeds, options.clone()).await?)
+                Connection::Direct(Client::connect(seeds, Options::clone(options)).await?)
             }
             Self::Redis { servers, placement } => Connection::Redis {
                 links: servers.iter().map(Link::open).collect::<Result<_, _>>()?,
