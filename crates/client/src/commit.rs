@@ -42,6 +42,13 @@ impl Pending {
     }
 }
 
+/// Two are equal if they are of one commit.
+impl PartialEq for Pending {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.same_channel(&other.0)
+    }
+}
+
 impl IntoFuture for Pending {
     type Output = Resolution;
     type IntoFuture = Pin<Box<dyn Future<Output = Resolution> + Send>>;

@@ -98,8 +98,8 @@ impl Client {
         Ok((count, entries.collect::<Result<_, _>>()?))
     }
 
-    /// Stores entries, each in its own database and at one instant, and says what became of each.
-    /// After an error other than [`Error::Stopped`], nothing was changed.
+    /// Stores entries, each in its own database and at one instant, and says what became of each. The
+    /// writes whose outcome is unknown are returned too.
     ///
     /// One that has a version, from [`Self::prepare_load`], is stored only if its key still has that.
     /// So however late it arrives, it undoes no other write.
@@ -107,21 +107,20 @@ impl Client {
         &self,
         entries: Vec<(Entry, Option<Version>)>,
         if_exists: IfExists,
-    ) -> Result<Vec<Loaded>, Error> {
-        let changes = entries.into_iter().map(|(entry, version)| {
-            change(entry, |item| {
-                let operations = vec![match if_exists {
-                    IfExists::Replace => Operation::Put(item.into()),
-                    IfExists::Keep => Operation::PutIfAbsent(item.into()),
-                }];
-                match version {
-                    Some(version) => Edit::Watched(version, operations),
-                    None => Edit::Run(operations),
-                }
-            })
+    ) -> Result<(Vec<Loaded>, Vec<Pending>), Error> {
+        let parts = entries.into_iter().map(|(entry, version)| {
+            let (key, item) = loadable(entry)?;
+            let expected = Vec::from_iter(version.map(|version| (key.clone(), version)));
+            Ok(Commit { expected, ..Commit::of(vec![load_step(key, &item, if_exists)]) })
         });
-        let written = self.write_entries(changes.collect()).await?;
-        Ok(written.into_iter().map(|it| it.map_or_else(|unsent| unsent, loaded)).collect())
+        let (ended, unknown) = self.commit_entries(parts.collect()).await?;
+        let loaded = |ended: Result<Committed, Loaded>| match ended.map(|it| Reply::decode(it.replies[0].clone())) {
+            Ok(Reply::Integer(1)) => Loaded::Written,
+            Ok(Reply::Integer(0)) => Loaded::Kept,
+            Ok(_) => Loaded::TooLarge,
+            Err(unloaded) => unloaded,
+        };
+        Ok((ended.into_iter().map(loaded).collect(), unknown))
     }
 
     /// The version of each entry's key, or else what keeps it from being loaded. Nothing that can be
@@ -130,13 +129,13 @@ impl Client {
         &self,
         entries: Vec<Entry>,
     ) -> Result<Vec<Result<Version, Loaded>>, Error> {
-        let changes = entries.into_iter().map(|entry| change(entry, |_| Edit::Watch)).collect();
-        let version = |written| match written? {
-            Written::Ran(values) if let [Value::Version(version)] = values[..] => Ok(version),
-            Written::Full => Err(Loaded::Full),
-            _ => Err(Loaded::Unavailable),
+        let watch = |(key, _)| Commit { watched: vec![key], ..Commit::default() };
+        let parts = entries.into_iter().map(|entry| loadable(entry).map(watch)).collect();
+        let version = |ended: Result<Committed, Loaded>| match ended {
+            Err(Loaded::Unknown) => Err(Loaded::Unavailable),
+            ended => ended.map(|committed| committed.versions[0]),
         };
-        Ok(self.write_entries(changes).await?.into_iter().map(version).collect())
+        Ok(self.commit_entries(parts).await?.0.into_iter().map(version).collect())
     }
 
     /// The digests of what the first entries' keys hold now: at least one, and no more than of about
@@ -158,19 +157,30 @@ impl Client {
         Ok(listed[..taken].iter().map(|(_, key)| *found.get(key).unwrap_or(&ABSENT)).collect())
     }
 
-    /// Sends the changes, and passes the others' outcomes on.
-    async fn write_entries(
+    /// Commits the parts, and passes the others' outcomes on.
+    async fn commit_entries(
         &self,
-        changes: Vec<Result<Change, Loaded>>,
-    ) -> Result<Vec<Result<Written, Loaded>>, Error> {
-        let unsent: Vec<_> = changes.iter().map(|it| it.as_ref().err().copied()).collect();
-        let changes: Vec<_> = changes.into_iter().flatten().collect();
-        let written = match changes.is_empty() {
-            true => Vec::new(),
-            false => self.call(|caller| Call::Write(changes, caller)).await?,
+        parts: Vec<Result<Commit, Loaded>>,
+    ) -> Result<(Vec<Result<Committed, Loaded>>, Vec<Pending>), Error> {
+        self.inner.contests.check()?;
+        let unsent: Vec<_> = parts.iter().map(|it| it.as_ref().err().copied()).collect();
+        let mut unknown: Vec<Pending> = Vec::new();
+        let mut unloaded = |error| match error {
+            CommitError::Unknown { outcome, .. } => {
+                unknown.extend((!unknown.contains(&outcome)).then_some(outcome));
+                Loaded::Unknown
+            }
+            CommitError::Other(Error::Stopped) => Loaded::Unknown,
+            CommitError::Uncommitted(Uncommitted::Conflict) => Loaded::Changed,
+            CommitError::Uncommitted(Uncommitted::Full { .. }) => Loaded::Full,
+            CommitError::Uncommitted(Uncommitted::Limit { .. })
+            | CommitError::Other(Error::Rejected(Rejected::ValueTooLong)) => Loaded::TooLarge,
+            _ => Loaded::Unavailable,
         };
-        let mut sent = written.into_iter().map(Ok);
-        Ok(unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect())
+        let sent = self.commit_apart(parts.into_iter().flatten().collect()).await;
+        let mut sent = sent.into_iter().map(|ended| ended.map_err(&mut unloaded));
+        let all = unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect();
+        Ok((all, unknown))
     }
 }
 
@@ -187,8 +197,8 @@ fn marked_key(cursor: Cursor, marked: &Bytes) -> Result<Bytes, Error> {
     Err(Error::Refused("no page of this release ended there: begin the dump again".into()))
 }
 
-/// An edit of the entry's key, or else why none is sent.
-fn change(entry: Entry, edit: impl FnOnce(Item) -> Edit) -> Result<Change, Loaded> {
+/// The entry's qualified key and its item, or else why it isn't sent.
+fn loadable(entry: Entry) -> Result<(Bytes, Item), Loaded> {
     if !entry.is_within_limits() {
         return Err(Loaded::TooLarge);
     }
@@ -198,20 +208,5 @@ fn change(entry: Entry, edit: impl FnOnce(Item) -> Edit) -> Result<Change, Loade
     }
     let Entry { database, mut key, item } = entry;
     database.qualify(&mut key);
-    Ok(Change { key, edit: edit(item) })
-}
-
-fn loaded(written: Written) -> Loaded {
-    match written {
-        Written::Ran(values) => match values[..] {
-            [Value::Integer(1)] => Loaded::Written,
-            [Value::Integer(0)] => Loaded::Kept,
-            [Value::Error(_)] => Loaded::TooLarge,
-            _ => Loaded::Unknown,
-        },
-        Written::Full => Loaded::Full,
-        Written::NotApplied => Loaded::Unavailable,
-        Written::ConditionFailed => Loaded::Changed,
-        Written::Unknown | Written::Applied { .. } => Loaded::Unknown,
-    }
+    Ok((key, item))
 }

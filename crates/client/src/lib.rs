@@ -2,6 +2,7 @@
 
 mod admin;
 mod admin_connections;
+mod apart;
 mod commands;
 mod commit;
 mod connections;

@@ -23,6 +23,7 @@
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+pub mod changes;
 mod collections;
 mod command;
 mod decimal;
@@ -41,6 +42,7 @@ pub mod limits;
 mod meter;
 mod numbers;
 mod reading;
+pub mod operations;
 mod reply;
 mod row;
 mod running;

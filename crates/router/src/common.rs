@@ -23,7 +23,7 @@ use huddle_copies::{Copies, Held, Lock, POISONED, Signal};
 use huddle_wire::control::Control;
 use huddle_wire::data::Writer;
 use huddle_wire::policy::ClusterPrices;
-use huddle_wire::{CellId, Map, RouterId, ServerId};
+use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
@@ -133,6 +133,12 @@ impl Common {
     }
 
     /// Hold it once for all the keys of a query or a reply, and not once for each.
+    /// The cell in which an item probably is.
+    pub fn likely_cell(&self, item: KeyHash) -> CellId {
+        let hint = self.hints.read().get(item);
+        hint.unwrap_or_else(|| self.latest.read().map.home(item))
+    }
+
     pub(crate) fn copies(&self) -> CopiesGuard<'_> {
         self.guard(self.copies.lock().expect(POISONED))
     }

@@ -11,7 +11,7 @@ use huddle_wire::data::{Condition, Edit, Request};
 use huddle_wire::item::{Operation, Value};
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-use huddle_wire::step::Limit;
+pub use huddle_wire::commit::Uncommitted;
 use huddle_wire::{CellId, Port, ServerId};
 
 /// The most keys in one query or write.
@@ -189,26 +189,6 @@ pub enum Written {
     NotApplied,
     /// It may have been applied, may be applied later, or may never be.
     Unknown,
-}
-
-/// Why a commit is not known to have taken effect. Unless it is `Unknown`, it has had no effect, and
-/// never will.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each variant explains its fields")]
-pub enum Uncommitted {
-    /// An expected version didn't hold.
-    Conflict,
-    /// The step at this position passed a limit. An earlier one in another cell may pass one too.
-    Limit { step: usize, limit: Limit },
-    /// The records that it would write take more than [`huddle_wire::commit::CHANGED_BYTES_MAX`].
-    TooLarge,
-    /// There is no room for what the step at this position writes, or else for a watch.
-    Full { step: Option<usize> },
-    /// Until the deadline, the cells of these keys didn't answer, or were too busy, or kept them locked.
-    Unreachable { keys: Vec<Bytes> },
-    /// Its deciding cell didn't answer. It has taken effect whole, or may do so later, or never will.
-    /// These are all its keys. One [`Output::Resolved`] follows, once that cell answers.
-    Unknown { keys: Vec<Bytes> },
 }
 
 /// How a commit has ended whose outcome was unknown. It can take no effect after this.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::guard::Version;
 use crate::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
-use crate::step::Step;
+use crate::step::{Limit, Step};
 
 /// The most distinct keys in one commit.
 pub const COMMIT_KEYS_MAX: usize = 1 << 16;
@@ -113,6 +113,26 @@ impl Committed {
     pub fn reply_bytes(&self) -> usize {
         self.replies.iter().map(Bytes::len).sum()
     }
+}
+
+/// Why a commit is not known to have taken effect. Unless it is `Unknown`, it has had no effect, and
+/// never will.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Uncommitted {
+    /// An expected version didn't hold.
+    Conflict,
+    /// The step at this position passed a limit. An earlier one in another cell may pass one too.
+    Limit { step: usize, limit: Limit },
+    /// The records that it would write take more than [`CHANGED_BYTES_MAX`].
+    TooLarge,
+    /// There is no room for what the step at this position writes, or else for a watch.
+    Full { step: Option<usize> },
+    /// Until the deadline, the cells of these keys didn't answer, or were too busy, or kept them locked.
+    Unreachable { keys: Vec<Bytes> },
+    /// Its deciding cell didn't answer. It has taken effect whole, or may do so later, or never will.
+    /// These are all its keys. The router tells how it has ended, once that cell answers.
+    Unknown { keys: Vec<Bytes> },
 }
 
 /// Who goes first when two want one key: the lower, which is the *older*. It is a Lamport clock, so
