@@ -5,13 +5,18 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use huddle_base::Time;
+use huddle_commands::changes::{Change, Edit, Written, commit_of, written};
+use huddle_commands::only_reads;
 use huddle_history::{Action, Call, Condition, is_linearizable};
-use huddle_router::{Answered, Change, Found, Ticket, Want, Written};
+use huddle_router::{Answered, Found, Ticket, Want, Resolution, Uncommitted};
+use huddle_wire::commit::Committed;
 use huddle_wire::data;
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::scenario::{VALUE_BYTES_MAX, pick};
+use crate::wholeness::{Attempt, Saved, add_commits};
 use crate::world::{Event, MILLISECOND, World};
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
@@ -19,23 +24,28 @@ const WRITERS_PER_KEY: usize = 4;
 
 pub(crate) struct Clients {
     pub keys: Vec<Bytes>,
+    /// All but the commits.
     histories: Vec<Vec<Call>>,
     /// Every value written. Its position is its number, which it starts with.
     values: Vec<Bytes>,
     /// The value that a client last saw for each key, to make conditions likely to hold.
     last_seen: Vec<u64>,
     reads: BTreeMap<(usize, Ticket), (u64, Vec<usize>)>,
-    writes: BTreeMap<(usize, Ticket), (u64, Vec<Attempt>)>,
+    writes: BTreeMap<(usize, Ticket), Write>,
+    commits: Vec<Saved>,
+    /// The positions of those whose router has yet to say how they have ended.
+    unresolved: BTreeMap<(usize, Ticket), usize>,
     keys_unreachable: u64,
     /// Orders every start and end.
     instant: u64,
 }
 
-#[derive(Clone, Copy)]
-struct Attempt {
-    key: usize,
-    value: Option<u64>,
-    condition: Condition,
+/// A commit that a router has begun.
+struct Write {
+    start: u64,
+    attempts: Vec<Attempt>,
+    /// Whether it doesn't ask what its keys held.
+    is_blind: bool,
 }
 
 impl Clients {
@@ -47,6 +57,8 @@ impl Clients {
             last_seen: vec![0; keys],
             reads: BTreeMap::new(),
             writes: BTreeMap::new(),
+            commits: Vec::new(),
+            unresolved: BTreeMap::new(),
             keys_unreachable: 0,
             instant: 0,
         }
@@ -57,7 +69,7 @@ impl Clients {
     }
 
     fn has_free_writer(&self, key: usize) -> bool {
-        let open = self.writes.values().flat_map(|(_, attempts)| attempts);
+        let open = self.writes.values().flat_map(|write| &write.attempts);
         open.filter(|attempt| attempt.key == key).count() < WRITERS_PER_KEY
     }
 
@@ -76,17 +88,13 @@ impl Clients {
         };
         Change {
             key: self.keys[attempt.key].clone(),
-            edit: data::Edit::Replace { value: attempt.value.map(bytes_of), condition },
+            edit: Edit::Replace { value: attempt.value.map(bytes_of), condition },
         }
     }
 
-    /// The number of a value that is being written, its key, and when that write began.
-    pub fn open_write_of(&self, value: &Bytes) -> Option<(u64, usize, u64)> {
-        let number = self.number_of(value)?;
-        self.writes.values().find_map(|(start, attempts)| {
-            let attempt = attempts.iter().find(|it| it.value == Some(number))?;
-            Some((number, attempt.key, *start))
-        })
+    /// Whether a router has yet to say how a commit has ended.
+    pub fn has_unresolved(&self) -> bool {
+        !self.unresolved.is_empty()
     }
 
     fn number_of(&self, value: &Bytes) -> Option<u64> {
@@ -145,10 +153,14 @@ impl World {
         if attempts.is_empty() {
             return Ok(());
         }
-        let changes = attempts.iter().map(|attempt| self.clients.change(attempt)).collect();
-        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.write(now, changes)) {
+        let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
+        let mut commit = commit_of(&changes);
+        let is_blind = attempts.iter().all(|it| it.condition == Condition::Always) && self.random.random();
+        commit.steps.retain(|step| !is_blind || !only_reads(step));
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER)) {
+            self.note(format_args!("router {router} commits {changes:?} as {ticket:?}"));
             let start = self.clients.tick();
-            self.clients.writes.insert((router, ticket), (start, attempts));
+            self.clients.writes.insert((router, ticket), Write { start, attempts, is_blind });
         }
         self.run_router(router)
     }
@@ -198,41 +210,54 @@ impl World {
                     continue;
                 }
             };
-            self.stalls.iter_mut().for_each(|it| it.note_progress(router, key, start, end));
             self.record(key, Call { start, end, action });
         }
         Ok(())
     }
 
-    pub fn written(&mut self, router: usize, ticket: Ticket, results: &[Written]) {
-        self.note(format_args!("router {router} wrote {ticket:?}: {results:?}"));
-        let (start, attempts) =
-            self.clients.writes.remove(&(router, ticket)).expect("it was begun");
-        assert_eq!(attempts.len(), results.len(), "each change has a result");
-        let end = self.clients.tick();
-        for (Attempt { key, value, condition }, result) in attempts.into_iter().zip(results) {
-            let action = match (result.clone(), condition) {
-                (Written::Applied { existed }, Condition::Always) => {
-                    let condition = if existed { Condition::Present } else { Condition::Absent };
-                    Action::Applied { value, condition }
-                }
-                (Written::Applied { .. }, _) => Action::Applied { value, condition },
-                (Written::ConditionFailed, _) => Action::Failed(condition),
-                (Written::Ran(_), _) => unreachable!("no operations were sent"),
-                (Written::Unknown, _) => Action::Unknown(value),
-                (Written::Full | Written::NotApplied, _) => continue,
-            };
-            match (&mut self.stalls, action) {
-                (None, _) | (_, Action::Unknown(None)) => {}
-                (Some(it), Action::Unknown(Some(value))) => {
-                    it.note_unknown(router, key, value, end)
-                }
-                (Some(it), _) => it.note_progress(router, key, start, end),
+    pub fn committed(&mut self, router: usize, ticket: Ticket, ended: Result<Committed, Uncommitted>) {
+        self.note(format_args!("router {router} ended {ticket:?}: {ended:?}"));
+        let Write { start, attempts, is_blind } = self.clients.writes.remove(&(router, ticket)).expect("it was begun");
+        let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
+        let action = |(&Attempt { value, condition, .. }, result)| match (result, condition) {
+            _ if is_blind => Action::Applied { value, condition },
+            (Written::Applied { existed }, Condition::Always) => {
+                let condition = if existed { Condition::Present } else { Condition::Absent };
+                Action::Applied { value, condition }
             }
-            self.record(key, Call { start, end, action });
+            (Written::Applied { .. }, _) => Action::Applied { value, condition },
+            (Written::ConditionFailed, _) => Action::Failed(condition),
+            (other, _) => panic!("a change that was committed ended as {other:?}"),
+        };
+        let actions = match ended {
+            Ok(_) => Some(attempts.iter().zip(written(&changes, ended)).map(action).collect()),
+            Err(Uncommitted::Unknown { .. }) => {
+                self.clients.unresolved.insert((router, ticket), self.clients.commits.len());
+                None
+            }
+            Err(Uncommitted::Full { .. } | Uncommitted::Unreachable { .. }) => return,
+            Err(other) => panic!("a commit ended as {other:?}"),
+        };
+        let (is_certain, end) = (actions.is_some(), self.clients.tick());
+        for attempt in &attempts {
+            self.digest((attempt.key, start, end));
+            self.tally.operations += 1;
             if self.random.random() {
-                self.schedule_within(50, Event::FollowUpRead(key));
+                self.schedule_within(50, Event::FollowUpRead(attempt.key));
             }
+        }
+        let (end, orphans) = (is_certain.then_some(end), Vec::new());
+        self.clients.commits.push(Saved { start, attempts, actions, end, is_certain, orphans });
+    }
+
+    pub fn resolved(&mut self, router: usize, ticket: Ticket, resolution: Resolution) {
+        self.note(format_args!("router {router} resolved {ticket:?}: {resolution:?}"));
+        let position = self.clients.unresolved.remove(&(router, ticket)).expect("it was unknown");
+        let end = self.clients.tick();
+        let commit = &mut self.clients.commits[position];
+        (commit.end, commit.is_certain) = (Some(end), resolution == Resolution::Committed);
+        if resolution == Resolution::NotCommitted {
+            commit.attempts.clear();
         }
     }
 
@@ -256,9 +281,10 @@ impl World {
         self.clients.reads.retain(|&(at, _), _| at != router);
         self.checks.fanout.forget(router);
         let open = self.clients.writes.iter().filter(|((at, _), _)| *at == router);
-        for (ticket, count) in Vec::from_iter(open.map(|(at, write)| (at.1, write.1.len()))) {
-            self.written(router, ticket, &vec![Written::Unknown; count]);
+        for ticket in Vec::from_iter(open.map(|(at, _)| at.1)) {
+            self.committed(router, ticket, Err(Uncommitted::Unknown { keys: Vec::new() }));
         }
+        self.clients.unresolved.retain(|&(at, _), _| at != router);
     }
 
     /// Reads every key through every router. Keys may be unreachable.
@@ -283,9 +309,9 @@ impl World {
     }
 
     pub fn check_histories(&self) -> Checked {
-        self.clients.keys.iter().zip(&self.clients.histories).try_for_each(|(key, history)| {
-            let mut history = history.clone();
-            self.stalls.iter().for_each(|it| it.tighten(&mut history));
+        let mut histories = self.clients.histories.clone();
+        add_commits(&mut histories, &self.clients.commits);
+        self.clients.keys.iter().zip(histories).try_for_each(|(key, history)| {
             ensure(is_linearizable(&history), Promise::Latest, || {
                 history.iter().for_each(|call| self.note(format_args!("{call:?}")));
                 format!("the history of {key:?} isn't linearizable")

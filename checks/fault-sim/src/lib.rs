@@ -38,6 +38,7 @@ mod stale_exclusion;
 mod stalls;
 mod surge;
 mod trace;
+mod wholeness;
 mod wide;
 mod world;
 

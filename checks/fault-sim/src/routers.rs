@@ -60,7 +60,6 @@ impl World {
             self.send_to_server(link, ToServer::Close);
         }
         self.abandon_operations(router);
-        self.stalls.iter_mut().for_each(|it| it.forget(router));
         self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
     }
 
@@ -123,9 +122,6 @@ impl World {
     }
 
     fn carry_out_for_router(&mut self, router: usize, output: Output) -> Checked {
-        if let Output::Written(_, results) = &output {
-            self.follow_unknown_writes(router, results);
-        }
         let links = &mut self.routers[router].links;
         match output {
             Output::Connect(server, port) => {
@@ -144,7 +140,7 @@ impl World {
                 if self.surge.is_none() {
                     self.checks.fanout.saw(router, server, &request)?;
                 }
-                let breaks = self.stall_write(router, link, &request);
+                let breaks = self.stall_write(link, &request);
                 self.send_to_server(link, ToServer::Request(request));
                 if breaks {
                     self.reset_link(link);
@@ -160,9 +156,9 @@ impl World {
             Output::Answered(ticket, answered) if self.commands.is_some() => {
                 self.reads_answered(router, ticket, &answered)?;
             }
-            Output::Written(ticket, results) if self.commands.is_some() => {
-                self.commands_written(router, ticket, &results)?;
-            }
+            Output::Committed(ticket, ended) if self.commands.is_some() => self.commands_committed(router, ticket, ended)?,
+            Output::Locked(ticket, locked) => self.guarded_locked(router, ticket, locked.ok()),
+            Output::Resolved(..) if self.commands.is_some() => {}
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
             Output::Refused(ticket) if self.surge.is_some() => {
                 self.end_surge_query(router, ticket, None)?;
@@ -170,11 +166,10 @@ impl World {
             Output::Refused(_) => {
                 return Err(Violation::new(Promise::Overload, "a light load was refused"));
             }
-            Output::Committed(..) | Output::Resolved(..) | Output::Locked(..) => {
-                unreachable!("it makes no commit")
-            }
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
-            Output::Written(ticket, results) => self.written(router, ticket, &results),
+            Output::Committed(ticket, ended) => self.committed(router, ticket, ended),
+            Output::Resolved(ticket, resolution) => self.resolved(router, ticket, resolution),
+            Output::Written(..) => unreachable!("all writes are commits"),
         }
         Ok(())
     }

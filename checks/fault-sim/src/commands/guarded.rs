@@ -1,19 +1,22 @@
 //! The scripts and watched transactions of [`Workload::Scripts`](crate::Workload).
 //!
-//! Each takes the steps that a gateway takes, with the same `Scratch`, but without Lua. Other clients and
+//! Each takes the steps that a gateway takes, with the same `Keys`, but without Lua. Other clients and
 //! faults come between its steps, and a few keys get most of them. It goes into its key's history as one
 //! call. So a lock that two hold, or an increment that is lost or doubled, isn't linearizable.
 //!
 //! Half of the scripts read the time. One of those must fail if another was sent and saved between its
-//! snapshot and its swap, unless neither changes anything.
+//! snapshot and its commit.
 
-use huddle_base::probe;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::{Time, probe};
+use huddle_commands::dump::stamp_step;
+use huddle_commands::operations::{steps_of, value_of};
+use huddle_commands::{Keys, Reply as CommandReply};
 use huddle_history::commands::{Command, Lifetime, Reply, draw_writes};
-use huddle_item::Scratch;
-use huddle_router::{Change, Found, Want, Written};
-use huddle_wire::data::Edit;
-use huddle_wire::guard::{Place, Snapshot, Version};
-use huddle_wire::item::{Operation, Projection, Value};
+use huddle_router::{Found, QueryRequest, Ticket, Uncommitted, Want};
+use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 use rand::Rng;
 
 use super::wall_clocks::WallClocks;
@@ -26,52 +29,32 @@ use crate::world::World;
 const WAITING_MAX: usize = 4;
 /// Two of each of the usual types.
 const BUSY_KEYS: usize = 6;
+/// How long a script holds its key after a conflict.
+const HOLD: Duration = Duration::from_millis(100);
 
 /// A script or a transaction, and what it does next or is doing.
 pub(super) struct Guarded {
     pub key: usize,
-    step: Step,
-    /// What it does if the write that it has sent is applied.
-    sent: Option<(Vec<Command>, Vec<Reply>)>,
+    /// None for a transaction.
+    script: Option<Script>,
     reads_time: bool,
-    /// Of the swap that it has sent, if that rests on the time.
-    timed: Option<TimedSwap>,
-}
-
-#[derive(Clone, Copy)]
-struct TimedSwap {
-    sent_at: u64,
-    is_change: bool,
-    must_fail: bool,
-}
-
-/// When the last of a key's saved scripts that read the time were sent.
-#[derive(Clone, Copy, Default)]
-pub(super) struct TimedSaves {
-    any: u64,
-    change: u64,
-}
-
-/// What a script runs on.
-struct Start {
-    snapshot: Snapshot,
-    place: Place,
-    received_at: u64,
-}
-
-impl Start {
-    fn of(value: &Value, received_at: u64) -> Option<Self> {
-        value.to_snapshot().map(|(snapshot, place)| Self { snapshot, place, received_at })
-    }
+    step: Step,
+    watched: Option<Version>,
+    rank: Option<Rank>,
+    /// What it does if the commit that it has sent takes effect.
+    sent: Option<(Vec<Command>, Vec<Reply>)>,
+    /// If that commit rests on the time: when it was sent, and whether it must fail.
+    timed: Option<(u64, bool)>,
 }
 
 enum Step {
-    ReadSnapshot(Script),
-    Swap(Script, Start),
     Watch,
-    ReadWatched(Version),
+    Lock,
+    /// With what the script runs on, and when that came.
+    Save(Seen, u64),
+    Read,
     /// With what the client has read since the watch.
-    Execute(Version, Value),
+    Execute(Reply),
 }
 
 enum Script {
@@ -81,33 +64,46 @@ enum Script {
 }
 
 impl Script {
-    /// The commands that it runs on this snapshot, their replies, and the write that makes them so.
-    fn run(&self, start: &Start, reads_time: bool) -> (Vec<Command>, Vec<Reply>, Option<Edit>) {
-        let scratch = Scratch::of(&start.snapshot);
-        let commands = match (self, scratch.draft().project(&Projection::String)) {
+    /// The commands that it runs on these keys, and their replies.
+    fn run(&self, name: &Bytes, keys: &mut Keys) -> (Vec<Command>, Vec<Reply>) {
+        let mut run = |command: &Command| {
+            let operation = translate::operation(command);
+            let replies = steps_of(name, &operation).into_iter().map(|step| keys.run(&step));
+            let mut replies = replies.map(|it| CommandReply::decode(it.expect("its items are small")));
+            translate::reply(command, &value_of(&operation, &mut replies))
+        };
+        let commands = match (self, run(&Command::Get)) {
             (Self::Fixed(commands), _) => commands.clone(),
-            (&Self::Lock(ref token, lifetime), Value::Absent) => {
+            (&Self::Lock(ref token, lifetime), Reply::Nil) => {
                 let value = token.clone();
-                vec![
-                    Command::Get,
-                    Command::Set { value, only_if_exists: None, lifetime, get: false },
-                ]
+                vec![Command::Get, Command::Set { value, only_if_exists: None, lifetime, get: false }]
             }
-            (Self::Lock(token, _), Value::Bytes(holder)) if holder == token => {
-                vec![Command::Get, Command::Del]
-            }
+            (Self::Lock(token, _), Reply::Text(holder)) if holder == *token => vec![Command::Get, Command::Del],
             (Self::Lock(..), _) => vec![Command::Get],
         };
-        let operations: Vec<_> = commands.iter().map(translate::operation).collect();
-        let mut draft = scratch.draft();
-        let run = |(command, operation)| translate::reply(command, &draft.run(operation));
-        let replies = commands.iter().zip(&operations).map(run).collect();
-        if reads_time {
-            draft.show_time();
+        let replies = commands.iter().map(run).collect();
+        (commands, replies)
+    }
+}
+
+impl Guarded {
+    /// What a script begins with, at each try.
+    fn first_step(&self) -> Step {
+        if self.reads_time || self.script.is_none() { Step::Watch } else { Step::Lock }
+    }
+
+    /// Runs the script, and gives the commit that makes it so.
+    fn save(&mut self, name: &Bytes, seen: &Seen) -> Commit {
+        let mut keys = Keys::new(seen.wall_time, 0, usize::MAX);
+        keys.load(name.clone(), seen.stored.clone());
+        self.sent = self.script.as_ref().map(|script| script.run(name, &mut keys));
+        if self.reads_time {
+            keys.show_time();
         }
-        let (time_use, changed) = (draft.time_use(), Scratch::changed_to(&draft));
-        let edit = changed.unwrap_or(scratch).into_edit(&start.snapshot, start.place, time_use);
-        (commands, replies, edit)
+        let mut commit = Commit { rank: self.rank, ..Commit::of(keys.into_steps()) };
+        commit.steps.extend(self.reads_time.then(|| stamp_step(name.clone())));
+        commit.expected.extend(self.watched.into_iter().chain([seen.version]).map(|it| (name.clone(), it)));
+        commit
     }
 }
 
@@ -123,18 +119,21 @@ impl World {
         } else if self.random.random_ratio(1, 4) {
             return self.send_writes_to(router, vec![key]);
         } else if self.commands().may_write(key) {
-            let (step, reads_time) = (self.draw_first_step(key), self.random.random());
-            let guarded = Guarded { key, step, sent: None, reads_time, timed: None };
+            let script = self.draw_script(key);
+            let (reads_time, step) = (script.is_some() && self.random.random(), Step::Watch);
+            let (watched, rank, sent, timed) = Default::default();
+            let mut guarded = Guarded { key, script, reads_time, step, watched, rank, sent, timed };
+            guarded.step = guarded.first_step();
             let (start, started_at) = (self.commands().tick(), self.now);
-            self.take_step(router, Open { start, started_at, asked: Asked::Guarded(guarded) });
+            self.take_step(router, Open { start, started_at, asked: Asked::Guarded(guarded.into()) });
         }
         self.run_router(router)
     }
 
-    fn draw_first_step(&mut self, key: usize) -> Step {
+    fn draw_script(&mut self, key: usize) -> Option<Script> {
         let random = &mut self.random;
-        Step::ReadSnapshot(match (random.random_range(0..6), key % 3) {
-            (0..2, _) => return Step::Watch,
+        Some(match (random.random_range(0..6), key % 3) {
+            (0..2, _) => return None,
             (2..5, 0) => {
                 let lifetime = pick(random, &[Lifetime::Millis(60), Lifetime::Millis(1500)]);
                 Script::Lock(pick(random, &["ann", "bob"]).into(), lifetime)
@@ -146,71 +145,51 @@ impl World {
 
     /// One that its router turns down is given up, having done nothing.
     fn take_step(&mut self, router: usize, mut open: Open) {
-        let Asked::Guarded(Guarded { key, step, sent, reads_time, timed }) = &mut open.asked else {
-            unreachable!()
-        };
-        let (key, name) = (*key, self.clients.keys[*key].clone());
-        let question = match step {
-            Step::ReadSnapshot(_) => Ok(Projection::PlacedSnapshot),
-            Step::ReadWatched(_) => Ok(Projection::String),
-            Step::Watch => Err(Edit::Watch),
-            Step::Swap(script, start) => match script.run(start, *reads_time) {
-                (commands, replies, None) => {
-                    return self.record_call(&open, key, &commands, Some(replies));
-                }
-                (commands, replies, Some(swap)) => {
-                    *sent = Some((commands, replies));
-                    *timed = reads_time.then(|| self.timed_swap(key, start, &swap)).flatten();
-                    Err(swap)
-                }
-            },
-            // The read counts as a part of the transaction, which is what a watch is for.
-            Step::Execute(version, seen) => {
-                let commands = [Command::Get, self.draw_watched_write()];
-                let operations: Vec<Operation> = vec![translate::operation(&commands[1])];
-                *sent = Some((commands.into(), vec![translate::reply(&Command::Get, seen)]));
-                Err(Edit::Watched(*version, operations))
-            }
-        };
-        let ticket = match question {
-            Ok(_) if self.checks.fanout.is_asked(router, &name) => {
+        let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
+        let name = self.clients.keys[guarded.key].clone();
+        let ticket = match &guarded.step {
+            Step::Read if self.checks.fanout.is_asked(router, &name) => {
                 return self.commands().waiting.push(open);
             }
-            Ok(projection) => {
-                let asked = vec![(name.clone(), projection)];
-                let ticket =
-                    self.give_router(router, |it, now| it.project(now, asked, Want::Presence));
-                ticket
-                    .and_then(Result::ok)
-                    .inspect(|&it| self.checks.fanout.began(router, it, vec![name]))
+            Step::Read => {
+                let request = QueryRequest::new(vec![name.clone()], Want::Values);
+                let ticket = self.give_router(router, |it, now| it.query(now, request)).and_then(Result::ok);
+                ticket.inspect(|&it| self.checks.fanout.began(router, it, vec![name]))
             }
-            Err(edit) => {
-                let changes = vec![Change { key: name, edit }];
-                self.give_router(router, |it, now| it.write(now, changes)).and_then(Result::ok)
+            Step::Lock => {
+                let hold = guarded.rank.map_or(Duration::ZERO, |_| HOLD);
+                let lock = Lock { keys: vec![name], rank: guarded.rank, hold };
+                self.give_router(router, |it, now| it.lock(now, lock, Time::NEVER)).and_then(Result::ok)
+            }
+            Step::Watch => self.begin_commit(router, Commit { watched: vec![name], ..Commit::default() }),
+            &Step::Save(ref seen, seen_at) => {
+                let must_fail = seen_at < self.commands().timed_saves[guarded.key];
+                guarded.timed = guarded.reads_time.then(|| (self.commands().tick(), must_fail));
+                let seen = seen.clone();
+                self.begin_commit(router, guarded.save(&name, &seen))
+            }
+            // The read counts as a part of the transaction, which is what a watch is for.
+            Step::Execute(seen) => {
+                let commands = [Command::Get, self.draw_watched_write()];
+                let steps = steps_of(&name, &translate::operation(&commands[1]));
+                let expected = Vec::from_iter(guarded.watched.map(|version| (name, version)));
+                guarded.sent = Some((commands.into(), vec![seen.clone()]));
+                self.begin_commit(router, Commit { expected, ..Commit::of(steps) })
             }
         };
         self.commands().open.extend(ticket.map(|ticket| ((router, ticket), open)));
     }
 
-    fn timed_swap(&mut self, key: usize, start: &Start, swap: &Edit) -> Option<TimedSwap> {
-        let Edit::PlacedSwap(placed) = swap else { return None };
-        let (is_change, saves) = (placed.swap.is_some(), self.commands().timed_saves[key]);
-        let must_fail = start.received_at < if is_change { saves.any } else { saves.change };
-        Some(TimedSwap { sent_at: self.commands().tick(), is_change, must_fail })
+    fn begin_commit(&mut self, router: usize, commit: Commit) -> Option<Ticket> {
+        self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))?.ok()
     }
 
-    /// Comes before [`Self::guarded_written`].
-    pub(super) fn check_time_order(&mut self, guarded: &Guarded, written: &Written) -> Checked {
-        let Some(swap) = guarded.timed.filter(|_| matches!(written, Written::Applied { .. }))
-        else {
-            return Ok(());
-        };
-        let saves = &mut self.commands().timed_saves[guarded.key];
-        saves.any = saves.any.max(swap.sent_at);
-        if swap.is_change {
-            saves.change = saves.change.max(swap.sent_at);
-        }
-        ensure(!swap.must_fail, Promise::Latest, || {
+    /// Comes before [`Self::guarded_committed`].
+    pub(super) fn check_time_order(&mut self, guarded: &Guarded, is_saved: bool) -> Checked {
+        let Some((sent_at, must_fail)) = guarded.timed.filter(|_| is_saved) else { return Ok(()) };
+        let last = &mut self.commands().timed_saves[guarded.key];
+        *last = sent_at.max(*last);
+        ensure(!must_fail, Promise::Latest, || {
             format!("a script on key {} was saved after one that it should precede", guarded.key)
         })
     }
@@ -224,52 +203,54 @@ impl World {
     }
 
     pub(super) fn guarded_answered(&mut self, mut open: Open, found: &Found) {
-        let Asked::Guarded(Guarded { step, .. }) = &mut open.asked else { unreachable!() };
-        *step = match (std::mem::replace(step, Step::Watch), found) {
-            (_, Found::Unreachable) => return,
-            (Step::ReadSnapshot(script), Found::Projected(value)) => {
-                Step::Swap(script, Start::of(value, self.commands().tick()).expect("a snapshot"))
-            }
-            (Step::ReadWatched(version), Found::Projected(seen)) => {
-                Step::Execute(version, seen.clone())
-            }
-            (Step::ReadWatched(version), Found::Absent(_)) => Step::Execute(version, Value::Absent),
+        let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
+        guarded.step = Step::Execute(match found {
+            Found::Unreachable => return,
+            Found::Value(value) => Reply::Text(String::from_utf8_lossy(value).into()),
+            Found::NotAString => Reply::WrongType,
+            Found::Absent(_) => Reply::Nil,
             _ => panic!("a guarded read found {found:?}"),
-        };
+        });
         self.commands().waiting.push(open);
     }
 
-    pub(super) fn guarded_written(&mut self, mut open: Open, written: &Written) {
-        let Asked::Guarded(Guarded { key, step, sent, .. }) = &mut open.asked else {
-            unreachable!()
-        };
-        let (key, values) =
-            (*key, if let Written::Ran(values) = written { &values[..] } else { &[] });
-        *step = match (std::mem::replace(step, Step::Watch), sent.take(), written, values) {
-            (Step::Watch, _, _, &[Value::Version(version)]) => Step::ReadWatched(version),
-            (Step::Swap(script, _), _, _, [value])
-                if let Some(newer) = Start::of(value, self.commands().tick()) =>
-            {
-                Step::Swap(script, newer)
+    pub fn guarded_locked(&mut self, router: usize, ticket: Ticket, locked: Option<Locked>) {
+        let mut open = self.close(router, ticket);
+        let (Asked::Guarded(guarded), Some(mut locked)) = (&mut open.asked, locked) else { return };
+        guarded.step = Step::Save(locked.seen.remove(0), self.commands().tick());
+        guarded.rank = Some(locked.rank);
+        self.commands().waiting.push(open);
+    }
+
+    pub(super) fn guarded_committed(&mut self, mut open: Open, ended: Result<Committed, Uncommitted>) {
+        let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
+        let (key, is_script) = (guarded.key, guarded.script.is_some());
+        guarded.timed = None;
+        guarded.step = match (guarded.sent.take(), ended) {
+            (None, Ok(committed)) => {
+                guarded.watched = Some(committed.versions[0]);
+                if is_script { Step::Lock } else { Step::Read }
             }
-            (_, _, Written::ConditionFailed, _) => {
-                return probe::hit("sim: a watched key had changed");
+            (_, Err(Uncommitted::Conflict)) if is_script => {
+                probe::hit("sim: a script found its item changed");
+                guarded.first_step()
             }
-            (_, Some((commands, mut replies)), Written::Applied { .. } | Written::Ran(_), _) => {
-                probe::hit(if values.is_empty() {
-                    "sim: a script was saved"
-                } else {
-                    "sim: a watched transaction was saved"
-                });
-                replies.extend(values.iter().map(|value| translate::reply(&commands[1], value)));
+            (_, Err(Uncommitted::Conflict)) => return probe::hit("sim: a watched key had changed"),
+            (Some((commands, mut replies)), Ok(committed)) => {
+                probe::hit(if is_script { "sim: a script was saved" } else { "sim: a watched transaction was saved" });
+                if !is_script {
+                    let mut yielded = committed.replies.into_iter().map(CommandReply::decode);
+                    let value = value_of(&translate::operation(&commands[1]), &mut yielded);
+                    replies.push(translate::reply(&commands[1], &value));
+                }
                 return self.record_call(&open, key, &commands, Some(replies));
             }
-            (_, Some((commands, _)), Written::Unknown, _) => {
+            (Some((commands, _)), Err(Uncommitted::Unknown { .. })) => {
                 probe::hit("sim: a guarded write's outcome is unknown");
                 return self.record_call(&open, key, &commands, None);
             }
-            (_, _, Written::Full | Written::NotApplied | Written::Unknown, _) => return,
-            _ => panic!("a guarded write ended as {written:?}"),
+            (_, Err(Uncommitted::Full { .. } | Uncommitted::Unreachable { .. } | Uncommitted::Unknown { .. })) => return,
+            (_, Err(other)) => panic!("a guarded write ended as {other:?}"),
         };
         self.commands().waiting.push(open);
     }

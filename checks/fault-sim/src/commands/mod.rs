@@ -11,11 +11,13 @@ mod wall_clocks;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use huddle_base::probe;
+use huddle_base::{Time, probe};
+use huddle_commands::changes::{Change, Written, commit_of, written};
 use huddle_history::commands::{
     Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
 };
-use huddle_router::{Answered, Change, Found, Ticket, Want, Written};
+use huddle_router::{Answered, Found, Ticket, Want, Uncommitted};
+use huddle_wire::commit::Committed;
 use huddle_wire::KeyHash;
 use huddle_wire::item::{ItemError, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
@@ -25,7 +27,7 @@ use rand::rngs::SmallRng;
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
 use crate::world::{Event, MILLISECOND, Micros, World};
-use guarded::{Guarded, TimedSaves};
+use guarded::Guarded;
 use wall_clocks::WallClocks;
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
@@ -43,7 +45,8 @@ pub(crate) struct Commands {
     has_scripts: bool,
     /// Scripts and watched transactions that are between two steps.
     waiting: Vec<Open>,
-    timed_saves: Vec<TimedSaves>,
+    /// When the last of each key's saved scripts that read the time was sent.
+    timed_saves: Vec<u64>,
     /// The next page of the scan, which any router may be asked for.
     scan: List,
     keys_unreachable: u64,
@@ -62,7 +65,7 @@ enum Asked {
     Read(Vec<(usize, Vec<Command>)>),
     Write(Vec<(usize, Vec<Command>)>),
     List(List),
-    Guarded(Guarded),
+    Guarded(Box<Guarded>),
 }
 
 impl Commands {
@@ -81,7 +84,7 @@ impl Commands {
             open: BTreeMap::new(),
             has_scripts,
             waiting: Vec::new(),
-            timed_saves: vec![TimedSaves::default(); keys.len()],
+            timed_saves: vec![0; keys.len()],
             scan: List { count: 2, ..List::default() },
             keys_unreachable: 0,
             instant: 0,
@@ -172,15 +175,19 @@ impl World {
         keys.retain(|&key| self.commands().may_write(key));
         let draw = |key| (key, draw_writes(&mut self.random, key, time));
         let writes: Vec<_> = keys.into_iter().map(draw).collect();
+        let commit = commit_of(&self.changes(&writes));
+        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER)) {
+            self.open(router, ticket, Asked::Write(writes));
+        }
+        self.run_router(router)
+    }
+
+    fn changes(&self, writes: &[(usize, Vec<Command>)]) -> Vec<Change> {
         let change = |(key, commands): &(usize, Vec<Command>)| {
             let operations = commands.iter().map(translate::operation).collect();
             Change::run(self.clients.keys[*key].clone(), operations)
         };
-        let changes = writes.iter().map(change).collect();
-        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.write(now, changes)) {
-            self.open(router, ticket, Asked::Write(writes));
-        }
-        self.run_router(router)
+        writes.iter().map(change).collect()
     }
 
     fn send_list(&mut self, router: usize) -> Checked {
@@ -239,21 +246,15 @@ impl World {
         Ok(())
     }
 
-    pub fn commands_written(
-        &mut self,
-        router: usize,
-        ticket: Ticket,
-        results: &[Written],
-    ) -> Checked {
+    pub fn commands_committed(&mut self, router: usize, ticket: Ticket, ended: Result<Committed, Uncommitted>) -> Checked {
         let open = self.close(router, ticket);
         if let Asked::Guarded(guarded) = &open.asked {
-            self.check_time_order(guarded, &results[0])?;
-            self.guarded_written(open, &results[0]);
+            self.check_time_order(guarded, ended.is_ok())?;
+            self.guarded_committed(open, ended);
             return Ok(());
         }
         let Asked::Write(writes) = &open.asked else { unreachable!("a write ended") };
-        assert_eq!(writes.len(), results.len(), "each change has a result");
-        for ((key, commands), result) in writes.iter().zip(results) {
+        for ((key, commands), result) in writes.iter().zip(&written(&self.changes(writes), ended)) {
             match result {
                 Written::Ran(values) => self.record_values(&open, *key, commands, values),
                 Written::Unknown => self.record_call(&open, *key, commands, None),
@@ -321,7 +322,7 @@ impl World {
         let open = self.commands().open.extract_if(.., |&(at, _), _| at == router);
         for open in Vec::from_iter(open.map(|(_, open)| open)) {
             if matches!(open.asked, Asked::Guarded(_)) {
-                self.guarded_written(open, &Written::Unknown);
+                self.guarded_committed(open, Err(Uncommitted::Unknown { keys: Vec::new() }));
                 continue;
             }
             let Asked::Write(writes) = &open.asked else { continue };

@@ -312,7 +312,7 @@ pub(crate) fn scan_keys_after(
     });
 }
 
-fn table_key(section: Section, name: impl Serialize) -> Vec<u8> {
+pub(super) fn table_key(section: Section, name: impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(&(section as u8, name)).expect("encoding can't fail")
 }
 

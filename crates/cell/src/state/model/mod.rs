@@ -5,7 +5,10 @@
 //! but may act on any message ever sent, which covers every change of leader, and entries that a
 //! deposed leader got into the log late. An offer may be staged more than once, at any time.
 //! A router may ask any cell, with any proof ever given.
+//!
+//! The key may also be in a share of a commit that some other cell decides. `commits` models that cell.
 
+mod commits;
 mod crowded_slot;
 mod pairs;
 
@@ -15,22 +18,28 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_item::{Stored, is_placeholder};
-use huddle_store::Lookup;
-use huddle_wire::data::{Condition, Edit, Outcome, Redirect, Write};
+use huddle_store::{Lookup, Table};
+use huddle_commands::operations::steps_of;
+use huddle_wire::commit::Commit;
+use huddle_wire::commit::shares::{CommitId, Lane, Outcome, Share, ShareId, Verdict, Writer};
 use huddle_wire::item::{Deadline, Expiry, Operation};
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, StagedContents};
 use huddle_wire::policy::PlacementTag;
-use huddle_wire::{CellId, MoveId, Slot, SlotRange};
+use huddle_wire::{CellId, MoveId, Redirect, RouterId, Slot, SlotRange};
 use stateright::{Checker, Model, Property};
 
 use self::pairs::Pairs;
+use super::layout::table_key;
 use super::home::WHOLE_RESERVE_BYTES_MAX;
-use super::{Applied, Command, ItemKey, Location, Record, Section, State, Step, settled_pointer};
+use super::{Applied, Command, CommitCommand, Setting, Sharing, ItemKey, Location, Record, Section, State, Step, settled_pointer};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
 const SLOTS: SlotRange = SlotRange { first: Slot(0), last: Slot(u16::MAX) };
 const ROOM_BYTES: u64 = 1 << 30;
+const SETTING: Setting = Setting { room_bytes: ROOM_BYTES, wall_time: UnixMillis(0) };
+/// What the share writes.
+const SHARED_VALUE: u8 = 9;
 const EXPIRES_AT: UnixMillis = UnixMillis(1);
 /// Times at which an item has expired, and at which its placeholder has too.
 const LATER: [UnixMillis; 2] = [UnixMillis(2), UnixMillis(1 << 40)];
@@ -47,6 +56,8 @@ struct Bounds {
     expires: bool,
     /// Whether a directory is handed over as that of a crowded slot is.
     is_in_parts: bool,
+    /// How often the share may be prepared.
+    prepares: u8,
     bug: Option<Bug>,
 }
 
@@ -65,6 +76,10 @@ struct Cluster {
     writes: u8,
     handovers: u8,
     stagings: u8,
+    prepares: u8,
+    /// Where the share was first prepared, and by which entry.
+    prepared: Option<(CellId, u64)>,
+    is_decided: bool,
 }
 
 impl Cluster {
@@ -78,9 +93,11 @@ impl Cluster {
         let (before, index) = (self.tables[at].clone(), self.indexes[at] + 1);
         let keeps_index = match &command {
             Command::Round(steps) => matches!(steps[0], Step::Settle { .. }),
-            other => matches!(other, Command::Write { .. }),
+            other => matches!(other, Command::Commit(_)),
         };
         let applied = self.state(cell).0.apply(&mut self.tables[at], index, command, &mut vec![]);
+        // Each write is a new commit, so its outcome needn't be kept.
+        self.tables[at].delete(&table_key(Section::Outcomes, commit_id(cell, 0).lane));
         // Only an index that ends up stored can matter, and counting others would never end.
         if keeps_index && self.tables[at] != before {
             self.indexes[at] = index;
@@ -94,16 +111,39 @@ impl Cluster {
 
     /// Applies an entry, and sends what a leader sends after it.
     fn run(&mut self, cell: CellId, command: Command) {
+        let (index, was_locked) = (self.indexes[usize::from(cell.0)], self.is_locked(cell));
         match (self.apply(cell, command.clone()), command) {
             (Applied::Steps(mut steps), _) => self.follow_up(cell, steps.remove(0)),
-            (Applied::Written(outcomes), Command::Write { writes, .. }) => {
-                if matches!(outcomes[0], Outcome::Applied { .. } | Outcome::Ran(_)) {
-                    self.latest = value_after(&writes[0].edit);
-                    self.writes += 1;
+            (Applied::Commit(outcome), Command::Commit(command)) => match (command, outcome) {
+                (CommitCommand::Decide { share, .. }, Some(Outcome::Done { .. })) => {
+                    (self.latest, self.writes) = (value_after(&share), self.writes + 1);
                 }
-            }
+                (CommitCommand::Prepare { .. }, Some(Outcome::Done { index, .. })) => {
+                    self.prepares += u8::from(!was_locked);
+                    self.prepared.get_or_insert((cell, index));
+                }
+                (CommitCommand::Expire { .. }, _) if self.indexes[usize::from(cell.0)] > index && self.ask(cell, None) == Ok(None) => {
+                    (self.latest, self.writes) = (None, self.writes + 1);
+                }
+                _ => {}
+            },
             _ => {}
         }
+    }
+
+    /// Some other cell decides the share's commit, or cancels it.
+    fn decide(&mut self, is_committed: bool) -> Option<()> {
+        let (cell, prepared_at) = self.prepared.filter(|_| !self.is_decided)?;
+        self.is_decided = true;
+        self.latest = if is_committed { Some(SHARED_VALUE) } else { self.latest };
+        let verdict = if is_committed { Verdict::Commit { prepared_at, decided_at: 1 } } else { Verdict::Abort };
+        let settle = Command::Commit(CommitCommand::Settle { id: SHARE, verdict });
+        self.proposals.insert((cell, settle.encode()));
+        Some(())
+    }
+
+    fn is_locked(&self, cell: CellId) -> bool {
+        self.state(cell).0.shares.locks().has(KEY)
     }
 
     fn follow_up(&mut self, cell: CellId, step: Applied) {
@@ -209,7 +249,8 @@ impl Cluster {
 
     fn every_answer_is_the_latest(&self) -> bool {
         let is_right = |cell, proof| self.ask(cell, proof).ok().is_none_or(|it| it == self.latest);
-        CELLS.into_iter().all(|cell| self.proofs_for(cell).all(|proof| is_right(cell, proof)))
+        let mut unlocked = CELLS.into_iter().filter(|&cell| !self.is_locked(cell));
+        unlocked.all(|cell| self.proofs_for(cell).all(|proof| is_right(cell, proof)))
     }
 
     fn has_one_owner(&self) -> bool {
@@ -219,7 +260,7 @@ impl Cluster {
         let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();
-        owners == 1 || (owners == 0 && self.latest.is_none())
+        owners == 1 || (owners == 0 && (self.latest.is_none() || self.home().is_some_and(|it| self.is_locked(it))))
     }
 
     fn is_found_from_home(&self) -> bool {
@@ -237,7 +278,7 @@ impl Cluster {
 
     fn leaves_nothing_behind(&self) -> bool {
         let states = CELLS.map(|cell| self.state(cell).0);
-        let is_clean = |state: &State| state.incoming.is_empty() && state.totals.staged_bytes == 0;
+        let is_clean = |state: &State| state.incoming.is_empty() && state.totals.staged_bytes == state.shares.reserved_bytes();
         let moved: u64 = states.iter().map(|state| state.totals.permits.moved_total).sum();
         let have_all_settled = self.settled.len() == usize::from(self.stagings);
         moved == self.proofs.len() as u64 && (!have_all_settled || states.iter().all(is_clean))
@@ -264,6 +305,9 @@ impl Cluster {
 enum Action {
     /// A cell applies an entry.
     Apply(CellId, Bytes),
+    Decide {
+        is_committed: bool,
+    },
     Offer {
         source: CellId,
         target: CellId,
@@ -288,6 +332,7 @@ impl Model for Bounds {
 
     fn actions(&self, cluster: &Cluster, actions: &mut Vec<Self::Action>) {
         actions.extend(cluster.proposals.iter().map(|(cell, it)| Action::Apply(*cell, it.clone())));
+        actions.extend([false, true].map(|is_committed| Action::Decide { is_committed }));
         for cell in CELLS {
             let (state, _) = cluster.state(cell);
             for target in CELLS.into_iter().filter(|&target| target != cell) {
@@ -302,12 +347,16 @@ impl Model for Bounds {
             for proof in cluster.proofs_for(cell).filter(|_| cluster.writes < self.writes) {
                 propose(self.set(cluster.writes + 1, proof));
                 if self.expires {
-                    LATER
-                        .into_iter()
-                        .for_each(|time| propose(write(Edit::Run(Vec::new()), proof, time)));
+                    let expire = |wall_time| CommitCommand::Expire { keys: vec![(KEY.into(), proof)], wall_time };
+                    LATER.into_iter().for_each(|time| propose(Command::Commit(expire(time))));
                 } else {
-                    propose(write(replace(None), proof, UnixMillis(0)));
+                    propose(write(&Operation::Delete, proof));
                 }
+            }
+            let may_prepare = cluster.prepares < self.prepares && cluster.prepared.is_none_or(|it| it.0 == cell);
+            for proof in cluster.proofs_for(cell).filter(|_| may_prepare) {
+                let (share, sharing) = (share_of(&self.setting(SHARED_VALUE), proof), Sharing::Nobody);
+                propose(Command::Commit(CommitCommand::Prepare { id: SHARE, share, sharing, setting: SETTING }));
             }
             for (&id, open) in &state.outgoing {
                 let home_knows = state.slots.is_home(Slot(0))
@@ -327,6 +376,7 @@ impl Model for Bounds {
         let mut next = cluster.clone();
         match action {
             Action::Apply(cell, entry) => next.run(cell, Command::decode(&entry)?),
+            Action::Decide { is_committed } => next.decide(is_committed)?,
             Action::Offer { source, target, is_handover } => {
                 let reserve_bytes = if self.is_in_parts { WHOLE_RESERVE_BYTES_MAX + 1 } else { 99 };
                 next.offer(source, target, is_handover.then_some(reserve_bytes))?
@@ -349,6 +399,7 @@ impl Model for Bounds {
             }),
             Property::sometimes("its hardest case", |bounds: &Self, it: &Cluster| {
                 match (bounds.handovers, bounds.writes) {
+                    _ if bounds.prepares > it.prepares => false,
                     (0, 2..) => it.was_recreated_after_a_move(),
                     (0, _) => it.proofs.len() == usize::from(bounds.moves),
                     _ => it.home() > Some(CELLS[0]) && it.proofs.len() == usize::from(bounds.moves),
@@ -359,31 +410,36 @@ impl Model for Bounds {
 }
 
 impl Bounds {
+    fn setting(&self, value: u8) -> Operation {
+        let expiry = if self.expires { Expiry::Set(Deadline::At(EXPIRES_AT)) } else { Expiry::Never };
+        Operation::set(vec![value], expiry)
+    }
+
     fn set(&self, value: u8, proof: Option<MoveId>) -> Command {
-        let expiring = Operation::set(vec![value], Expiry::Set(Deadline::At(EXPIRES_AT)));
-        let edit = if self.expires { Edit::Run(vec![expiring]) } else { replace(Some(value)) };
-        write(edit, proof, UnixMillis(0))
+        write(&self.setting(value), proof)
     }
 }
 
-fn replace(value: Option<u8>) -> Edit {
-    Edit::Replace { value: value.map(|value| vec![value].into()), condition: Condition::Always }
+const SHARE: ShareId = ShareId { commit: commit_id(CellId(9), 1), number: 0 };
+
+const fn commit_id(decider: CellId, lane: u8) -> CommitId {
+    CommitId { decider, lane: Lane(Writer(RouterId(0), 0), lane as u32), number: 1, since: 0 }
 }
 
-fn write(edit: Edit, proof: Option<MoveId>, wall_time: UnixMillis) -> Command {
-    let writes = vec![Write { key: Bytes::from_static(KEY), proof, edit }];
-    Command::Write { writes, room_bytes: ROOM_BYTES, wall_time }
+fn share_of(operation: &Operation, proof: Option<MoveId>) -> Share {
+    let proofs = Vec::from_iter(proof.map(|proof| (0, proof)));
+    Share { commit: Commit::of(steps_of(&KEY.into(), operation)), proofs }
 }
 
-/// What the key holds after one of those edits. A run of no operations expires it.
-fn value_after(edit: &Edit) -> Option<u8> {
-    match edit {
-        Edit::Replace { value, .. } => value.as_ref().map(|value| value[0]),
-        _ => match edit.operations().first()? {
-            Operation::Set { value, .. } => Some(value[0]),
-            other => unreachable!("{other:?} is never proposed"),
-        },
-    }
+fn write(operation: &Operation, proof: Option<MoveId>) -> Command {
+    let (id, share) = (commit_id(CELLS[0], 0), share_of(operation, proof));
+    Command::Commit(CommitCommand::Decide { id, share, prepared: Vec::new(), setting: SETTING })
+}
+
+/// What the key holds after a set or a delete.
+fn value_after(share: &Share) -> Option<u8> {
+    let huddle_wire::step::Action::Call(call) = &share.commit.steps[0].action else { return None };
+    Some(call.words.first()?[0])
 }
 
 fn explore(bounds: Bounds) -> impl Checker<Bounds> {
@@ -449,4 +505,22 @@ fn releasing_a_changed_item_is_caught() {
     let bounds =
         Bounds { moves: 1, writes: 1, bug: Some(Bug::ReleaseChangedItem), ..Bounds::default() };
     explore(bounds).assert_any_discovery("latest");
+}
+
+#[test]
+fn a_key_is_prepared_while_it_moves_or_expires_and_its_slot_changes_hands() {
+    let bounds = Bounds { writes: 1, prepares: 1, ..Bounds::default() };
+    explore(Bounds { moves: 1, prepares: 2, ..bounds }).assert_properties();
+    explore(Bounds { moves: 1, expires: true, ..bounds }).assert_properties();
+    for is_in_parts in [false, true] {
+        explore(Bounds { moves: 1, handovers: 1, is_in_parts, ..bounds }).assert_properties();
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn letting_a_locked_key_go_is_caught() {
+    let bounds = Bounds { writes: 1, prepares: 1, ..Bounds::default() };
+    explore(Bounds { moves: 1, bug: Some(Bug::ReleaseLockedItem), ..bounds }).assert_any_discovery("latest");
+    explore(Bounds { handovers: 1, bug: Some(Bug::HandOverLockedKey), ..bounds }).assert_any_discovery("latest");
 }
