@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_router::{Change, Options, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, ServerId};
@@ -88,7 +89,7 @@ fn its_first_query_opens_about_one_connection_to_each_cell_and_a_dead_server_is_
 }
 
 #[test]
-fn it_asks_ever_more_seldom_for_a_fence() {
+fn it_asks_ever_more_seldom_how_a_write_has_ended() {
     let mut cluster = crowd();
     let key = keys("key", 1).remove(0);
     let cell = cluster.home(&key);
@@ -100,9 +101,8 @@ fn it_asks_ever_more_seldom_for_a_fence() {
     cluster.wait(Duration::from_secs(10));
     cluster.requests.clear();
     cluster.wait(Duration::from_secs(20));
-    let fences = cluster.requests.iter().filter(|it| matches!(it.1.body, RequestBody::Fence(..)));
-    let count = fences.count();
-    assert!((1..=5).contains(&count), "{count} fences in 20 s");
+    let count = cluster.commit_requests().count();
+    assert!((1..=5).contains(&count), "{count} questions in 20 s");
 }
 
 #[test]
@@ -124,10 +124,7 @@ fn but_at_once_when_it_learns_of_a_new_leader() {
             cluster.wait(millis(10));
         }
         cluster.wait(millis(100));
-        let is_fenced = cluster.requests.iter().any(|(server, request)| {
-            *server == cluster.leader(cell) && matches!(request.body, RequestBody::Fence(..))
-        });
-        assert!(is_fenced, "no fence after an outage of {outage:?}");
+        assert!(cluster.resolved.contains_key(&ticket), "not resolved after an outage of {outage:?}");
     }
 }
 

@@ -1,7 +1,9 @@
 //! A cell that is down costs a pipeline one deadline, and other queries nothing.
 
 use bytes::Bytes;
-use huddle_router::{Answered, Change, Found, Options, QueryRequest, Want, Written};
+use huddle_base::Time;
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Answered, Found, Options, QueryRequest, Want};
 use huddle_wire::CellId;
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -36,10 +38,12 @@ fn after_one_deadline_hasty_operations_wait_only_for_the_other_cells() {
     assert!(reached == [true, false, false] && took < 20, "{reached:?} after {took} ms");
 
     let changes = [&lost, &well[0], &lost].map(|key| Change::set(key.clone(), "1"));
-    let (ticket, began) = (cluster.router.write(cluster.now, changes.into()).unwrap(), cluster.now);
+    let (ticket, began) = (cluster.submit(changes.into(), Time::NEVER), cluster.now);
     cluster.router.hasten(ticket);
-    let saved = Written::Applied { existed: true };
-    assert_eq!(cluster.end_write(ticket), [Written::NotApplied, saved, Written::NotApplied]);
+    assert_eq!(cluster.end_write(ticket), [Written::NotApplied; 3]);
+    let ticket = cluster.submit(vec![Change::set(well[0].clone(), "1")], Time::NEVER);
+    cluster.router.hasten(ticket);
+    assert_eq!(cluster.end_write(ticket), [Written::Applied { existed: true }]);
     assert!(cluster.now - began < millis(200));
 
     cluster.paused.clear();
@@ -56,36 +60,7 @@ fn a_cell_that_missed_a_write_gets_one_short_chance_to_answer_a_read() {
 }
 
 #[test]
-fn a_cell_that_answers_only_reads_costs_one_deadline_for_all_its_keys_in_doubt() {
-    let (mut cluster, _, free) = with_a_frozen_cell(plain());
-    let stuck: Vec<_> =
-        keys("stuck", 60).into_iter().filter(|it| cluster.home(it) == DOWN).collect();
-    let written = cluster.write(stuck.iter().map(|key| Change::set(key.clone(), "1")).collect());
-    assert!(written.iter().all(|it| *it == Written::Unknown));
-    cluster.busy.extend(seats(DOWN));
-    cluster.paused.clear();
-    cluster.wait(millis(4000));
-    cluster.router.follow_writes(Some(cluster.now));
-
-    let first = cluster.begin_read(&stuck[..1], Want::Values);
-    for _ in 0..30 {
-        assert_eq!(read_hastily(&mut cluster, &[&free]).0, [true]);
-        cluster.wait(millis(100));
-    }
-    assert_eq!(cluster.end_read(first).found, [Found::Unreachable]);
-    for key in &stuck {
-        let (reached, took) = read_hastily(&mut cluster, &[&free, key]);
-        assert!(reached == [true, false] && took < 20, "{reached:?} after {took} ms");
-        cluster.wait(millis(500));
-    }
-
-    cluster.busy.clear();
-    cluster.wait(millis(30_000));
-    assert_eq!(read_hastily(&mut cluster, &[&stuck[0]]).0, [true]);
-}
-
-#[test]
-fn the_home_of_a_key_in_doubt_is_not_blamed_for_its_fence() {
+fn the_home_of_a_key_is_not_blamed_for_its_owner() {
     let mut cluster = FakeCluster::warm(3, Options { hint_bytes_max: 0, ..plain() });
     let at_home: Vec<_> =
         keys("key", 60).into_iter().filter(|it| cluster.home(it) == CellId(2)).collect();
@@ -93,11 +68,10 @@ fn the_home_of_a_key_in_doubt_is_not_blamed_for_its_fence() {
     cluster.put(moved, Some(DOWN));
     cluster.read(moved);
     cluster.paused.extend(seats(DOWN));
-    assert_eq!(cluster.write(vec![Change::set(moved[0].clone(), "1")]), [Written::Unknown]);
-    cluster.router.follow_writes(Some(cluster.now));
+    assert_eq!(cluster.write(vec![Change::set(moved[0].clone(), "1")]), [Written::NotApplied]);
     assert_eq!(cluster.read(moved).found, [Found::Unreachable]);
 
-    let ticket = cluster.router.write(cluster.now, vec![Change::set(well.clone(), "1")]).unwrap();
+    let ticket = cluster.submit(vec![Change::set(well.clone(), "1")], Time::NEVER);
     cluster.router.hasten(ticket);
     assert_eq!(cluster.end_write(ticket), [Written::Applied { existed: false }]);
 }
@@ -163,11 +137,13 @@ fn none_fails_for_a_slow_cell_while_one_can_be_asked_again_in_parts() {
 
 #[test]
 fn a_write_with_little_time_left_is_unknown_only_if_it_was_sent() {
-    for (left, outcome) in [(700, Written::Unknown), (100, Written::NotApplied)] {
+    for (left, outcome) in [(700, Written::Unknown), (0, Written::NotApplied)] {
         let (mut cluster, _, lost) = with_a_frozen_cell(plain());
-        let (change, began) = (Change::set(lost, "1"), cluster.now);
-        let ticket = cluster.router.write(began, vec![change]).unwrap();
-        cluster.router.end_by(ticket, began + millis(left));
+        let (change, frozen) = (Change::set(lost, "1"), std::mem::take(&mut cluster.paused));
+        cluster.write(vec![change.clone()]);
+        cluster.paused = frozen;
+        let began = cluster.now;
+        let ticket = cluster.submit(vec![change], began + millis(left));
         assert_eq!(cluster.end_write(ticket), [outcome]);
         assert!(cluster.now - began <= millis(left + 20));
     }

@@ -1,7 +1,8 @@
 //! Preferring replicas that are fast, and near.
 
 use bytes::Bytes;
-use huddle_router::{Change, Options, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Options, Want};
 use huddle_wire::{CellId, ServerId};
 
 use crate::assert_whole;

@@ -1,7 +1,8 @@
 //! The routers of one gateway's threads, which the cluster must see as one.
 
 use bytes::Bytes;
-use huddle_router::{Change, Options, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{CopyOffer, CopyStamp, Request, RequestBody, Writer};
 use huddle_wire::limits::VALUE_BYTES_MAX;
@@ -103,20 +104,4 @@ fn siblings_share_one_window_for_large_writes() {
     second.wait(millis(190));
     assert!(second.requests.is_empty());
     assert_eq!(second.end_write(ticket), [Written::Applied { existed: false }]);
-}
-
-#[test]
-fn the_unknown_write_of_a_sibling_that_has_gone_is_fenced_all_the_same() {
-    let mut cluster = FakeCluster::warm(1, Options::default()).sibling();
-    cluster.write(vec![Change::set("a", "0")]);
-    cluster.paused.extend(seats(CELL));
-    assert_eq!(cluster.write(vec![Change::set("a", "1")]), [Written::Unknown]);
-    let mut first = std::mem::replace(cluster.first(), FakeCluster::cold(1, Options::default()));
-    let is_fence = |it: &Request| matches!(it.body, RequestBody::Fence(Writer(_, 1), _));
-    drop(cluster);
-
-    first.router.follow_writes(Some(first.now));
-    let written = first.write(vec![Change::set("a", "2")]);
-    assert_eq!(written, [Written::Applied { existed: false }]);
-    assert!(is_fence(&first.requests[0].1), "{:?}", first.requests);
 }

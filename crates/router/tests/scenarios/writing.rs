@@ -1,9 +1,13 @@
 //! Writes: each is applied at most once, and "not applied" is certain.
 
 use bytes::Bytes;
-use huddle_router::{Change, Output, Rejected, Written};
+use huddle_commands::changes::{Change, Written, commit_of};
+use huddle_base::Time;
+use huddle_router::{Output, Rejected, Resolution};
+use huddle_wire::commit::ONE_KEY_BYTES_MAX;
+use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::control::Control;
-use huddle_wire::data::{Condition, RequestBody};
+use huddle_wire::data::Condition;
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ServerId};
 
@@ -36,19 +40,18 @@ fn changes_follow_redirects_and_those_to_one_key_keep_their_order() {
 }
 
 #[test]
-fn a_write_lost_with_its_connection_is_unknown_and_never_sent_again() {
+fn a_write_lost_with_its_connection_is_sent_again_under_the_same_id() {
     let mut cluster = connected();
     let ticket = cluster.begin_write(vec![Change::set("a", "1"), Change::set("a", "2")]);
     cluster.kill(cluster.leader(CELL));
     cluster.elect(CELL, Some(ServerId(0)));
-    assert_eq!(cluster.end_write(ticket), [Written::Unknown, Written::NotApplied]);
-    cluster.wait(millis(5000));
-    cluster.requests.retain(|(_, it)| !matches!(it.body, RequestBody::Fence(..)));
-    assert_eq!(cluster.requests.len(), 1);
+    assert_eq!(cluster.end_write(ticket), [REPLACED, REPLACED]);
+    let ids = Vec::from_iter(cluster.decides().map(|(id, _)| id));
+    assert!(ids.len() > 1 && ids.iter().all(|&id| id == ids[0]), "{ids:?}");
 }
 
 #[test]
-fn a_write_to_a_paused_leader_is_unknown_and_later_writes_find_the_new_one() {
+fn a_write_to_a_paused_leader_goes_to_the_new_one_as_soon_as_that_is_known() {
     let mut cluster = connected();
     cluster.paused.insert(cluster.leader(CELL));
     let stuck = cluster.begin_write(vec![Change::set("a", "1")]);
@@ -56,7 +59,24 @@ fn a_write_to_a_paused_leader_is_unknown_and_later_writes_find_the_new_one() {
     assert_eq!(cluster.requests.len(), 1);
     cluster.elect(CELL, Some(ServerId(0)));
     assert_eq!(cluster.write(vec![Change::set("b", "1")]), [CREATED]);
+    let found = cluster.now;
+    assert_eq!(cluster.end_write(stuck), [REPLACED]);
+    assert!(cluster.now - found < millis(20));
+}
+
+#[test]
+fn a_write_to_a_cell_that_stays_paused_is_unknown_until_it_wakes() {
+    let mut cluster = connected();
+    cluster.paused.extend(seats(CELL));
+    let stuck = cluster.begin_write(vec![Change::set("a", "1")]);
     assert_eq!(cluster.end_write(stuck), [Written::Unknown]);
+    assert_eq!(cluster.write(vec![Change::set("b", "1")]), [Written::NotApplied]);
+    cluster.wait(millis(5000));
+    assert!(cluster.resolved.is_empty());
+    cluster.paused.clear();
+    cluster.wait(millis(5000));
+    let is_applied = cluster.items[&b"a"[..]].value == "1";
+    assert_eq!(cluster.resolved[&stuck], [Resolution::NotCommitted, Resolution::Committed][usize::from(is_applied)]);
 }
 
 #[test]
@@ -101,20 +121,18 @@ fn large_values_go_in_separate_requests_and_too_large_ones_nowhere() {
     let value = Bytes::from(vec![0; VALUE_BYTES_MAX + 1]);
     let changes = keys("b", 3).into_iter().map(|key| Change::set(key, value.slice(1..)));
     assert_eq!(cluster.write(changes.collect()), [CREATED; 3]);
-    assert_eq!(cluster.requests.len(), 3);
-    let refusal = cluster.router.write(cluster.now, vec![Change::set("c", value)]);
-    assert_eq!(refusal, Err(Rejected::ValueTooLong));
+    assert_eq!(cluster.commit_requests().filter(|it| !matches!(it.1, CommitRequest::Settle { .. })).count(), 3);
+    let commit = commit_of(&[Change::set("c", vec![0; ONE_KEY_BYTES_MAX])]);
+    assert_eq!(cluster.router.commit(cluster.now, commit, Time::NEVER), Err(Rejected::ValueTooLong));
 }
 
 #[test]
 fn what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_unknown() {
     let mut cluster = connected();
-    cluster.entry_changes = 1;
     cluster.delays.insert(cluster.leader(CELL), millis(210));
-    let written =
-        cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
-    assert!(written.contains(&CREATED) && written.contains(&Written::NotApplied));
-    assert!(!written.contains(&Written::Unknown));
+    cluster.busy.insert(cluster.leader(CELL));
+    let written = cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
+    assert_eq!(written, [Written::NotApplied; 30]);
 }
 
 fn large_change(key: Bytes) -> Vec<Change> {
@@ -149,16 +167,13 @@ fn large_writes_go_a_few_at_a_time_and_oldest_first_while_small_ones_pass() {
     tickets.into_iter().for_each(|ticket| assert_eq!(cluster.end_write(ticket), [CREATED]));
     assert_eq!(cluster.end_write(small), [CREATED]);
 
-    let later = cluster.requests[1..].iter().map(|(_, request)| match &request.body {
-        RequestBody::WriteInTerm(_, _, writes) => &writes[0].key,
-        _ => unreachable!(),
-    });
+    let later = cluster.decides().skip(1).map(|(_, share)| share.commit.key(0));
     assert!(later.eq(&keys[8..]));
 }
 
 /// A driver advances again, at the same time, for as long as some request is unsent.
 #[test]
-fn a_fence_that_never_left_is_not_sent_again_at_the_same_instant() {
+fn a_cancellation_that_never_left_is_not_sent_again_at_the_same_instant() {
     let mut cluster = connected();
     cluster.paused.extend(seats(CELL));
     cluster.begin_write(vec![Change::set("a", "1")]);

@@ -1,5 +1,6 @@
 //! A fake cluster for one router: cells that answer from one shared table, a millisecond later.
 
+mod commits;
 mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_router::{Answered, Change, Options, Output, Port, Router, Ticket, Want, Written};
+use huddle_commands::changes::{Change, Written, commit_of, written};
+use huddle_router::{Answered, Options, Output, Port, Resolution, Router, Ticket, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::*;
 use huddle_wire::*;
@@ -55,8 +57,6 @@ pub struct FakeCluster {
     pub recent: Vec<Bytes>,
     /// The most hints in one page.
     pub page_items: usize,
-    /// The most changes of one request that a cell applies. It asks for the rest again.
-    pub entry_changes: usize,
     /// Each cell's term and leader.
     pub leaders: Vec<(u64, Option<ServerId>)>,
     pub dead: BTreeSet<ServerId>,
@@ -92,7 +92,10 @@ pub struct FakeCluster {
     requested_at: BTreeMap<RequestId, Time>,
     in_transit: Vec<Output>,
     answered: BTreeMap<Ticket, Answered>,
+    writing: BTreeMap<Ticket, Vec<Change>>,
     written: BTreeMap<Ticket, Vec<Written>>,
+    pub resolved: BTreeMap<Ticket, Resolution>,
+    commits: commits::Commits,
     /// For a sibling, the first router, with its own copy of the cluster. It runs in step.
     first: Option<Box<FakeCluster>>,
     woken: Arc<Woken>,
@@ -137,7 +140,6 @@ impl FakeCluster {
             items: BTreeMap::new(),
             recent: Vec::new(),
             page_items: 16,
-            entry_changes: usize::MAX,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),
             delays: BTreeMap::new(),
@@ -159,7 +161,10 @@ impl FakeCluster {
             connecting_since: BTreeMap::new(),
             in_transit: Vec::new(),
             answered: BTreeMap::new(),
+            writing: BTreeMap::new(),
             written: BTreeMap::new(),
+            resolved: BTreeMap::new(),
+            commits: Default::default(),
             first: None,
             woken: Arc::default(),
         }
@@ -260,8 +265,15 @@ impl FakeCluster {
 
     pub fn begin_write(&mut self, changes: Vec<Change>) -> Ticket {
         self.requests.clear();
-        let ticket = self.router.write(self.now, changes).unwrap();
+        let ticket = self.submit(changes, Time::NEVER);
         self.collect();
+        ticket
+    }
+
+    /// Gives the router a write, and doesn't advance it.
+    pub fn submit(&mut self, changes: Vec<Change>, ends_by: Time) -> Ticket {
+        let ticket = self.router.commit(self.now, commit_of(&changes), ends_by).unwrap();
+        self.writing.insert(ticket, changes);
         ticket
     }
 
@@ -305,11 +317,11 @@ impl FakeCluster {
             match &output {
                 Output::Answered(ticket, end) => drop(self.answered.insert(*ticket, end.clone())),
                 Output::Refused(ticket) => drop(self.refused.insert(*ticket)),
-                Output::Committed(..) | Output::Resolved(..) | Output::Locked(..) => {
-                    unimplemented!("commits")
+                Output::Committed(ticket, ended) => {
+                    self.written.insert(*ticket, written(&self.writing[ticket], ended.clone()));
                 }
-                Output::Listed(..) => unimplemented!("scans"),
-                Output::Written(ticket, end) => drop(self.written.insert(*ticket, end.clone())),
+                Output::Resolved(ticket, how) => drop(self.resolved.insert(*ticket, *how)),
+                Output::Listed(..) | Output::Locked(..) | Output::Written(..) => unimplemented!("scans and locks"),
                 Output::Request(server, request) if self.clogged.contains(server) => {
                     unsent.push(request.id);
                     continue;

@@ -1,7 +1,7 @@
 //! What the fake servers answer.
 
 use huddle_wire::control::{CellStatus, HintList, ServerStatus};
-use huddle_wire::data::Edit;
+use huddle_wire::commit::shares::CommitReply;
 
 use super::*;
 
@@ -12,7 +12,7 @@ impl FakeCluster {
     }
 
     /// None if `cell` can answer for `key`.
-    fn redirect(&self, cell: CellId, key: &Bytes) -> Option<Redirect> {
+    pub(super) fn redirect(&self, cell: CellId, key: &Bytes) -> Option<Redirect> {
         let home = self.home(key);
         let owner = self.items.get(key).map_or(home, |item| item.cell);
         let first_home = Homes::even(self.map.cells.len() as u16).of(KeyHash::of(key).slot());
@@ -49,15 +49,11 @@ impl FakeCluster {
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
             _ if !leads => ReplyBody::Refused(Refusal::NotLeader),
             _ if self.busy.contains(&server) => ReplyBody::Refused(Refusal::Overloaded),
-            RequestBody::Commit(_) => unimplemented!("commits"),
-            RequestBody::Fence(..) => ReplyBody::Write(Vec::new()),
-            RequestBody::Write(writes) | RequestBody::WriteInTerm(_, _, writes) => {
-                let apply = |(position, write)| match position < self.entry_changes {
-                    true => self.apply(cell, write),
-                    false => Outcome::Again,
-                };
-                ReplyBody::Write(writes.into_iter().enumerate().map(apply).collect())
+            RequestBody::Commit(request) => {
+                let outcome = self.serve_commit(cell, *request);
+                ReplyBody::Commit(CommitReply { applied: 1, clock: 0, outcome })
             }
+            _ => unreachable!("all writes are commits"),
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
         Reply { id: request.id, term, leader, load, body }
@@ -74,24 +70,6 @@ impl FakeCluster {
                 Answer::Value { value: item.value.clone(), copy }
             }
         }
-    }
-
-    fn apply(&mut self, cell: CellId, write: Write) -> Outcome {
-        if let Some(redirect) = self.redirect(cell, &write.key) {
-            return Outcome::Redirect(redirect);
-        }
-        let existed = self.items.contains_key(&write.key);
-        let Edit::Replace { value, condition } = write.edit else { unimplemented!("operations") };
-        if condition == Condition::Absent && existed {
-            return Outcome::ConditionFailed;
-        }
-        match value {
-            Some(value) => {
-                self.items.insert(write.key, Item { value, cell, offer: CopyOffer::None })
-            }
-            None => self.items.remove(&write.key),
-        };
-        Outcome::Applied { existed }
     }
 
     fn page(&self, cell: CellId, list: HintList, from: KeyHash) -> Notice {
