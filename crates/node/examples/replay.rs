@@ -14,7 +14,8 @@
 mod harness;
 
 use bytes::Bytes;
-use huddle_router::{Change, Options, Output, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Options, Output, Want};
 use huddle_wire::Settings;
 
 use crate::harness::{Cluster, Packet};
@@ -60,7 +61,7 @@ fn load(cluster: &mut Cluster, turns: &[Turn]) {
     for keys in keys.chunks(50_000) {
         let changes = keys.iter().map(|&key| Change::set(key.clone(), VALUE)).collect();
         let now = cluster.now;
-        let ticket = cluster.router().write(now, changes).unwrap();
+        let ticket = cluster.begin_write(changes);
         cluster.wait_until("they are written", |it| it.finished.remove(&ticket).is_some());
     }
 }
@@ -72,7 +73,7 @@ fn play(cluster: &mut Cluster, turns: &[Turn], rate: usize) -> Counts {
         for (read, written) in turns {
             cluster.router().read(now, read.clone(), Want::Values).unwrap();
             for key in written {
-                cluster.router().write(now, vec![Change::set(key.clone(), VALUE)]).unwrap();
+                cluster.begin_write(vec![Change::set(key.clone(), VALUE)]);
             }
         }
         cluster.step();

@@ -3,8 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use huddle_commands::changes::{Change, Written};
 use huddle_base::Time;
-use huddle_router::{Change, Output, Want, Written};
+use huddle_router::{Output, Want};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
 
@@ -51,7 +52,7 @@ impl SlowSigners {
 
     fn write(&mut self, shop: &mut Shop, item: u32) {
         let now = shop.now;
-        let ticket = shop.router().write(now, vec![Change::delete(key(item))]).unwrap();
+        let ticket = shop.begin_write(vec![Change::delete(key(item))]);
         while !shop.finished.contains_key(&ticket) {
             self.step(shop);
         }
@@ -60,8 +61,7 @@ impl SlowSigners {
 }
 
 fn assert_applied(output: Output) {
-    let Output::Written(_, results) = output else { unreachable!() };
-    assert!(matches!(results[..], [Written::Applied { .. }]), "the write is {results:?}");
+    assert!(matches!(output, Output::Committed(_, Ok(_))), "the write is {output:?}");
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_write_outwaits_a_second_in_which_no_other_cell_is_in_reach() {
     let mut shop = Shop::open(9, 9);
     let (item, now) = (shop.native_of(CellId(2)), shop.now);
     cut_off(&mut shop, 6..9);
-    let ticket = shop.router().write(now, vec![Change::delete(key(item))]).unwrap();
+    let ticket = shop.begin_write(vec![Change::delete(key(item))]);
     shop.run(seconds(1));
     shop.loses = Box::new(|_| false);
     assert_applied(shop.finish(ticket));

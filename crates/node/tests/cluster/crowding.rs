@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Options, Output, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Found, Options, Output, Want};
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};

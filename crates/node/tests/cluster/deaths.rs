@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_router::{Change, Found, Options, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -140,7 +141,7 @@ fn the_leader_comes_back_empty_beside_a_successor_and_only_the_former_holder_has
     keep_behind(&mut shop, other);
     let (applied, item) = (shop.status_of(CELL).applied, shop.native_of(CELL));
     let (now, change) = (shop.now, Change::set(key(item), "last"));
-    shop.router().write(now, vec![change]).unwrap();
+    shop.begin_write(vec![change]);
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(SPARE)).is_some());
     assert!(shop.node(replaced).cell().unwrap().replica().last_index() > applied);
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Want};
+use huddle_commands::changes::{Change};
+use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::item::{Deadline, Expiry, Operation};
@@ -89,7 +90,7 @@ fn drain_beside_writers(value_bytes: usize, adjust: impl FnOnce(&mut Shop)) {
         let now = shop.now;
         writing.retain(|ticket| shop.finished.remove(ticket).is_none());
         while writing.len() < 48 {
-            writing.push(shop.router().write(now, vec![append.clone()]).unwrap());
+            writing.push(shop.begin_write(vec![append.clone()]));
         }
         shop.step();
     }
@@ -125,7 +126,7 @@ fn drain_beside_short_expiries(has_reader: bool) {
             let now = shop.now;
             writing.retain(|ticket| shop.finished.remove(ticket).is_none());
             while writing.len() < 3 {
-                writing.push(shop.router().write(now, vec![set.clone()]).unwrap());
+                writing.push(shop.begin_write(vec![set.clone()]));
             }
             if has_reader && reading.is_none_or(|ticket| shop.finished.remove(&ticket).is_some()) {
                 reading = Some(shop.router().read(now, vec![key.clone()], Want::Values).unwrap());

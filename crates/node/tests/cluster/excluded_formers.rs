@@ -3,7 +3,8 @@
 //! The former holder lacks what was saved without it, so it can't stand in. The cell has one sound
 //! disk and two empty ones. It may wait for the operator, but it must not serve without that disk.
 
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, RequestId, ServerId};

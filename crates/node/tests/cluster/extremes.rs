@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Output, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Output, Want};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
@@ -166,12 +167,11 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
     let mut writes = Vec::new();
     shop.wait_until("the cell is gone", |cluster| {
         let now = cluster.now;
-        writes.push(cluster.router().write(now, vec![Change::set(key(hot), "write 1")]).unwrap());
+        writes.push(cluster.begin_write(vec![Change::set(key(hot), "write 1")]));
         cluster.map().live_cells().count() == 1
     });
     for ticket in writes {
-        assert!(matches!(shop.finish(ticket),
-            Output::Written(_, written) if written == [Written::Applied { existed: true }]));
+        assert_eq!(shop.end_write(ticket), [Written::Applied { existed: true }]);
     }
     shop.read(ITEMS);
 }
@@ -181,9 +181,9 @@ fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     let mut shop = Shop::open(3, 3);
     let (now, value) = (shop.now, Bytes::from(vec![7; VALUE_BYTES_MAX / 2]));
     let create = |item| Change::set(key(item), value.clone());
-    let tickets = (1000..1060).map(|item| shop.router().write(now, vec![create(item)]).unwrap());
+    let tickets = (1000..1060).map(|item| shop.begin_write(vec![create(item)]));
     for ticket in Vec::from_iter(tickets) {
-        let Output::Written(_, written) = shop.finish(ticket) else { unreachable!() };
+        let written = shop.end_write(ticket);
         assert_eq!(written, [Written::Applied { existed: false }]);
     }
     assert!(shop.router().counters().retries > 0);

@@ -1,6 +1,7 @@
 //! A server loses its seat and doesn't hear so, and then another of its cell forgets the change.
 
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Options, Want};
 use huddle_store::memory_disk::Image;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;

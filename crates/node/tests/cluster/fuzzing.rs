@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_commands::changes::{Change};
 use huddle_fuzz::{BATCH_INPUTS, Metered, fuzz_batches, largest_allocation, mutate};
-use huddle_router::{Change, Options, Reads, Want};
+use huddle_router::{Options, Reads, Want};
 use huddle_wire::codec::{Message, from_postcard};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
@@ -147,10 +148,10 @@ fn keep_busy(shop: &mut Shop, random: &mut SmallRng) {
     let _refused_or_not = match random.random_range(0..40) {
         0..8 => shop.router().read(now, keys, Want::Values),
         8 => shop.router().read(now, keys, Want::Presence),
-        9 | 10 => shop.router().write(now, keys.iter().map(set).collect()),
+        9 | 10 => Ok(shop.begin_write(keys.iter().map(set).collect())),
         11 => {
             let swap = Change::set_if(keys[0].clone(), "value", Condition::Equals("value".into()));
-            shop.router().write(now, vec![swap, Change::delete(keys[1].clone())])
+            Ok(shop.begin_write(vec![swap, Change::delete(keys[1].clone())]))
         }
         12 => return operate(shop, keys, random),
         _ => return,

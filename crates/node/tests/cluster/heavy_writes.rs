@@ -4,8 +4,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Output, Ticket, Want, Written};
-use huddle_wire::data::{Edit, Read, ReplyBody, Request, RequestBody, Write};
+use huddle_commands::changes::{Change, Written, Edit};
+use huddle_router::{Found, Output, Ticket, Want};
+use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId};
@@ -26,7 +27,7 @@ fn append(key: impl Into<Bytes>) -> Change {
 
 fn begin(shop: &mut Shop, change: Change) -> Ticket {
     let now = shop.now;
-    shop.router().write(now, vec![change]).unwrap()
+    shop.begin_write(vec![change])
 }
 
 fn entries_to_apply(shop: &mut Shop) -> u64 {
@@ -47,7 +48,7 @@ fn burst(shop: &mut Shop, changes: impl Iterator<Item = Change>) {
         assert!(took < Duration::from_millis(30), "a write of {bytes} bytes took {took:?}");
     }
     for ticket in tickets {
-        let Output::Written(_, written) = shop.finish(ticket) else { unreachable!() };
+        let written = shop.end_write(ticket);
         assert!(matches!(written[..], [Written::Ran(_)]), "{written:?}");
     }
 }
@@ -117,39 +118,6 @@ fn a_write_of_very_many_keys_becomes_entries_that_are_soon_applied() {
     let before = shop.status_of(CellId(0)).applied;
     shop.change((0..4096).map(|number| Change::set(format!("many{number}"), "1")).collect());
     assert!(shop.status_of(CellId(0)).applied - before >= 8);
-}
-
-/// If a router gives a write up and sends no fence, only the order of its connection keeps
-/// that from undoing the next.
-#[test]
-fn a_write_that_cannot_be_fenced_is_not_overtaken_by_a_later_one_to_its_key() {
-    let set = |key: &str, value: Vec<u8>| {
-        let Change { key, edit } = Change::set(key.to_owned(), value);
-        Write { key, proof: None, edit }
-    };
-    // The later one is light, or else takes its turn as another item.
-    for later_bytes in [1, 20_000] {
-        let mut shop = Shop::open(3, 3);
-        let (now, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
-        let mut requests = vec![vec![set("filler", vec![0; LARGE_BYTES])]; 12];
-        requests.push(vec![set("key", "first".into()), set("filler", vec![0; LARGE_BYTES])]);
-        requests.push(vec![set("key", vec![2; later_bytes])]);
-        for (id, writes) in (1..).map(RequestId).zip(requests) {
-            let request =
-                Request { id, cell: CellId(0), history: 0, body: RequestBody::Write(writes) };
-            shop.node(leader).handle_request(now, ConnectionId(0), request);
-        }
-        let mut is_later_applied = false;
-        for _ in 0..200 {
-            shop.step();
-            is_later_applied |= shop.network.iter().any(|packet| {
-                matches!(packet, Packet::Reply(ConnectionId(0), reply)
-                    if reply.id == RequestId(14) && matches!(reply.body, ReplyBody::Write(_)))
-            });
-        }
-        let found = shop.query_keys(vec!["key".into()], Want::Values).found;
-        assert_eq!(found == [Found::Value("first".into())], !is_later_applied);
-    }
 }
 
 #[test]

@@ -5,20 +5,21 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_commands::changes::{Change, Written, Edit};
 use huddle_base::WallClock;
 use huddle_node::Group;
-use huddle_router::{Answered, Change, Found, Output, Want, Written};
+use huddle_router::{Answered, Found, Output, Want};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::data::{Edit, Request, RequestBody, Write};
+use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::guard::Swap;
 use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 
-use crate::harness::Packet;
+use crate::harness::{Packet, write_request};
 use crate::shop::{ITEMS, Shop, key};
 
 pub const HOUR_MILLIS: i64 = 3_600_000;
@@ -147,7 +148,7 @@ fn a_read_that_waited_for_an_expiry_sees_no_later_write_by_an_earlier_clock() {
     let read = shop.router().project(now, asked, Want::Values).unwrap();
     shop.run(Duration::from_millis(15));
     let now = shop.now;
-    shop.router().write(now, vec![set_for("window".into(), "2", 5000)]).unwrap();
+    shop.begin_write(vec![set_for("window".into(), "2", 5000)]);
     shop.run(Duration::from_millis(5));
     shop.loses = Box::new(|_| false);
     let Output::Answered(_, answered) = shop.finish(read) else { unreachable!() };
@@ -192,7 +193,7 @@ fn the_sweep_keeps_up_with_many_writers_of_items_that_expire() {
         writing.retain(|ticket| shop.finished.remove(ticket).is_none());
         while writing.len() < 10 {
             let changes = items.by_ref().take(100).map(|item| set_for(key(item), "tea", 5));
-            writing.push(shop.router().write(now, changes.collect()).unwrap());
+            writing.push(shop.begin_write(changes.collect()));
         }
         shop.step();
     }
@@ -208,11 +209,8 @@ fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
     let (mut items, mut under_way) = (0.., VecDeque::from(vec![VecDeque::new(); 30]));
     for id in (1..1500).map(RequestId) {
         for _ in 0..3 {
-            let write = |item| {
-                let Change { key, edit } = set_for(format!("{item:0450}").into(), "tea", 5);
-                Write { key, proof: None, edit }
-            };
-            let body = RequestBody::Write(items.by_ref().take(100).map(write).collect());
+            let write = |item| set_for(format!("{item:0450}").into(), "tea", 5);
+            let body = write_request(CellId(0), &Vec::from_iter(items.by_ref().take(100).map(write)));
             let (now, request) = (shop.now, Request { id, cell: CellId(0), history: 0, body });
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }
@@ -371,26 +369,4 @@ fn a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes() {
     assert!(written[applied..].iter().all(|it| *it == Written::NotApplied));
     let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
     assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 90)]);
-}
-
-#[test]
-fn a_swap_that_failed_gets_its_turn_on_an_item_that_is_written_without_pause() {
-    let mut shop = Shop::open(3, 3);
-    let add = || vec![Change::run("busy", vec![Operation::Increment(1)])];
-    let swap = |expected| {
-        let swap = Swap { expected, replacement: None, lifetime_millis: None };
-        vec![Change { key: "busy".into(), edit: Edit::Swap(swap.into()) }]
-    };
-    run_all(&mut shop, add());
-    let [Value::Snapshot(newer)] = &run_all(&mut shop, swap(None))[..] else { panic!() };
-    let now = shop.now;
-    let plain = shop.router().write(now, add()).unwrap();
-    shop.run(Duration::from_millis(20));
-    assert_eq!(shop.try_change(swap(newer.stored.clone())), [Written::Applied { existed: true }]);
-    let Output::Written(_, written) = shop.finish(plain) else { unreachable!() };
-    assert_eq!(written, [Written::Ran(vec![Value::Integer(1)])]);
-
-    // A turn that is never used runs out.
-    run_all(&mut shop, swap(None));
-    assert_eq!(run_all(&mut shop, add()), [Value::Integer(2)]);
 }

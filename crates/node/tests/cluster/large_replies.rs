@@ -1,21 +1,22 @@
 //! Replies that wait in a server must not all be in its memory at once.
 
-use huddle_router::Change;
-use huddle_wire::data::{Edit, Lookup, Read, ReadMode, ReplyBody, Request, RequestBody, Write};
+use huddle_commands::changes::{Edit};
+use huddle_commands::changes::Change;
+use huddle_wire::data::{Lookup, Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Expiry, Operation};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ConnectionId, RequestId, RouterId};
 
-use crate::harness::Packet;
+use crate::harness::{Packet, write_request};
 use crate::shop::{Shop, key};
 
 const REQUESTS: usize = 300;
 const LARGE_BYTES: usize = 1 << 20;
 
-fn request(shop: &mut Shop, server: u32, body: &RequestBody) {
+fn request(shop: &mut Shop, server: u32, body: impl Fn() -> RequestBody) {
     let now = shop.now;
     for id in (1..).map(RequestId).take(REQUESTS) {
-        let request = Request { id, cell: CellId(0), history: 0, body: body.clone() };
+        let request = Request { id, cell: CellId(0), history: 0, body: body() };
         shop.node(server).handle_request(now, ConnectionId(0), request);
     }
 }
@@ -36,7 +37,7 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     shop.change(vec![Change::set("large", vec![0; LARGE_BYTES])]);
     let follower = (shop.leader_of(CellId(0)).unwrap() + 1) % 3;
     let now = shop.now;
-    shop.router().write(now, vec![Change::set("hot", "1")]).unwrap();
+    shop.begin_write(vec![Change::set("hot", "1")]);
     while shop
         .node(follower)
         .cell()
@@ -47,7 +48,7 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     let lookup = |key: &'static str| Lookup { key: key.into(), proof: None, wants_copy: false };
     let (lookups, mode) = (vec![lookup("hot"), lookup("large")], ReadMode::Lease);
     let read = Read { lookups, mode, wants_values: true, ..Read::sign_of_life(RouterId(0)) };
-    request(&mut shop, follower, &RequestBody::Read(read));
+    request(&mut shop, follower, || RequestBody::Read(read.clone()));
 
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));
     assert_eq!(counts.iter().sum::<usize>(), REQUESTS);
@@ -61,9 +62,9 @@ fn only_so_many_large_outcomes_wait_for_a_countersign() {
     shop.change(vec![Change::set(key.clone(), vec![0; LARGE_BYTES])]);
     shop.loses =
         Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Countersign { .. }, .. }));
-    let edit = Edit::Run(vec![Operation::GetExpire(Expiry::Keep)]);
+    let changes = [Change::run(key, vec![Operation::GetExpire(Expiry::Keep)])];
     let leader = shop.leader_of(CellId(0)).unwrap();
-    request(&mut shop, leader, &RequestBody::Write(vec![Write { key, proof: None, edit }]));
+    request(&mut shop, leader, || write_request(CellId(0), &changes));
 
     let answered: usize = replies(&mut shop, 1900, |_| true).iter().sum();
     assert!(REQUESTS - answered <= 128, "{} values wait", REQUESTS - answered);

@@ -101,7 +101,7 @@ fn take_copy(shop: &mut Shop) -> (u32, u32) {
 
 fn begin_write(shop: &mut Shop, item: u32) -> huddle_router::Ticket {
     let now = shop.now;
-    shop.router().write(now, vec![huddle_router::Change::set(key(item), "new")]).unwrap()
+    shop.begin_write(vec![huddle_commands::changes::Change::set(key(item), "new")])
 }
 
 fn take_revocation(shop: &mut Shop) -> CopyStamp {
@@ -248,8 +248,8 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     (0..100).for_each(|_| renew(&mut shop));
     let write = begin_write(&mut shop, item);
     (0..20).for_each(|_| renew(&mut shop));
-    let huddle_router::Output::Written(_, written) = shop.finish(write) else { unreachable!() };
-    assert_eq!(written, [huddle_router::Written::Applied { existed: false }]);
+    let written = shop.end_write(write);
+    assert_eq!(written, [huddle_commands::changes::Written::Applied { existed: false }]);
     let Some(&Notice::CopyLease { stamp, .. }) = shop.notices.last() else { panic!("no lease") };
     assert_ne!(grant, Some(stamp), "the router still answers with the old value");
 }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
 

@@ -5,16 +5,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_commands::changes::{Change, Written, Edit};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::data::{Condition, Edit, Request, RequestBody, Write};
+use huddle_wire::data::{Condition, Request, RequestBody};
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, Map, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::harness::{Cluster, Packet};
+use crate::harness::{Cluster, Packet, write_request};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
@@ -398,13 +399,7 @@ fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_re
     (0..3).for_each(|server| shop.start(server));
     shop.run(seconds(3));
     let leader = shop.leader_of(CellId(0)).unwrap();
-    let write = Write {
-        key: key(item),
-        proof: None,
-        edit: Edit::Replace { value: None, condition: Condition::Always },
-    };
-    let request =
-        Request { id: ID, cell: CellId(0), history: 0, body: RequestBody::Write(vec![write]) };
+    let request = Request { id: ID, cell: CellId(0), history: 0, body: write_request(CellId(0), &[Change::delete(key(item))]) };
     shop.deliver(Packet::Request(Cluster::operator(leader), request.clone()));
 
     (3..6).for_each(|server| shop.start(server));

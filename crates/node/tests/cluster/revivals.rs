@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use huddle_commands::changes::{Change};
 use huddle_base::planted::{self, Bug};
 use huddle_node::memory_folder::Folder;
-use huddle_router::{Change, Found, Options, Want};
+use huddle_router::{Found, Options, Want};
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;

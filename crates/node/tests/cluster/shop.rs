@@ -8,7 +8,8 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Output, Ticket, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Output, Ticket, Want};
 use huddle_wire::control::{CellStatus, Control, Notice};
 use huddle_wire::coordination::{Effect, Order, Overview};
 use huddle_wire::{CellId, CellStage, KeyHash, Placement, RequestId, Settings};
@@ -86,10 +87,8 @@ impl Shop {
 
     /// Makes changes that the shop doesn't remember, and says what became of them.
     pub fn try_change(&mut self, changes: Vec<Change>) -> Vec<Written> {
-        let now = self.now;
-        let ticket = self.router().write(now, changes).unwrap();
-        let Output::Written(_, results) = self.finish(ticket) else { unreachable!() };
-        results
+        let ticket = self.begin_write(changes);
+        self.end_write(ticket)
     }
 
     pub fn change(&mut self, changes: Vec<Change>) {

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use huddle_router::{Change, Port, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Port};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
-use huddle_wire::data::{Read, ReplyBody, Request, RequestBody, Write};
+use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Expiry, Operation, Projection};
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
-use crate::harness::Packet;
+use crate::harness::{Packet, write_request};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, key};
 
@@ -95,16 +96,15 @@ fn lose_one_routers_replies(large_writes_a_second: usize) {
     let mut shop = Shop::open(3, 3);
     let (leader, began) = (shop.leader_of(CellId(0)).unwrap(), shop.now);
     cut_from_router(&mut shop, leader, &[Port::Data]);
-    let Change { key: large, edit } = Change::set("large", vec![0; 1_000_000]);
-    let large = RequestBody::Write(vec![Write { key: large, proof: None, edit }]);
+    let large = [Change::set("large", vec![0; 1_000_000])];
     let (mut ids, mut burst_at) = ((1..).map(RequestId), began);
     while shop.leader_of(CellId(0)).is_none_or(|it| it == leader) {
         let (now, mut bodies) =
             (shop.now, vec![RequestBody::Read(Read::sign_of_life(RouterId(0)))]);
         if now >= burst_at {
             burst_at = now + seconds(1);
-            bodies.extend(vec![large.clone(); large_writes_a_second]);
-            shop.router().write(now, vec![Change::set("small", "")]).unwrap();
+            bodies.extend((0..large_writes_a_second).map(|_| write_request(CellId(0), &large)));
+            shop.begin_write(vec![Change::set("small", "")]);
         }
         for (body, id) in bodies.into_iter().zip(&mut ids) {
             let other_routers = Request { id, cell: CellId(0), history: 0, body };
@@ -120,7 +120,7 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
     let (leader, key) = (shop.leader_of(CELL).unwrap(), key(shop.native_of(CELL)));
     cut_from_router(&mut shop, leader, &[Port::Data]);
     let (began, write) = (shop.now, vec![Change::set(key, "write 1")]);
-    shop.router().write(began, write).unwrap();
+    shop.begin_write(write);
     while shop.leader_of(CELL).is_none_or(|it| it == leader) {
         let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
         let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
@@ -306,10 +306,9 @@ fn assert_few_are_applied(item: Operation, run: Vec<Operation>) {
     let mut shop = Shop::open(3, 3);
     shop.try_change(vec![Change::run("large", vec![item])]);
     let (began, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
-    let Change { key, edit } = Change::run("large", run);
-    let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
+    let changes = [Change::run("large", run)];
     for id in (1..=70).map(RequestId) {
-        let request = Request { id, cell: CellId(0), history: 0, body: body.clone() };
+        let request = Request { id, cell: CellId(0), history: 0, body: write_request(CellId(0), &changes) };
         shop.node(leader).handle_request(began, ConnectionId(0), request);
     }
     shop.node(leader).set_backed_up_routers(vec![ConnectionId(0)]);

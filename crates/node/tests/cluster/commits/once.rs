@@ -156,3 +156,25 @@ fn a_watch_notices_any_change_and_absent_asks_only_for_the_present() {
     shop.commit(on_all("set", &keys[..1], &["a"])).unwrap();
     assert_eq!(shop.commit(expecting(vec![Version::ABSENT; 2])), Err(Uncommitted::Conflict));
 }
+
+#[test]
+fn a_version_never_returns_though_the_value_does() {
+    for (moves, kills) in [(0, false), (1, false), (2, false), (0, true)] {
+        let mut shop = Shop::open(6, 6);
+        let item = shop.native_of(CellId(0));
+        let version = shop.commit(Commit { watched: vec![key(item)], ..Commit::default() }).unwrap().versions[0];
+        let expecting = Commit { expected: vec![(key(item), version)], ..Commit::default() };
+        shop.commit(on_all("setnx", &[key(item)], &["refused"])).unwrap();
+        shop.commit(expecting.clone()).expect("a write that was refused has changed nothing");
+        shop.gather(item..item + 1, CellId(u16::from(moves > 0)));
+        shop.commit(on_all("set", &[key(item)], &["other"])).unwrap();
+        shop.commit(on_all("set", &[key(item)], &["write 1"])).unwrap();
+        shop.settle();
+        shop.gather(item..item + 1, CellId(u16::from(moves == 1)));
+        if kills {
+            let leader = shop.leader_of(CellId(0)).unwrap();
+            shop.kill(leader);
+        }
+        assert_eq!(shop.commit(expecting), Err(Uncommitted::Conflict));
+    }
+}

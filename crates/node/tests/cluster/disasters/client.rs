@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use huddle_commands::changes::{Change, Written};
 use huddle_base::Time;
-use huddle_router::{Change, Found, Output, Ticket, Want, Written};
+use huddle_router::{Found, Output, Ticket, Want};
 use huddle_wire::CellId;
 
 use crate::harness::Cluster;
@@ -48,13 +49,13 @@ impl Client {
         if self.pending.contains_key(&item) {
             return;
         }
-        let (began, router) = (cluster.now, cluster.router());
+        let began = cluster.now;
         let ticket = match written.clone() {
-            None => router.read(began, vec![key(item)], Want::Values),
-            Some(None) => router.write(began, vec![Change::delete(key(item))]),
-            Some(Some(value)) => router.write(began, vec![Change::set(key(item), value)]),
+            None => cluster.router().read(began, vec![key(item)], Want::Values).unwrap(),
+            Some(None) => cluster.begin_write(vec![Change::delete(key(item))]),
+            Some(Some(value)) => cluster.begin_write(vec![Change::set(key(item), value)]),
         };
-        self.pending.insert(item, Pending { ticket: ticket.unwrap(), began, written });
+        self.pending.insert(item, Pending { ticket, began, written });
     }
 
     pub fn check_answers(&mut self, cluster: &mut Cluster) {
@@ -62,12 +63,12 @@ impl Client {
         for (item, Pending { ticket, began, written }) in Vec::from_iter(done) {
             let expected = self.expected.get_mut(&item).unwrap();
             match (cluster.finished.remove(&ticket), written) {
-                (Some(Output::Written(_, results)), Some(value)) => match results[0] {
-                    Written::Applied { .. } => {
+                (Some(Output::Committed(_, ended)), Some(value)) => match ended {
+                    Ok(_) => {
                         expected.saved = value;
                         expected.lost_at.take_if(|at| *at < began);
                     }
-                    Written::Unknown => _ = expected.possible.insert(value),
+                    Err(huddle_router::Uncommitted::Unknown { .. }) => _ = expected.possible.insert(value),
                     _ => {}
                 },
                 (Some(Output::Answered(_, it)), None) => self.check_read(item, &it.found[0]),
