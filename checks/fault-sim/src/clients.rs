@@ -9,7 +9,7 @@ use huddle_base::Time;
 use huddle_commands::changes::{Change, Edit, Written, commit_of, written};
 use huddle_commands::only_reads;
 use huddle_history::{Action, Call, Condition, is_linearizable};
-use huddle_router::{Answered, Found, Ticket, Want, Resolution, Uncommitted};
+use huddle_router::{Answered, Found, Resolution, Ticket, Uncommitted, Want};
 use huddle_wire::commit::Committed;
 use huddle_wire::data;
 use rand::Rng;
@@ -155,9 +155,12 @@ impl World {
         }
         let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
         let mut commit = commit_of(&changes);
-        let is_blind = attempts.iter().all(|it| it.condition == Condition::Always) && self.random.random();
+        let is_blind =
+            attempts.iter().all(|it| it.condition == Condition::Always) && self.random.random();
         commit.steps.retain(|step| !is_blind || !only_reads(step));
-        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER)) {
+        if let Some(Ok(ticket)) =
+            self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))
+        {
             self.note(format_args!("router {router} commits {changes:?} as {ticket:?}"));
             let start = self.clients.tick();
             self.clients.writes.insert((router, ticket), Write { start, attempts, is_blind });
@@ -215,9 +218,15 @@ impl World {
         Ok(())
     }
 
-    pub fn committed(&mut self, router: usize, ticket: Ticket, ended: Result<Committed, Uncommitted>) {
+    pub fn committed(
+        &mut self,
+        router: usize,
+        ticket: Ticket,
+        ended: Result<Committed, Uncommitted>,
+    ) {
         self.note(format_args!("router {router} ended {ticket:?}: {ended:?}"));
-        let Write { start, attempts, is_blind } = self.clients.writes.remove(&(router, ticket)).expect("it was begun");
+        let Write { start, attempts, is_blind } =
+            self.clients.writes.remove(&(router, ticket)).expect("it was begun");
         let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
         let action = |(&Attempt { value, condition, .. }, result)| match (result, condition) {
             _ if is_blind => Action::Applied { value, condition },

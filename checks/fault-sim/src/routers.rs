@@ -156,7 +156,9 @@ impl World {
             Output::Answered(ticket, answered) if self.commands.is_some() => {
                 self.reads_answered(router, ticket, &answered)?;
             }
-            Output::Committed(ticket, ended) if self.commands.is_some() => self.commands_committed(router, ticket, ended)?,
+            Output::Committed(ticket, ended) if self.commands.is_some() => {
+                self.commands_committed(router, ticket, ended)?
+            }
             Output::Locked(ticket, locked) => self.guarded_locked(router, ticket, locked.ok()),
             Output::Resolved(..) if self.commands.is_some() => {}
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,

@@ -44,7 +44,8 @@ impl World {
 
     /// May hold up a write that is about to be sent. Says whether to break its link.
     pub fn stall_write(&mut self, link: usize, request: &Request) -> bool {
-        let is_write = matches!(&request.body, RequestBody::Commit(it) if **it != CommitRequest::Mark);
+        let is_write =
+            matches!(&request.body, RequestBody::Commit(it) if **it != CommitRequest::Mark);
         let is_held = is_write && self.stalls.is_some() && self.should_inject(HOLD_ODDS);
         if let Some(stalls) = self.stalls.as_mut().filter(|_| is_held) {
             let span = self.random.random_range(1..5 * SECOND) >> self.random.random_range(0..6);

@@ -19,9 +19,13 @@ type Run = Vec<(usize, Commit)>;
 
 impl Client {
     /// Commits each part, which must be for one qualified key. Those for one key take effect in order.
-    pub(crate) async fn commit_apart(&self, parts: Vec<Commit>) -> Vec<Result<Committed, CommitError>> {
+    pub(crate) async fn commit_apart(
+        &self,
+        parts: Vec<Commit>,
+    ) -> Vec<Result<Committed, CommitError>> {
         // A part keeps this only if its task is stopped with the runtime.
-        let unless_empty = |part: &Commit| part.is_empty().then(Committed::default).ok_or(Error::Stopped.into());
+        let unless_empty =
+            |part: &Commit| part.is_empty().then(Committed::default).ok_or(Error::Stopped.into());
         let mut results: Vec<_> = parts.iter().map(unless_empty).collect();
         let (client, mut tasks) = (self.clone(), JoinSet::new());
         let mut groups = self.groups(parts);
@@ -34,13 +38,17 @@ impl Client {
             let is_for_one = matches!(&ended, Err(CommitError::Uncommitted(why)) if !matches!(why, Uncommitted::Unreachable { .. }));
             match ended {
                 Ok(committed) => share_out(committed, &group, &mut results),
-                Err(_) if is_for_one && group.len() > 1 => groups = vec![group.split_off(group.len() / 2), group],
+                Err(_) if is_for_one && group.len() > 1 => {
+                    groups = vec![group.split_off(group.len() / 2), group]
+                }
                 Err(_) if is_for_one && group[0].len() > 1 => {
                     for (position, part) in group.remove(0) {
                         results[position] = client.commit(part).await;
                     }
                 }
-                Err(error) => group.iter().flatten().for_each(|it| results[it.0] = Err(error.clone())),
+                Err(error) => {
+                    group.iter().flatten().for_each(|it| results[it.0] = Err(error.clone()))
+                }
             }
         }
     }
@@ -57,8 +65,11 @@ impl Client {
         for run in runs {
             let cell = self.inner.task.common.likely_cell(KeyHash::of(run[0].1.key(0)));
             let (group, positions, bytes) = open.entry(cell).or_insert((Vec::new(), 0, 0));
-            let more = run.iter().fold((0, 0), |sum, (_, it)| (sum.0 + it.len(), sum.1 + it.size_bytes()));
-            if !group.is_empty() && (*positions + more.0 > SHARE_KEYS_MAX || *bytes + more.1 > SHARE_BYTES_MAX) {
+            let more =
+                run.iter().fold((0, 0), |sum, (_, it)| (sum.0 + it.len(), sum.1 + it.size_bytes()));
+            if !group.is_empty()
+                && (*positions + more.0 > SHARE_KEYS_MAX || *bytes + more.1 > SHARE_BYTES_MAX)
+            {
                 groups.push(std::mem::take(group));
                 (*positions, *bytes) = (0, 0);
             }

@@ -9,8 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use huddle_commands::Reply;
-use huddle_commands::dump::{item_of, record_call};
-use huddle_net::clock;
+use huddle_commands::dump::{item_of, record_call, restore_step};
 use huddle_router::{QueryRequest, Want};
 use huddle_wire::KeyHash;
 use huddle_wire::dump::{ABSENT, Digest, Entry, IfExists, Loaded};
@@ -18,10 +17,11 @@ use huddle_wire::guard::Version;
 use huddle_wire::keyspace::{Cursor, Database, List, is_within_limit, unqualified};
 use huddle_wire::step::{Action, Step};
 
-use crate::driver::Call;
 use crate::keyspace::{CALL_KEYS_MAX, list_from};
 use crate::questions::{reply_of, request_for};
-use crate::{Change, Client, Edit, Error, Item, Operation, Value, Written, complete};
+use crate::{
+    Client, Commit, CommitError, Committed, Error, Item, Pending, Rejected, Uncommitted, complete,
+};
 
 /// A page whose items are too large is read again with this many times fewer keys. Guessed.
 const SHRINK_FACTOR: usize = 8;
@@ -111,12 +111,15 @@ impl Client {
         let parts = entries.into_iter().map(|(entry, version)| {
             let (key, item) = loadable(entry)?;
             let expected = Vec::from_iter(version.map(|version| (key.clone(), version)));
-            Ok(Commit { expected, ..Commit::of(vec![load_step(key, &item, if_exists)]) })
+            Ok(Commit { expected, ..Commit::of(vec![restore_step(key, &item, if_exists)]) })
         });
         let (ended, unknown) = self.commit_entries(parts.collect()).await?;
-        let loaded = |ended: Result<Committed, Loaded>| match ended.map(|it| Reply::decode(it.replies[0].clone())) {
+        let loaded = |ended: Result<Committed, Loaded>| match ended
+            .map(|it| Reply::decode(it.replies[0].clone()))
+        {
             Ok(Reply::Integer(1)) => Loaded::Written,
             Ok(Reply::Integer(0)) => Loaded::Kept,
+            Ok(Reply::Null) => Loaded::Expired,
             Ok(_) => Loaded::TooLarge,
             Err(unloaded) => unloaded,
         };
@@ -201,10 +204,6 @@ fn marked_key(cursor: Cursor, marked: &Bytes) -> Result<Bytes, Error> {
 fn loadable(entry: Entry) -> Result<(Bytes, Item), Loaded> {
     if !entry.is_within_limits() {
         return Err(Loaded::TooLarge);
-    }
-    // Writing it would delete whatever the key holds now.
-    if entry.item.expires_at.is_some_and(|time| time <= clock::wall_clock().at(clock::now())) {
-        return Err(Loaded::Expired);
     }
     let Entry { database, mut key, item } = entry;
     database.qualify(&mut key);

@@ -115,7 +115,8 @@ pub fn commit_of(changes: &[Change]) -> Commit {
         steps.push(step(key, "exists", Vec::new()));
         // A string that has expired already is a delete, and takes any condition.
         let expiry = if value.is_some() { Expiry::Never } else { crate::operations::EXPIRED };
-        let set = Operation::Set { value: value.unwrap_or_default(), condition, expiry, get: false };
+        let set =
+            Operation::Set { value: value.unwrap_or_default(), condition, expiry, get: false };
         steps.extend(steps_of(key, &set));
     }
     Commit::of(steps)
@@ -139,8 +140,10 @@ pub fn written(changes: &[Change], ended: Result<Committed, Uncommitted>) -> Vec
             Uncommitted::Full { step: Some(step) } if steps.contains(&step) => Written::Full,
             Uncommitted::Limit { step, limit } if steps.contains(&step) => {
                 let is_item = matches!(limit, Limit::String | Limit::Collection);
-                let error = if is_item { ItemError::ItemTooLarge } else { ItemError::ResultsTooLarge };
-                let count = if let Edit::Run(operations) = &change.edit { operations.len() } else { 1 };
+                let error =
+                    if is_item { ItemError::ItemTooLarge } else { ItemError::ResultsTooLarge };
+                let count =
+                    if let Edit::Run(operations) = &change.edit { operations.len() } else { 1 };
                 Written::Ran(vec![Value::Error(error); count])
             }
             _ => Written::NotApplied,

@@ -16,12 +16,22 @@ const RECORD: u16 = 30;
 const LOAD: u16 = 31;
 const LOAD_IF_ABSENT: u16 = 32;
 const STAMP: u16 = 33;
+const RESTORE: u16 = 34;
+const RESTORE_IF_ABSENT: u16 = 35;
 
 /// No client can name these.
 pub(crate) const ROWS: &[Row] = &[
     read(RECORD, "record", 2, record),
     write(LOAD, "load", 3, |key, words| load(key, &words[0])).blind(),
     write(LOAD_IF_ABSENT, "load-if-absent", 3, load_if_absent).on_head(),
+    write(RESTORE, "restore", 3, |key, words| {
+        unless_expired(key, words, |key, words| load(key, &words[0]))
+    })
+    .blind(),
+    write(RESTORE_IF_ABSENT, "restore-if-absent", 3, |key, words| {
+        unless_expired(key, words, load_if_absent)
+    })
+    .on_head(),
     write(STAMP, "stamp", 2, stamp),
 ];
 
@@ -33,6 +43,15 @@ pub fn record_call() -> Call {
 /// Stores an item under a qualified key. The reply is 1, or 0 if the key exists and was kept.
 pub fn load_step(key: Bytes, item: &Item, if_exists: IfExists) -> Step {
     let number = if if_exists == IfExists::Keep { LOAD_IF_ABSENT } else { LOAD };
+    item_step(key, number, item)
+}
+
+/// The same, but an item that has expired by its cell's clock leaves the key as it is. The reply is then null.
+pub fn restore_step(key: Bytes, item: &Item, if_exists: IfExists) -> Step {
+    item_step(key, if if_exists == IfExists::Keep { RESTORE_IF_ABSENT } else { RESTORE }, item)
+}
+
+fn item_step(key: Bytes, number: u16, item: &Item) -> Step {
     let call = Call { command: CommandNumber(number), words: vec![stored_of(item).into()] };
     Step { key, action: Action::Call(call) }
 }
@@ -91,6 +110,15 @@ pub(crate) fn load(key: &mut Key<'_>, stored: &Bytes) -> Replied {
 
 fn load_if_absent(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
     if key.item.exists() { Ok(Reply::flag(false)) } else { load(key, &words[0]) }
+}
+
+fn unless_expired(
+    key: &mut Key<'_>,
+    words: &[Bytes],
+    then: fn(&mut Key<'_>, &[Bytes]) -> Replied,
+) -> Replied {
+    let has_expired = Stored::parse(&words[0]).expires_at.is_some_and(|at| at <= key.context.time);
+    if has_expired { Ok(Reply::Null) } else { then(key, words) }
 }
 
 fn stamp(key: &mut Key<'_>, _: &[Bytes]) -> Replied {

@@ -41,8 +41,8 @@ pub mod legacy;
 pub mod limits;
 mod meter;
 mod numbers;
-mod reading;
 pub mod operations;
+mod reading;
 mod reply;
 mod row;
 mod running;
@@ -63,7 +63,7 @@ pub use reading::{
 };
 pub use reply::Reply;
 pub use row::{Combine, KeyPlaces, Row};
-pub use running::{is_blind, needs_value, only_reads};
+pub use running::{growth_bytes_max, is_blind, needs_value, only_reads};
 pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,
     watched_placeholder,

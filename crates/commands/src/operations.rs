@@ -64,7 +64,9 @@ pub fn steps_of(key: &Bytes, operation: &Operation) -> Vec<Step> {
         Operation::IncrementFloat(by) => ("incrbyfloat", vec![by]),
         Operation::Append(bytes) => ("append", vec![bytes]),
         Operation::SetRange { offset, bytes } => ("setrange", vec![count(offset), bytes]),
-        Operation::SetFields(pairs) => ("hset", pairs.into_iter().flat_map(<[_; 2]>::from).collect()),
+        Operation::SetFields(pairs) => {
+            ("hset", pairs.into_iter().flat_map(<[_; 2]>::from).collect())
+        }
         Operation::AddField { field, value } => ("hsetnx", vec![field, value]),
         Operation::DeleteFields(names) => ("hdel", names),
         Operation::IncrementField { field, by } => ("hincrby", vec![field, number(by)]),
@@ -83,7 +85,10 @@ fn projection_steps(key: &Bytes, projection: Projection) -> [Step; 2] {
         Projection::FieldLength(field) => {
             return ["hexists", "hstrlen"].map(|name| step(key, name, vec![field.clone()]));
         }
-        Projection::Item | Projection::ItemBefore0_4 | Projection::Snapshot | Projection::PlacedSnapshot => {
+        Projection::Item
+        | Projection::ItemBefore0_4
+        | Projection::Snapshot
+        | Projection::PlacedSnapshot => {
             return [exists, Step { key: key.clone(), action: Action::Call(record_call()) }];
         }
         Projection::String => ("get", Vec::new()),
@@ -130,18 +135,29 @@ pub fn value_of(operation: &Operation, replies: &mut impl Iterator<Item = Reply>
         _ if is_absent => Value::Absent,
         // No command takes an empty list.
         (Operation::SetFields(pairs), _) if pairs.is_empty() => Value::Integer(0),
-        (Operation::DeleteFields(names) | Operation::AddMembers(names) | Operation::RemoveMembers(names), _)
-            if names.is_empty() => Value::Integer(0),
+        (
+            Operation::DeleteFields(names)
+            | Operation::AddMembers(names)
+            | Operation::RemoveMembers(names),
+            _,
+        ) if names.is_empty() => Value::Integer(0),
         (Operation::Read(Projection::Fields(names) | Projection::AreMembers(names)), _)
-            if names.is_empty() => Value::List(Vec::new()),
+            if names.is_empty() =>
+        {
+            Value::List(Vec::new())
+        }
         (Operation::Set { get: false, .. }, Reply::Status(_)) => Value::Integer(1),
-        (Operation::Set { get: false, .. }, Reply::Null | Reply::Error(Error::WrongType)) => Value::Integer(0),
+        (Operation::Set { get: false, .. }, Reply::Null | Reply::Error(Error::WrongType)) => {
+            Value::Integer(0)
+        }
         (Operation::Read(Projection::String), Reply::Bulk(string)) => Value::Bytes(string),
         (Operation::Read(_), Reply::Bulk(stored)) => Value::Item(item_of(&stored).into()),
         (_, Reply::Bulk(string) | Reply::Double(string)) => Value::Bytes(string),
         (_, Reply::Status(name)) => type_named(&name).map_or(Value::Absent, Value::Kind),
         (_, Reply::Integer(number)) => Value::Integer(number),
-        (_, Reply::Array(entries) | Reply::Set(entries)) => Value::List(entries.into_iter().map(entry).collect()),
+        (_, Reply::Array(entries) | Reply::Set(entries)) => {
+            Value::List(entries.into_iter().map(entry).collect())
+        }
         (_, Reply::Map(pairs) | Reply::Pairs(pairs)) => {
             Value::List(pairs.into_iter().flat_map(<[_; 2]>::from).map(entry).collect())
         }

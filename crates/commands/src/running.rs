@@ -4,6 +4,7 @@
 //! gets an error reply.
 
 use bytes::Bytes;
+use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
 use crate::command::Command;
@@ -63,6 +64,16 @@ pub fn is_blind(step: &Step) -> bool {
         Action::Put { .. } => true,
         Action::Delete => false,
     }
+}
+
+/// About the most that a step adds to its item.
+pub fn growth_bytes_max(step: &Step) -> usize {
+    let padding = |call: &Call| {
+        row_of(call).filter(|row| row.name == "setrange")?;
+        usize::try_from(crate::words::integer(&call.words[0]).ok()?).ok()
+    };
+    let call = if let Action::Call(call) = &step.action { Some(call) } else { None };
+    step.size_bytes() + call.and_then(padding).unwrap_or(0).min(VALUE_BYTES_MAX)
 }
 
 /// Whether a step can never change its item.

@@ -66,7 +66,7 @@ pub async fn load(
             .map_err(|_| Error::Refused("these aren't the versions of those entries".into()))?,
         None => vec![None; entries.len()],
     };
-    let outcomes = client.load(entries.into_iter().zip(versions).collect(), if_exists).await?;
+    let (outcomes, _) = client.load(entries.into_iter().zip(versions).collect(), if_exists).await?;
     if outcomes.contains(&Loaded::Unknown) {
         chunk.setbacks.doubt_all();
     }

@@ -14,8 +14,8 @@ mod harness;
 #[path = "../tests/cluster/shop.rs"]
 mod shop;
 
-use huddle_commands::changes::{Change};
-use huddle_router::{Want};
+use huddle_commands::changes::Change;
+use huddle_router::Want;
 use huddle_wire::Settings;
 use huddle_wire::codec::Message;
 

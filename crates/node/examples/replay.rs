@@ -14,7 +14,7 @@
 mod harness;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Options, Output, Want};
 use huddle_wire::Settings;
 
@@ -60,7 +60,6 @@ fn load(cluster: &mut Cluster, turns: &[Turn]) {
     keys.dedup();
     for keys in keys.chunks(50_000) {
         let changes = keys.iter().map(|&key| Change::set(key.clone(), VALUE)).collect();
-        let now = cluster.now;
         let ticket = cluster.begin_write(changes);
         cluster.wait_until("they are written", |it| it.finished.remove(&ticket).is_some());
     }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_wire::ask::Ask;
+pub use huddle_wire::commit::Uncommitted;
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked, Seen};
 use huddle_wire::control::Control;
 use huddle_wire::data::{Condition, Edit, Request};
 use huddle_wire::item::{Operation, Value};
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
-pub use huddle_wire::commit::Uncommitted;
 use huddle_wire::{CellId, Port, ServerId};
 
 /// The most keys in one query or write.

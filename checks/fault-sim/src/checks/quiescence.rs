@@ -33,12 +33,16 @@ impl World {
             };
             let cell = node.cell()?;
             let status = cell.status(now);
-            let is_moving = status.open_moves > 0 || cell.staged_moves().next().is_some() || cell.commit_counts().0 > 0;
+            let is_moving = status.open_moves > 0
+                || cell.staged_moves().next().is_some()
+                || cell.commit_counts().0 > 0;
             // A new cell begins to serve only on the coordinator's word.
             let entry = node.map().and_then(|map| map.cell(status.id));
             let is_new = entry.is_some_and(|entry| entry.stage == CellStage::New);
             (!(status.ready || is_new) || is_moving || status.staged_bytes > 0).then(|| {
-                format!("server {server}'s cell isn't ready, or has a move or a share open: {status:?}")
+                format!(
+                    "server {server}'s cell isn't ready, or has a move or a share open: {status:?}"
+                )
             })
         })
     }

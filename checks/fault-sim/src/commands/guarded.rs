@@ -69,16 +69,22 @@ impl Script {
         let mut run = |command: &Command| {
             let operation = translate::operation(command);
             let replies = steps_of(name, &operation).into_iter().map(|step| keys.run(&step));
-            let mut replies = replies.map(|it| CommandReply::decode(it.expect("its items are small")));
+            let mut replies =
+                replies.map(|it| CommandReply::decode(it.expect("its items are small")));
             translate::reply(command, &value_of(&operation, &mut replies))
         };
         let commands = match (self, run(&Command::Get)) {
             (Self::Fixed(commands), _) => commands.clone(),
             (&Self::Lock(ref token, lifetime), Reply::Nil) => {
                 let value = token.clone();
-                vec![Command::Get, Command::Set { value, only_if_exists: None, lifetime, get: false }]
+                vec![
+                    Command::Get,
+                    Command::Set { value, only_if_exists: None, lifetime, get: false },
+                ]
             }
-            (Self::Lock(token, _), Reply::Text(holder)) if holder == *token => vec![Command::Get, Command::Del],
+            (Self::Lock(token, _), Reply::Text(holder)) if holder == *token => {
+                vec![Command::Get, Command::Del]
+            }
             (Self::Lock(..), _) => vec![Command::Get],
         };
         let replies = commands.iter().map(run).collect();
@@ -102,7 +108,9 @@ impl Guarded {
         }
         let mut commit = Commit { rank: self.rank, ..Commit::of(keys.into_steps()) };
         commit.steps.extend(self.reads_time.then(|| stamp_step(name.clone())));
-        commit.expected.extend(self.watched.into_iter().chain([seen.version]).map(|it| (name.clone(), it)));
+        commit
+            .expected
+            .extend(self.watched.into_iter().chain([seen.version]).map(|it| (name.clone(), it)));
         commit
     }
 }
@@ -125,7 +133,10 @@ impl World {
             let mut guarded = Guarded { key, script, reads_time, step, watched, rank, sent, timed };
             guarded.step = guarded.first_step();
             let (start, started_at) = (self.commands().tick(), self.now);
-            self.take_step(router, Open { start, started_at, asked: Asked::Guarded(guarded.into()) });
+            self.take_step(
+                router,
+                Open { start, started_at, asked: Asked::Guarded(guarded.into()) },
+            );
         }
         self.run_router(router)
     }
@@ -153,15 +164,19 @@ impl World {
             }
             Step::Read => {
                 let request = QueryRequest::new(vec![name.clone()], Want::Values);
-                let ticket = self.give_router(router, |it, now| it.query(now, request)).and_then(Result::ok);
+                let ticket =
+                    self.give_router(router, |it, now| it.query(now, request)).and_then(Result::ok);
                 ticket.inspect(|&it| self.checks.fanout.began(router, it, vec![name]))
             }
             Step::Lock => {
                 let hold = guarded.rank.map_or(Duration::ZERO, |_| HOLD);
                 let lock = Lock { keys: vec![name], rank: guarded.rank, hold };
-                self.give_router(router, |it, now| it.lock(now, lock, Time::NEVER)).and_then(Result::ok)
+                self.give_router(router, |it, now| it.lock(now, lock, Time::NEVER))
+                    .and_then(Result::ok)
             }
-            Step::Watch => self.begin_commit(router, Commit { watched: vec![name], ..Commit::default() }),
+            Step::Watch => {
+                self.begin_commit(router, Commit { watched: vec![name], ..Commit::default() })
+            }
             &Step::Save(ref seen, seen_at) => {
                 let must_fail = seen_at < self.commands().timed_saves[guarded.key];
                 guarded.timed = guarded.reads_time.then(|| (self.commands().tick(), must_fail));
@@ -222,7 +237,11 @@ impl World {
         self.commands().waiting.push(open);
     }
 
-    pub(super) fn guarded_committed(&mut self, mut open: Open, ended: Result<Committed, Uncommitted>) {
+    pub(super) fn guarded_committed(
+        &mut self,
+        mut open: Open,
+        ended: Result<Committed, Uncommitted>,
+    ) {
         let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
         let (key, is_script) = (guarded.key, guarded.script.is_some());
         guarded.timed = None;
@@ -237,7 +256,11 @@ impl World {
             }
             (_, Err(Uncommitted::Conflict)) => return probe::hit("sim: a watched key had changed"),
             (Some((commands, mut replies)), Ok(committed)) => {
-                probe::hit(if is_script { "sim: a script was saved" } else { "sim: a watched transaction was saved" });
+                probe::hit(if is_script {
+                    "sim: a script was saved"
+                } else {
+                    "sim: a watched transaction was saved"
+                });
                 if !is_script {
                     let mut yielded = committed.replies.into_iter().map(CommandReply::decode);
                     let value = value_of(&translate::operation(&commands[1]), &mut yielded);
@@ -249,7 +272,14 @@ impl World {
                 probe::hit("sim: a guarded write's outcome is unknown");
                 return self.record_call(&open, key, &commands, None);
             }
-            (_, Err(Uncommitted::Full { .. } | Uncommitted::Unreachable { .. } | Uncommitted::Unknown { .. })) => return,
+            (
+                _,
+                Err(
+                    Uncommitted::Full { .. }
+                    | Uncommitted::Unreachable { .. }
+                    | Uncommitted::Unknown { .. },
+                ),
+            ) => return,
             (_, Err(other)) => panic!("a guarded write ended as {other:?}"),
         };
         self.commands().waiting.push(open);

@@ -16,9 +16,9 @@ use huddle_commands::changes::{Change, Written, commit_of, written};
 use huddle_history::commands::{
     Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
 };
-use huddle_router::{Answered, Found, Ticket, Want, Uncommitted};
-use huddle_wire::commit::Committed;
+use huddle_router::{Answered, Found, Ticket, Uncommitted, Want};
 use huddle_wire::KeyHash;
+use huddle_wire::commit::Committed;
 use huddle_wire::item::{ItemError, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
@@ -176,7 +176,9 @@ impl World {
         let draw = |key| (key, draw_writes(&mut self.random, key, time));
         let writes: Vec<_> = keys.into_iter().map(draw).collect();
         let commit = commit_of(&self.changes(&writes));
-        if let Some(Ok(ticket)) = self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER)) {
+        if let Some(Ok(ticket)) =
+            self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))
+        {
             self.open(router, ticket, Asked::Write(writes));
         }
         self.run_router(router)
@@ -246,7 +248,12 @@ impl World {
         Ok(())
     }
 
-    pub fn commands_committed(&mut self, router: usize, ticket: Ticket, ended: Result<Committed, Uncommitted>) -> Checked {
+    pub fn commands_committed(
+        &mut self,
+        router: usize,
+        ticket: Ticket,
+        ended: Result<Committed, Uncommitted>,
+    ) -> Checked {
         let open = self.close(router, ticket);
         if let Asked::Guarded(guarded) = &open.asked {
             self.check_time_order(guarded, ended.is_ok())?;

@@ -4,7 +4,7 @@
 //! unapplied entries may add to it. A wrong guess costs time, and never an answer.
 
 use huddle_base::SeededMap;
-use huddle_commands::needs_value;
+use huddle_commands::{growth_bytes_max, needs_value, only_reads};
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::shares::Share;
@@ -13,6 +13,7 @@ use huddle_wire::item::{Operation, Projection};
 use huddle_wire::limits::{
     REPLY_BYTES_MAX, RESULTS_BYTES_MAX, VALUE_BYTES_MAX, WRITE_OVERHEAD_BYTES,
 };
+use huddle_wire::step::{Action, Step};
 
 use crate::proposal::{ShareWrite, Writes};
 use crate::state::{Header, ItemKey, State, missing_records, reads_value};
@@ -86,12 +87,21 @@ fn uses(writes: &Writes) -> Vec<Use<'_>> {
                 Use {
                     key,
                     own_bytes,
-                    added_bytes: own_bytes,
-                    passes: step.is_some_and(needs_value).into(),
+                    added_bytes: step.map_or(own_bytes, growth_bytes_max),
+                    passes: step.map_or(0, passes),
                     has_proof: !proofs.is_empty(),
                 }
             }))
         }
+    }
+}
+
+/// A read may yield its item once for each word, so the replies that the log still owes are bounded too.
+fn passes(step: &Step) -> usize {
+    match &step.action {
+        _ if !needs_value(step) => 0,
+        Action::Call(call) if only_reads(step) => call.words.len().max(1),
+        _ => 1,
     }
 }
 

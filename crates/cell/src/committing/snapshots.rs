@@ -138,6 +138,6 @@ fn see(
         },
     };
     let stored = stored.filter(|it| !is_placeholder(it) && !Stored::parse(it).is_due(wall_time));
-    let version = if stored.is_some() { state.version(index, true) } else { Version::ABSENT };
+    let version = if stored.is_some() { state.versions().of(index, true) } else { Version::ABSENT };
     Ok(Seen { stored, version, wall_time })
 }

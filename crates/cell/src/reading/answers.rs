@@ -14,7 +14,9 @@ use huddle_wire::item::Projection;
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
-use crate::state::{Item, ItemKey, Location, Record, Section, Slots, lend_all, missing_records};
+use crate::state::{
+    Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
+};
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
@@ -90,6 +92,7 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
 /// A cell's state, as far as reads need it.
 pub(super) struct Holdings<'a> {
     pub id: CellId,
+    pub versions: Versions,
     /// The last entry that the table shows.
     pub applied: u64,
     /// Whether this replica's clock is the one that keys expire by.
@@ -102,7 +105,7 @@ pub(super) struct Holdings<'a> {
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, applied, leads, table, slots, staged }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
@@ -160,7 +163,7 @@ pub(super) fn look_up(
                 project(stored.as_deref(), asks, wall_time, Place { cell: id, index: applied })
             }
             stored => {
-                let version = Version { cell: id, index, exists: true };
+                let version = versions.of(index, true);
                 let version = if stored.is_some() { version } else { Version::ABSENT };
                 let (answer, spent_bytes) =
                     commands::answer(key.bytes, &Seen { stored, version, wall_time }, asks);

@@ -209,8 +209,15 @@ impl Reading<'_> {
         };
         let staged = &|id, key: &[u8]| state.staged(id, key);
         let (id, applied, leads) = (state.id, replica.applied(), replica.leads());
-        let holdings =
-            Holdings { id, applied, leads, table: replica.table(), slots: &state.slots, staged };
+        let holdings = Holdings {
+            id,
+            versions: state.versions(),
+            applied,
+            leads,
+            table: replica.table(),
+            slots: &state.slots,
+            staged,
+        };
         answers::look_up(holdings, is_pending, read, time)
     }
 

@@ -31,7 +31,7 @@ use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
-use crate::state::{Locks, Slots};
+use crate::state::{Locks, Slots, Versions};
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
 const ADVISED_ITEMS_MAX: usize = 4096;
@@ -41,7 +41,7 @@ const READS_PER_ADVICE: u64 = 4;
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
     cell: CellId,
-    history: u32,
+    versions: Versions,
     authority: ReadAuthority,
     applied: u64,
     table: FrozenTable,
@@ -84,7 +84,7 @@ impl Cell {
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
-            history: self.context.map.history(),
+            versions: state.versions(),
             authority: ReadAuthority::of(replica),
             applied: replica.applied(),
             table: replica.table_mut().freeze(),
@@ -161,6 +161,7 @@ impl Reader {
         let (applied, leads) = (self.applied, self.authority.leads);
         let holdings = Holdings {
             id: self.cell,
+            versions: self.versions,
             applied,
             leads,
             table: &*self.table,

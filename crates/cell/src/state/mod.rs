@@ -190,9 +190,24 @@ impl State {
             && self.outcomes.unsettled(u64::MAX).next().is_none()
     }
 
-    /// The version of a record that the entry at `index` wrote.
-    pub fn version(&self, index: u64, exists: bool) -> Version {
-        Version { cell: self.id, index, exists }
+    pub fn versions(&self) -> Versions {
+        Versions { cell: self.id, recovery: self.totals.recovery.serial.into() }
+    }
+}
+
+/// Gives a cell's records their versions.
+#[derive(Clone, Copy)]
+pub(crate) struct Versions {
+    cell: CellId,
+    /// The last that the cell has begun. One that is salvaged uses its indexes again, so no version
+    /// outlasts a recovery.
+    recovery: u64,
+}
+
+impl Versions {
+    /// That of a record which the entry at `index` wrote.
+    pub fn of(self, index: u64, exists: bool) -> Version {
+        Version { cell: self.cell, index: index | self.recovery << 48, exists }
     }
 }
 

@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_node::Group;
-use huddle_router::{};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;

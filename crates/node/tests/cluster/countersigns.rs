@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use huddle_commands::changes::{Change, Written};
 use huddle_base::Time;
+use huddle_commands::changes::Change;
 use huddle_router::{Output, Want};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
@@ -51,7 +51,6 @@ impl SlowSigners {
     }
 
     fn write(&mut self, shop: &mut Shop, item: u32) {
-        let now = shop.now;
         let ticket = shop.begin_write(vec![Change::delete(key(item))]);
         while !shop.finished.contains_key(&ticket) {
             self.step(shop);
@@ -78,7 +77,7 @@ fn an_idle_cell_asks_for_no_signatures_however_slowly_they_come() {
 #[test]
 fn a_write_outwaits_a_second_in_which_no_other_cell_is_in_reach() {
     let mut shop = Shop::open(9, 9);
-    let (item, now) = (shop.native_of(CellId(2)), shop.now);
+    let item = shop.native_of(CellId(2));
     cut_off(&mut shop, 6..9);
     let ticket = shop.begin_write(vec![Change::delete(key(item))]);
     shop.run(seconds(1));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Output, Want};
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;

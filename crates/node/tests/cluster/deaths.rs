@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Want};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
@@ -140,7 +140,7 @@ fn the_leader_comes_back_empty_beside_a_successor_and_only_the_former_holder_has
     shop.wait_until("it vacates", |it| it.node(replaced).cell().unwrap().replica().has_resigned());
     keep_behind(&mut shop, other);
     let (applied, item) = (shop.status_of(CELL).applied, shop.native_of(CELL));
-    let (now, change) = (shop.now, Change::set(key(item), "last"));
+    let change = Change::set(key(item), "last");
     shop.begin_write(vec![change]);
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(SPARE)).is_some());
     assert!(shop.node(replaced).cell().unwrap().replica().last_index() > applied);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
@@ -87,7 +87,6 @@ fn drain_beside_writers(value_bytes: usize, adjust: impl FnOnce(&mut Shop)) {
     let (began, mut writing) = (shop.now, Vec::new());
     while !shop.is_removed(CellId(1)) {
         assert!(shop.now - began < seconds(90), "the drain doesn't end");
-        let now = shop.now;
         writing.retain(|ticket| shop.finished.remove(ticket).is_none());
         while writing.len() < 48 {
             writing.push(shop.begin_write(vec![append.clone()]));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
-use huddle_router::{Found, Output, Want};
+use huddle_router::{Found, Want};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
@@ -166,7 +166,6 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
     shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
     let mut writes = Vec::new();
     shop.wait_until("the cell is gone", |cluster| {
-        let now = cluster.now;
         writes.push(cluster.begin_write(vec![Change::set(key(hot), "write 1")]));
         cluster.map().live_cells().count() == 1
     });
@@ -179,7 +178,7 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
 #[test]
 fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     let mut shop = Shop::open(3, 3);
-    let (now, value) = (shop.now, Bytes::from(vec![7; VALUE_BYTES_MAX / 2]));
+    let value = Bytes::from(vec![7; VALUE_BYTES_MAX / 2]);
     let create = |item| Change::set(key(item), value.clone());
     let tickets = (1000..1060).map(|item| shop.begin_write(vec![create(item)]));
     for ticket in Vec::from_iter(tickets) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_fuzz::{BATCH_INPUTS, Metered, fuzz_batches, largest_allocation, mutate};
 use huddle_router::{Options, Reads, Want};
 use huddle_wire::codec::{Message, from_postcard};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_wire::ask::Ask;
 use huddle_commands::changes::Change;
+use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Lookup, Read, ReadMode, Request, RequestBody};
 use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
@@ -83,7 +83,6 @@ fn with_many_holders_of(items: u32) -> Shop {
 
 /// Begins a write, and returns how many items each revocation of the next 10 ms names.
 fn revocations_after_writing(shop: &mut Shop, item: u32) -> Vec<usize> {
-    let now = shop.now;
     shop.begin_write(vec![Change::set(key(item), "new")]);
     revocations_within(shop, Duration::from_millis(10))
 }
@@ -121,7 +120,6 @@ fn writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off() {
     revocations_after_writing(&mut shop, 0);
     let (began, first) = (shop.now, KeyHash::of(&key(1)));
     for item in 1..100 {
-        let now = shop.now;
         shop.begin_write(vec![Change::set(key(item), "new")]);
         shop.step();
         let names_first =

@@ -4,14 +4,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change, Written, Edit};
-use huddle_router::{Found, Output, Ticket, Want};
-use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};
+use huddle_commands::changes::{Change, Edit, Written};
+use huddle_router::Ticket;
+use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId};
 
-use crate::harness::Packet;
 use crate::shop::Shop;
 
 const LARGE_BYTES: usize = 1_000_000;
@@ -26,7 +25,6 @@ fn append(key: impl Into<Bytes>) -> Change {
 }
 
 fn begin(shop: &mut Shop, change: Change) -> Ticket {
-    let now = shop.now;
     shop.begin_write(vec![change])
 }
 

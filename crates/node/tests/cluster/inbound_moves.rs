@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Reads, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::moves::{MoveMessage, Payload};

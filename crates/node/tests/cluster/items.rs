@@ -5,15 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change, Written, Edit};
 use huddle_base::WallClock;
+use huddle_commands::changes::{Change, Written};
 use huddle_node::Group;
 use huddle_router::{Answered, Found, Output, Want};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::data::{Request, RequestBody};
-use huddle_wire::guard::Swap;
+use huddle_wire::data::Request;
 use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
@@ -147,7 +146,6 @@ fn a_read_that_waited_for_an_expiry_sees_no_later_write_by_an_earlier_clock() {
     let (now, asked) = (shop.now, vec![("window".into(), Projection::TimeToLive)]);
     let read = shop.router().project(now, asked, Want::Values).unwrap();
     shop.run(Duration::from_millis(15));
-    let now = shop.now;
     shop.begin_write(vec![set_for("window".into(), "2", 5000)]);
     shop.run(Duration::from_millis(5));
     shop.loses = Box::new(|_| false);
@@ -189,7 +187,6 @@ fn the_sweep_keeps_up_with_many_writers_of_items_that_expire() {
     let mut shop = Shop::open(3, 3);
     let (mut items, mut writing) = (1000.., Vec::new());
     while items.start < 60_000 {
-        let now = shop.now;
         writing.retain(|ticket| shop.finished.remove(ticket).is_none());
         while writing.len() < 10 {
             let changes = items.by_ref().take(100).map(|item| set_for(key(item), "tea", 5));
@@ -210,7 +207,8 @@ fn the_sweep_keeps_up_with_writers_that_keep_the_log_full() {
     for id in (1..1500).map(RequestId) {
         for _ in 0..3 {
             let write = |item| set_for(format!("{item:0450}").into(), "tea", 5);
-            let body = write_request(CellId(0), &Vec::from_iter(items.by_ref().take(100).map(write)));
+            let body =
+                write_request(CellId(0), &Vec::from_iter(items.by_ref().take(100).map(write)));
             let (now, request) = (shop.now, Request { id, cell: CellId(0), history: 0, body });
             shop.node(leader).handle_request(now, ConnectionId(0), request);
         }

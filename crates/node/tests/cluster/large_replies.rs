@@ -1,6 +1,5 @@
 //! Replies that wait in a server must not all be in its memory at once.
 
-use huddle_commands::changes::{Edit};
 use huddle_commands::changes::Change;
 use huddle_wire::data::{Lookup, Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Expiry, Operation};
@@ -36,7 +35,6 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     let mut shop = Shop::open(3, 3);
     shop.change(vec![Change::set("large", vec![0; LARGE_BYTES])]);
     let follower = (shop.leader_of(CellId(0)).unwrap() + 1) % 3;
-    let now = shop.now;
     shop.begin_write(vec![Change::set("hot", "1")]);
     while shop
         .node(follower)

@@ -100,7 +100,6 @@ fn take_copy(shop: &mut Shop) -> (u32, u32) {
 }
 
 fn begin_write(shop: &mut Shop, item: u32) -> huddle_router::Ticket {
-    let now = shop.now;
     shop.begin_write(vec![huddle_commands::changes::Change::set(key(item), "new")])
 }
 

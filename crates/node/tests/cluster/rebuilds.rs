@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use huddle_commands::changes::{Change, Written};
-use huddle_router::{};
 use huddle_wire::control::Control;
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::peer::PeerMessage;

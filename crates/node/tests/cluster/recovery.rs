@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_commands::changes::{Change, Written, Edit};
+use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Options, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::data::{Condition, Request, RequestBody};
+use huddle_wire::data::Request;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, CellStage, Group, KeyHash, Map, RequestId, ServerId, Settings};
 use rand::rngs::SmallRng;
@@ -399,7 +399,11 @@ fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_re
     (0..3).for_each(|server| shop.start(server));
     shop.run(seconds(3));
     let leader = shop.leader_of(CellId(0)).unwrap();
-    let request = Request { id: ID, cell: CellId(0), history: 0, body: write_request(CellId(0), &[Change::delete(key(item))]) };
+    let request = Request {
+        id: ID,
+        cell: CellId(0),
+        body: write_request(CellId(0), &[Change::delete(key(item))]),
+    };
     shop.deliver(Packet::Request(Cluster::operator(leader), request.clone()));
 
     (3..6).for_each(|server| shop.start(server));

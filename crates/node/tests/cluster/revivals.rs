@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use huddle_commands::changes::{Change};
 use huddle_base::planted::{self, Bug};
+use huddle_commands::changes::Change;
 use huddle_node::memory_folder::Folder;
 use huddle_router::{Found, Options, Want};
 use huddle_store::memory_disk::MemoryDisk;

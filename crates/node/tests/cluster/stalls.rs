@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_commands::changes::{Change, Written};
-use huddle_router::{Port};
+use huddle_router::Port;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};

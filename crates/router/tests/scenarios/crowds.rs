@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::RequestBody;
 use huddle_wire::{CellId, ServerId};
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -124,7 +123,10 @@ fn but_at_once_when_it_learns_of_a_new_leader() {
             cluster.wait(millis(10));
         }
         cluster.wait(millis(100));
-        assert!(cluster.resolved.contains_key(&ticket), "not resolved after an outage of {outage:?}");
+        assert!(
+            cluster.resolved.contains_key(&ticket),
+            "not resolved after an outage of {outage:?}"
+        );
     }
 }
 

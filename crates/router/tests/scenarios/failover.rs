@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Reads, Want};
 use huddle_wire::data::{ReadMode, RequestBody};
 use huddle_wire::{CellId, ServerId};

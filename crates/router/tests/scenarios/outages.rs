@@ -40,7 +40,7 @@ fn after_one_deadline_hasty_operations_wait_only_for_the_other_cells() {
     let changes = [&lost, &well[0], &lost].map(|key| Change::set(key.clone(), "1"));
     let (ticket, began) = (cluster.submit(changes.into(), Time::NEVER), cluster.now);
     cluster.router.hasten(ticket);
-    assert_eq!(cluster.end_write(ticket), [Written::NotApplied; 3]);
+    assert_eq!(cluster.end_write(ticket), vec![Written::NotApplied; 3]);
     let ticket = cluster.submit(vec![Change::set(well[0].clone(), "1")], Time::NEVER);
     cluster.router.hasten(ticket);
     assert_eq!(cluster.end_write(ticket), [Written::Applied { existed: true }]);

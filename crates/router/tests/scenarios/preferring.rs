@@ -1,7 +1,7 @@
 //! Preferring replicas that are fast, and near.
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change};
+use huddle_commands::changes::Change;
 use huddle_router::{Options, Want};
 use huddle_wire::{CellId, ServerId};
 

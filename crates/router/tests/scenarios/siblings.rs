@@ -4,12 +4,12 @@ use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{CopyOffer, CopyStamp, Request, RequestBody, Writer};
+use huddle_wire::data::{CopyOffer, CopyStamp};
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::assert_whole;
-use crate::fake_cluster::{FakeCluster, keys, millis, seats};
+use crate::fake_cluster::{FakeCluster, keys, millis};
 
 const CELL: CellId = CellId(0);
 const STAMP: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };

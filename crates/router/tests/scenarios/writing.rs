@@ -1,8 +1,8 @@
 //! Writes: each is applied at most once, and "not applied" is certain.
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change, Written, commit_of};
 use huddle_base::Time;
+use huddle_commands::changes::{Change, Written, commit_of};
 use huddle_router::{Output, Rejected, Resolution};
 use huddle_wire::commit::ONE_KEY_BYTES_MAX;
 use huddle_wire::commit::shares::CommitRequest;
@@ -76,7 +76,10 @@ fn a_write_to_a_cell_that_stays_paused_is_unknown_until_it_wakes() {
     cluster.paused.clear();
     cluster.wait(millis(5000));
     let is_applied = cluster.items[&b"a"[..]].value == "1";
-    assert_eq!(cluster.resolved[&stuck], [Resolution::NotCommitted, Resolution::Committed][usize::from(is_applied)]);
+    assert_eq!(
+        cluster.resolved[&stuck],
+        [Resolution::NotCommitted, Resolution::Committed][usize::from(is_applied)]
+    );
 }
 
 #[test]
@@ -121,9 +124,18 @@ fn large_values_go_in_separate_requests_and_too_large_ones_nowhere() {
     let value = Bytes::from(vec![0; VALUE_BYTES_MAX + 1]);
     let changes = keys("b", 3).into_iter().map(|key| Change::set(key, value.slice(1..)));
     assert_eq!(cluster.write(changes.collect()), [CREATED; 3]);
-    assert_eq!(cluster.commit_requests().filter(|it| !matches!(it.1, CommitRequest::Settle { .. })).count(), 3);
+    assert_eq!(
+        cluster
+            .commit_requests()
+            .filter(|it| !matches!(it.1, CommitRequest::Settle { .. }))
+            .count(),
+        3
+    );
     let commit = commit_of(&[Change::set("c", vec![0; ONE_KEY_BYTES_MAX])]);
-    assert_eq!(cluster.router.commit(cluster.now, commit, Time::NEVER), Err(Rejected::ValueTooLong));
+    assert_eq!(
+        cluster.router.commit(cluster.now, commit, Time::NEVER),
+        Err(Rejected::ValueTooLong)
+    );
 }
 
 #[test]
@@ -131,8 +143,9 @@ fn what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_u
     let mut cluster = connected();
     cluster.delays.insert(cluster.leader(CELL), millis(210));
     cluster.busy.insert(cluster.leader(CELL));
-    let written = cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
-    assert_eq!(written, [Written::NotApplied; 30]);
+    let written =
+        cluster.write(keys("b", 30).into_iter().map(|key| Change::set(key, "1")).collect());
+    assert_eq!(written, vec![Written::NotApplied; 30]);
 }
 
 fn large_change(key: Bytes) -> Vec<Change> {

@@ -203,7 +203,7 @@ impl Applier<'_> {
     /// A tombstone has no version, since it may be dropped and made again.
     fn version_of(&self, key: &RunKey<'_>) -> Option<Version> {
         let item = key.old.filter(|_| key.has_value())?;
-        Some(self.state.version(item.version, item.exists))
+        Some(self.state.versions().of(item.version, item.exists))
     }
 
     fn has_version(&self, key: &RunKey<'_>, expected: Version) -> bool {
@@ -216,10 +216,12 @@ impl Applier<'_> {
 
     /// An absent key gets a placeholder, whose version shows later whether the key has come and gone.
     fn watch(&self, key: &mut RunKey<'_>, wall_time: UnixMillis) -> Version {
-        let version = self.version_of(key).unwrap_or(self.state.version(self.index, false));
+        let version = self.version_of(key).unwrap_or(self.state.versions().of(self.index, false));
         if !version.exists && key.new.is_none() {
+            let kept = key.old.filter(|_| key.has_value());
             let value = watched_placeholder(wall_time.plus(PLACEHOLDER_MILLIS));
-            (key.new, key.version) = (Some(Some(value.into())), Some(version.index));
+            (key.new, key.version) =
+                (Some(Some(value.into())), kept.map(|item| item.version).or(Some(self.index)));
         }
         version
     }

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::Stored;
 use huddle_commands::operations::steps_of;
+use huddle_wire::CellId;
 use huddle_wire::commit::Commit;
 use huddle_wire::commit::shares::{Outcome, Prepared, Share, ShareId, Verdict};
 use huddle_wire::item::{Expiry, Operation};
-use huddle_wire::CellId;
 use stateright::{Checker, Model, Property};
 
 use super::{KEY, Pairs, ROOM_BYTES, SETTING, SLOTS, commit_id};
@@ -81,27 +81,40 @@ impl Bounds {
             true => Operation::set(vec![commit], Expiry::Never),
             false => Operation::Append(vec![commit].into()),
         };
-        Share { commit: Commit::of(steps_of(&Bytes::from_static(KEY), &operation)), proofs: Vec::new() }
+        Share {
+            commit: Commit::of(steps_of(&Bytes::from_static(KEY), &operation)),
+            proofs: Vec::new(),
+        }
     }
 
     /// Applies an entry, and sends what a leader or a router may send after it.
     fn run(&self, cells: &mut Cells, cell: usize, command: CommitCommand) {
         let next_index = cells.indexes[cell] + 1;
-        let Applied::Commit(outcome) = cells.apply(cell, Command::Commit(command.clone())) else { return };
+        let Applied::Commit(outcome) = cells.apply(cell, Command::Commit(command.clone())) else {
+            return;
+        };
         match (command, outcome) {
             (CommitCommand::Prepare { id, .. }, Some(Outcome::Done { index, .. })) => {
                 let commit = id.commit.lane.1 as u8;
                 cells.prepares += u8::from(index == next_index);
                 if cells.heard.insert(commit) {
-                    let prepared = vec![Prepared { number: 0, cell: CellId(PREPARING as u16), index }];
+                    let prepared =
+                        vec![Prepared { number: 0, cell: CellId(PREPARING as u16), index }];
                     let (id, share) = (id.commit, self.share(commit));
-                    cells.may_propose(DECIDING, CommitCommand::Decide { id, share, prepared, setting: SETTING });
+                    cells.may_propose(
+                        DECIDING,
+                        CommitCommand::Decide { id, share, prepared, setting: SETTING },
+                    );
                 }
             }
-            (CommitCommand::Decide { id, .. }, Some(Outcome::Done { index, .. })) if index == next_index => {
+            (CommitCommand::Decide { id, .. }, Some(Outcome::Done { index, .. }))
+                if index == next_index =>
+            {
                 cells.committed.push(id.lane.1 as u8);
             }
-            (CommitCommand::Cancel(id), Some(Outcome::Cancelled)) => _ = cells.cancelled.insert(id.lane.1 as u8),
+            (CommitCommand::Cancel(id), Some(Outcome::Cancelled)) => {
+                _ = cells.cancelled.insert(id.lane.1 as u8)
+            }
             (CommitCommand::Settle { id, verdict: Verdict::Commit { .. } }, _) => {
                 cells.may_propose(DECIDING, CommitCommand::Confirm(vec![id]));
             }
@@ -128,8 +141,15 @@ impl Model for Bounds {
         }
         for commit in [0, 1] {
             let (id, share) = (share_id(commit), self.share(commit));
-            let sharing = if self.overwrites { Sharing::Overwriters(id.commit.decider) } else { Sharing::Nobody };
-            cells.may_propose(PREPARING, CommitCommand::Prepare { id, share, sharing, setting: SETTING });
+            let sharing = if self.overwrites {
+                Sharing::Overwriters(id.commit.decider)
+            } else {
+                Sharing::Nobody
+            };
+            cells.may_propose(
+                PREPARING,
+                CommitCommand::Prepare { id, share, sharing, setting: SETTING },
+            );
             cells.may_propose(DECIDING, CommitCommand::Cancel(id.commit));
         }
         vec![cells]
@@ -142,29 +162,40 @@ impl Model for Bounds {
 
     fn next_state(&self, cells: &Cells, action: Self::Action) -> Option<Cells> {
         planted::plant(self.bug);
-        let mut next = Cells { has_forgotten: cells.has_forgotten || action.is_none(), ..cells.clone() };
+        let mut next =
+            Cells { has_forgotten: cells.has_forgotten || action.is_none(), ..cells.clone() };
         match action.map(|(cell, entry)| (cell, Command::decode(&entry))) {
             Some((cell, Some(Command::Commit(command)))) => self.run(&mut next, cell, command),
-            _ => self.run(&mut next, DECIDING, CommitCommand::Forget { through: cells.indexes[DECIDING] }),
+            _ => self.run(
+                &mut next,
+                DECIDING,
+                CommitCommand::Forget { through: cells.indexes[DECIDING] },
+            ),
         }
-        (next.prepares <= PREPARES_MAX && next.committed.len() <= 3 && next != *cells).then_some(next)
+        (next.prepares <= PREPARES_MAX && next.committed.len() <= 3 && next != *cells)
+            .then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("whole, once and in order", |bounds: &Self, it: &Cells| {
-                let first = if bounds.overwrites { it.committed.len().saturating_sub(1) } else { 0 };
+                let first =
+                    if bounds.overwrites { it.committed.len().saturating_sub(1) } else { 0 };
                 let is_once = BTreeSet::from_iter(&it.committed).len() == it.committed.len();
                 is_once
                     && it.cancelled.iter().all(|commit| !it.committed.contains(commit))
-                    && [PREPARING, DECIDING].iter().flat_map(|&cell| it.value(cell)).all(|value| value == it.committed[first..])
+                    && [PREPARING, DECIDING]
+                        .iter()
+                        .flat_map(|&cell| it.value(cell))
+                        .all(|value| value == it.committed[first..])
             }),
             Property::always("no room is left over", |_, it: &Cells| {
                 let state = it.state(PREPARING);
                 state.totals.staged_bytes == state.shares.reserved_bytes()
             }),
             Property::sometimes("both end, and are forgotten", |_, it: &Cells| {
-                let is_clean = it.value(PREPARING).is_some() && it.state(DECIDING).outcomes.count() == 0;
+                let is_clean =
+                    it.value(PREPARING).is_some() && it.state(DECIDING).outcomes.count() == 0;
                 it.committed.len() == 2 && it.prepares == PREPARES_MAX && is_clean
             }),
         ]

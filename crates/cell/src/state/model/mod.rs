@@ -17,9 +17,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
+use huddle_commands::operations::steps_of;
 use huddle_item::{Stored, is_placeholder};
 use huddle_store::{Lookup, Table};
-use huddle_commands::operations::steps_of;
 use huddle_wire::commit::Commit;
 use huddle_wire::commit::shares::{CommitId, Lane, Outcome, Share, ShareId, Verdict, Writer};
 use huddle_wire::item::{Deadline, Expiry, Operation};
@@ -29,9 +29,12 @@ use huddle_wire::{CellId, MoveId, Redirect, RouterId, Slot, SlotRange};
 use stateright::{Checker, Model, Property};
 
 use self::pairs::Pairs;
-use super::layout::table_key;
 use super::home::WHOLE_RESERVE_BYTES_MAX;
-use super::{Applied, Command, CommitCommand, Setting, Sharing, ItemKey, Location, Record, Section, State, Step, settled_pointer};
+use super::layout::table_key;
+use super::{
+    Applied, Command, CommitCommand, ItemKey, Location, Record, Section, Setting, Sharing, State,
+    Step, settled_pointer,
+};
 
 const KEY: &[u8] = b"k";
 const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
@@ -122,7 +125,10 @@ impl Cluster {
                     self.prepares += u8::from(!was_locked);
                     self.prepared.get_or_insert((cell, index));
                 }
-                (CommitCommand::Expire { .. }, _) if self.indexes[usize::from(cell.0)] > index && self.ask(cell, None) == Ok(None) => {
+                (CommitCommand::Expire { .. }, _)
+                    if self.indexes[usize::from(cell.0)] > index
+                        && self.ask(cell, None) == Ok(None) =>
+                {
                     (self.latest, self.writes) = (None, self.writes + 1);
                 }
                 _ => {}
@@ -136,7 +142,11 @@ impl Cluster {
         let (cell, prepared_at) = self.prepared.filter(|_| !self.is_decided)?;
         self.is_decided = true;
         self.latest = if is_committed { Some(SHARED_VALUE) } else { self.latest };
-        let verdict = if is_committed { Verdict::Commit { prepared_at, decided_at: 1 } } else { Verdict::Abort };
+        let verdict = if is_committed {
+            Verdict::Commit { prepared_at, decided_at: 1 }
+        } else {
+            Verdict::Abort
+        };
         let settle = Command::Commit(CommitCommand::Settle { id: SHARE, verdict });
         self.proposals.insert((cell, settle.encode()));
         Some(())
@@ -260,7 +270,9 @@ impl Cluster {
         let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();
-        owners == 1 || (owners == 0 && (self.latest.is_none() || self.home().is_some_and(|it| self.is_locked(it))))
+        owners == 1
+            || (owners == 0
+                && (self.latest.is_none() || self.home().is_some_and(|it| self.is_locked(it))))
     }
 
     fn is_found_from_home(&self) -> bool {
@@ -278,7 +290,9 @@ impl Cluster {
 
     fn leaves_nothing_behind(&self) -> bool {
         let states = CELLS.map(|cell| self.state(cell).0);
-        let is_clean = |state: &State| state.incoming.is_empty() && state.totals.staged_bytes == state.shares.reserved_bytes();
+        let is_clean = |state: &State| {
+            state.incoming.is_empty() && state.totals.staged_bytes == state.shares.reserved_bytes()
+        };
         let moved: u64 = states.iter().map(|state| state.totals.permits.moved_total).sum();
         let have_all_settled = self.settled.len() == usize::from(self.stagings);
         moved == self.proofs.len() as u64 && (!have_all_settled || states.iter().all(is_clean))
@@ -347,16 +361,26 @@ impl Model for Bounds {
             for proof in cluster.proofs_for(cell).filter(|_| cluster.writes < self.writes) {
                 propose(self.set(cluster.writes + 1, proof));
                 if self.expires {
-                    let expire = |wall_time| CommitCommand::Expire { keys: vec![(KEY.into(), proof)], wall_time };
+                    let expire = |wall_time| CommitCommand::Expire {
+                        keys: vec![(KEY.into(), proof)],
+                        wall_time,
+                    };
                     LATER.into_iter().for_each(|time| propose(Command::Commit(expire(time))));
                 } else {
                     propose(write(&Operation::Delete, proof));
                 }
             }
-            let may_prepare = cluster.prepares < self.prepares && cluster.prepared.is_none_or(|it| it.0 == cell);
+            let may_prepare =
+                cluster.prepares < self.prepares && cluster.prepared.is_none_or(|it| it.0 == cell);
             for proof in cluster.proofs_for(cell).filter(|_| may_prepare) {
-                let (share, sharing) = (share_of(&self.setting(SHARED_VALUE), proof), Sharing::Nobody);
-                propose(Command::Commit(CommitCommand::Prepare { id: SHARE, share, sharing, setting: SETTING }));
+                let (share, sharing) =
+                    (share_of(&self.setting(SHARED_VALUE), proof), Sharing::Nobody);
+                propose(Command::Commit(CommitCommand::Prepare {
+                    id: SHARE,
+                    share,
+                    sharing,
+                    setting: SETTING,
+                }));
             }
             for (&id, open) in &state.outgoing {
                 let home_knows = state.slots.is_home(Slot(0))
@@ -411,7 +435,8 @@ impl Model for Bounds {
 
 impl Bounds {
     fn setting(&self, value: u8) -> Operation {
-        let expiry = if self.expires { Expiry::Set(Deadline::At(EXPIRES_AT)) } else { Expiry::Never };
+        let expiry =
+            if self.expires { Expiry::Set(Deadline::At(EXPIRES_AT)) } else { Expiry::Never };
         Operation::set(vec![value], expiry)
     }
 
@@ -521,6 +546,8 @@ fn a_key_is_prepared_while_it_moves_or_expires_and_its_slot_changes_hands() {
 #[cfg(debug_assertions)]
 fn letting_a_locked_key_go_is_caught() {
     let bounds = Bounds { writes: 1, prepares: 1, ..Bounds::default() };
-    explore(Bounds { moves: 1, bug: Some(Bug::ReleaseLockedItem), ..bounds }).assert_any_discovery("latest");
-    explore(Bounds { handovers: 1, bug: Some(Bug::HandOverLockedKey), ..bounds }).assert_any_discovery("latest");
+    explore(Bounds { moves: 1, bug: Some(Bug::ReleaseLockedItem), ..bounds })
+        .assert_any_discovery("latest");
+    explore(Bounds { handovers: 1, bug: Some(Bug::HandOverLockedKey), ..bounds })
+        .assert_any_discovery("latest");
 }

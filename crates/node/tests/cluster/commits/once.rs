@@ -162,7 +162,9 @@ fn a_version_never_returns_though_the_value_does() {
     for (moves, kills) in [(0, false), (1, false), (2, false), (0, true)] {
         let mut shop = Shop::open(6, 6);
         let item = shop.native_of(CellId(0));
-        let version = shop.commit(Commit { watched: vec![key(item)], ..Commit::default() }).unwrap().versions[0];
+        let version =
+            shop.commit(Commit { watched: vec![key(item)], ..Commit::default() }).unwrap().versions
+                [0];
         let expecting = Commit { expected: vec![(key(item), version)], ..Commit::default() };
         shop.commit(on_all("setnx", &[key(item)], &["refused"])).unwrap();
         shop.commit(expecting.clone()).expect("a write that was refused has changed nothing");

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use huddle_commands::changes::{Change, Written};
 use huddle_base::Time;
+use huddle_commands::changes::Change;
 use huddle_router::{Found, Output, Ticket, Want};
 use huddle_wire::CellId;
 
@@ -68,7 +68,9 @@ impl Client {
                         expected.saved = value;
                         expected.lost_at.take_if(|at| *at < began);
                     }
-                    Err(huddle_router::Uncommitted::Unknown { .. }) => _ = expected.possible.insert(value),
+                    Err(huddle_router::Uncommitted::Unknown { .. }) => {
+                        _ = expected.possible.insert(value)
+                    }
                     _ => {}
                 },
                 (Some(Output::Answered(_, it)), None) => self.check_read(item, &it.found[0]),

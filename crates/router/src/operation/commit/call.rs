@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, backoff};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::RequestBody;
@@ -99,6 +100,7 @@ impl Call {
             let factor = if cluster.is_in_crowd() { CROWD_FACTOR } else { 1 };
             self.next_at = match self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE) {
                 0 => now,
+                _ if planted::is_on(Bug::RepeatFenceAtOnce) => now,
                 failures => now + backoff(PAUSE_MIN, self.pause_max * factor, failures),
             };
         }

@@ -27,14 +27,17 @@ impl FakeCluster {
                 self.store(cell, changes);
                 self.commits.outcomes.entry(id).or_insert(outcome).clone()
             }
-            CommitRequest::Cancel(id) => self.commits.outcomes.entry(id).or_insert(Outcome::Cancelled).clone(),
+            CommitRequest::Cancel(id) => {
+                self.commits.outcomes.entry(id).or_insert(Outcome::Cancelled).clone()
+            }
             CommitRequest::Prepare { id, share, .. } => {
                 let (outcome, changes) = self.run(cell, &share);
                 self.commits.prepared.insert(id, changes);
                 outcome
             }
             CommitRequest::Settle { id, verdict } => {
-                let changes = self.commits.prepared.remove(&id).filter(|_| verdict != Verdict::Abort);
+                let changes =
+                    self.commits.prepared.remove(&id).filter(|_| verdict != Verdict::Abort);
                 self.store(cell, changes.unwrap_or_default());
                 Outcome::Noted
             }
@@ -50,7 +53,10 @@ impl FakeCluster {
         }
         let mut keys = Keys::new(UnixMillis(1000), 0, usize::MAX);
         for key in commit.keys() {
-            keys.load(key.clone(), self.items.get(key).map(|it| Stored::string(&it.value).encode().into()));
+            keys.load(
+                key.clone(),
+                self.items.get(key).map(|it| Stored::string(&it.value).encode().into()),
+            );
         }
         let replies = commit.steps.iter().map(|step| keys.run(step).unwrap()).collect();
         let yielded = Committed { replies, versions: Vec::new() };

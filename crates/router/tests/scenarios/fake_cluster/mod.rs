@@ -321,7 +321,9 @@ impl FakeCluster {
                     self.written.insert(*ticket, written(&self.writing[ticket], ended.clone()));
                 }
                 Output::Resolved(ticket, how) => drop(self.resolved.insert(*ticket, *how)),
-                Output::Listed(..) | Output::Locked(..) | Output::Written(..) => unimplemented!("scans and locks"),
+                Output::Listed(..) | Output::Locked(..) | Output::Written(..) => {
+                    unimplemented!("scans and locks")
+                }
                 Output::Request(server, request) if self.clogged.contains(server) => {
                     unsent.push(request.id);
                     continue;

@@ -1,7 +1,7 @@
 //! What the fake servers answer.
 
-use huddle_wire::control::{CellStatus, HintList, ServerStatus};
 use huddle_wire::commit::shares::CommitReply;
+use huddle_wire::control::{CellStatus, HintList, ServerStatus};
 
 use super::*;
 
