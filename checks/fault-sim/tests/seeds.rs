@@ -263,8 +263,8 @@ fn scripts_and_watched_transactions_are_atomic_and_applied_at_most_once() {
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     for probe in [
         "sim: a script was saved",
-        "cell: a swap found its item changed",
-        "cell: a script used its turn",
+        "sim: a script found its item changed",
+        "cell: a commit waited for a locked key",
         "sim: a watched transaction was saved",
         "sim: a watched key had changed",
         "sim: a guarded write's outcome is unknown",
@@ -322,12 +322,11 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => {
                 &[Promise::Latest]
             }
             Bug::AdmitEverything => &[Promise::Overload],
-            Bug::NeverSweep | Bug::RepeatFenceAtOnce => &[Promise::Rest],
-            Bug::ProposeFencedWrite => &[Promise::Latest],
+            Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // `guard::` in the tests of the router and of the node catches these.
             Bug::TrustOneCell | Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
@@ -340,7 +339,7 @@ fn every_planted_bug_is_caught() {
             | Bug::NeverSweep
             | Bug::ScanSkipsPointers
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => {
                 Workload::Scripts
             }
             _ => Workload::Strings,
@@ -356,7 +355,7 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
-            stalls: matches!(bug, Bug::ProposeFencedWrite | Bug::RepeatFenceAtOnce),
+            stalls: matches!(bug, Bug::ProposeFencedWrite | Bug::RepeatWithoutPause),
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
             repairs: false,

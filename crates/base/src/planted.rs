@@ -65,12 +65,10 @@ pub enum Bug {
     NeverSweep,
     /// A home leaves out of a scan the keys whose items have moved away.
     ScanSkipsPointers,
-    /// A router sends a write again when its outcome is unknown.
+    /// A cell runs a commit again when its router repeats it.
     RepeatUnknownWrite,
-    /// A leader proposes a write that it has fenced.
-    ProposeFencedWrite,
-    /// A router sends a fence again at once if it never left.
-    RepeatFenceAtOnce,
+    /// A router repeats a commit's request at once, however often it has failed.
+    RepeatWithoutPause,
     /// The store leaves it to the log's engine to repair a file that a crash left without a header.
     LeaveLogFileWithoutHeader,
     /// Two replicas count a third again while their disks still say that it is excluded.
@@ -81,7 +79,7 @@ pub enum Bug {
     MirrorBeyondCapacity,
     /// A replica that is catching up forgets both peers' answers when its source falls silent.
     ForgetAnswers,
-    /// A cell writes a script's result although the item has changed since the script read it.
+    /// A cell runs a commit although an item hasn't the version that it expects.
     SwapChangedItem,
     /// A script that has used the time is saved although its key has changed and changed back.
     SwapOvertakenItem,
@@ -129,7 +127,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 46] = [
+    pub const ALL: [Self; 54] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,
@@ -159,8 +157,7 @@ impl Bug {
         Self::NeverSweep,
         Self::ScanSkipsPointers,
         Self::RepeatUnknownWrite,
-        Self::ProposeFencedWrite,
-        Self::RepeatFenceAtOnce,
+        Self::RepeatWithoutPause,
         Self::LeaveLogFileWithoutHeader,
         Self::CountExcludedReplica,
         Self::MirrorKeepsRevoked,
@@ -172,6 +169,18 @@ impl Bug {
         Self::ForgetFormerHolder,
         Self::TrustEmptiedServer,
         Self::IgnoreLaterLife,
+        Self::RunForgottenCommit,
+        Self::DecideCancelledCommit,
+        Self::AbortWithoutCancelling,
+        Self::AbortShareOnTimeout,
+        Self::AbortUnknownCommit,
+        Self::PrepareWithoutRoom,
+        Self::SettleLateCopy,
+        Self::SettleInAnyOrder,
+        Self::ReleaseLockedItem,
+        Self::HandOverLockedKey,
+        Self::ReadPastLock,
+        Self::ScanPastLock,
         Self::RestartedPairGoesOn,
         Self::TrustOneCell,
         Self::ServeWithoutHalf,

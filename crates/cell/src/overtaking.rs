@@ -9,7 +9,6 @@
 
 use std::collections::VecDeque;
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, probe};
 use huddle_wire::data::{Edit, Write};
 use huddle_wire::guard::{Basis, Place};
@@ -95,7 +94,7 @@ impl Overtaking {
         // An item's version is judged when the swap is applied, and ignores writes that did nothing.
         let changed = if existed { 0 } else { marks.changed };
         let is_overtaken = cell != self.cell || index < self.floor.max(changed).max(shown);
-        if is_overtaken && !planted::is_on(Bug::SwapOvertakenItem) {
+        if is_overtaken {
             probe::hit("cell: a script's snapshot had been overtaken");
             (placed.basis, placed.swap) = (Basis::Overtaken, None);
             self.follow(item, marks);

@@ -9,7 +9,6 @@ mod commits;
 
 use std::collections::VecDeque;
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
 use huddle_wire::data::{Edit, Outcome, Refusal, ReplyBody, Write, Writer};
 use huddle_wire::keyspace;
@@ -183,7 +182,6 @@ impl Writing<'_> {
         if let Some((leader, writer)) = self.leader.as_ref().zip(requester.writer)
             && let Writes::Edits(writes) = &writes
             && leader.fences.stops(writer, requester.id)
-            && !planted::is_on(Bug::ProposeFencedWrite)
         {
             probe::hit("cell: a write had been fenced");
             return self.send_back(requester, writes);

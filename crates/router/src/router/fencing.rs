@@ -62,7 +62,7 @@ impl Router {
                 true => ((now - fencing.began_at) / CROWD_PAUSE_DIVISOR).min(CROWD_PAUSE_MAX),
                 false => ((now - fencing.began_at) / PAUSE_DIVISOR).min(PAUSE_MAX),
             };
-            if !planted::is_on(Bug::RepeatFenceAtOnce) {
+            if !planted::is_on(Bug::RepeatWithoutPause) {
                 fencing.next_at = now + pause.max(PAUSE_MIN);
             }
             let Some(server) = cluster.pick(now, cell, Need::Leader, None) else {

@@ -103,6 +103,7 @@ fn a_router_that_seldom_reads_a_cell_still_spares_its_busy_leader() {
 #[test]
 fn reads_do_not_queue_behind_the_routers_own_writes() {
     let (mut cluster, set) = one_cell(None);
+    cluster.write(vec![Change::set("first", "new")]);
     cluster.delays.insert(LEADER, millis(200));
     for key in keys("written", 8) {
         cluster.begin_write(vec![Change::set(key, "new")]);

@@ -98,7 +98,7 @@ fn siblings_share_one_window_for_large_writes() {
     let first = second.first();
     first.write(vec![Change::set("a", "0")]);
     first.delays.insert(first.leader(CellId(0)), millis(200));
-    first.begin_write(keys("b", 8).into_iter().map(large).collect());
+    keys("b", 8).into_iter().for_each(|key| _ = first.begin_write(vec![large(key)]));
 
     let ticket = second.begin_write(vec![large("c".into())]);
     second.wait(millis(190));

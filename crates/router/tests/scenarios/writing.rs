@@ -160,7 +160,7 @@ fn writes_that_a_busy_leader_refuses_go_to_no_follower_and_large_ones_seldom_to_
     let mut tickets: Vec<_> =
         keys("b", 16).into_iter().map(|key| cluster.begin_write(large_change(key))).collect();
     cluster.wait(millis(1000));
-    assert!(cluster.requests.len() <= 20, "{} large requests", cluster.requests.len());
+    assert!(cluster.decides().count() <= 20, "{} large requests", cluster.decides().count());
     tickets.push(cluster.begin_write(vec![Change::set("small", "1")]));
     cluster.wait(millis(500));
     assert_eq!(cluster.servers_asked(), [leader].into());

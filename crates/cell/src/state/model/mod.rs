@@ -96,6 +96,7 @@ impl Cluster {
         let (before, index) = (self.tables[at].clone(), self.indexes[at] + 1);
         let keeps_index = match &command {
             Command::Round(steps) => matches!(steps[0], Step::Settle { .. }),
+            Command::ReleaseSlots { .. } => self.is_locked(cell),
             other => matches!(other, Command::Commit(_)),
         };
         let applied = self.state(cell).0.apply(&mut self.tables[at], index, command, &mut vec![]);

@@ -100,7 +100,7 @@ impl Call {
             let factor = if cluster.is_in_crowd() { CROWD_FACTOR } else { 1 };
             self.next_at = match self.failures.saturating_sub(FAILURES_WITHOUT_PAUSE) {
                 0 => now,
-                _ if planted::is_on(Bug::RepeatFenceAtOnce) => now,
+                _ if planted::is_on(Bug::RepeatWithoutPause) => now,
                 failures => now + backoff(PAUSE_MIN, self.pause_max * factor, failures),
             };
         }
