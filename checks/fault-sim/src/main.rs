@@ -33,7 +33,7 @@ struct Args {
     /// Pause servers, mirrors and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
-    /// Stall routers' connections, and require that nothing overtake a write of unknown outcome.
+    /// Stall routers' connections, so that commits' requests come seconds late.
     #[arg(long, conflicts_with = "death")]
     stalls: bool,
     /// Let one server die for good, and require that the others go on without it.

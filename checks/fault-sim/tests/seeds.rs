@@ -102,7 +102,7 @@ fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
         "cell: a copy was revoked before its expiry",
         "cell: it became the home of more slots",
         "cell: a write found no room",
-        "router: a write's outcome is unknown",
+        "router: a commit's outcome is unknown",
     ];
     for probe in probes {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
@@ -235,14 +235,14 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
 }
 
 #[test]
-fn nothing_overtakes_an_unknown_write_while_connections_stall() {
+fn no_commit_takes_effect_twice_or_once_it_is_resolved_while_connections_stall() {
     let tally = run(300, Options { stalls: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
     for probe in [
-        "cell: a write had been fenced",
-        "cell: a write was from an earlier term",
-        "router: a key waits for a fence",
-        "sim: an unknown write was applied, and followed",
+        "cell: a commit was cancelled",
+        "cell: a share was settled without its router",
+        "router: an unknown outcome was resolved",
+        "sim: a commit of unknown outcome had taken effect",
     ] {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
     }
@@ -322,9 +322,7 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => {
-                &[Promise::Latest]
-            }
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
@@ -332,16 +330,28 @@ fn every_planted_bug_is_caught() {
             Bug::TrustOneCell | Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
-            _ => unreachable!("{bug:?} is not among all bugs"),
+            // The tests of the crate `script` catch this one.
+            Bug::SwapOvertakenItem => continue,
+            // These need a request that is minutes late, or one moment of a handover. The cell's model catches them.
+            Bug::RunForgottenCommit | Bug::HandOverLockedKey => continue,
+            Bug::DecideCancelledCommit
+            | Bug::AbortWithoutCancelling
+            | Bug::AbortShareOnTimeout
+            | Bug::AbortUnknownCommit
+            | Bug::SettleLateCopy
+            | Bug::SettleInAnyOrder
+            | Bug::ReleaseLockedItem
+            | Bug::ReadPastLock
+            | Bug::ScanPastLock => &[Promise::Latest],
+            Bug::PrepareWithoutRoom => &[Promise::Capacity],
         };
         let workload = match bug {
             Bug::ExpireOnOwnClock
             | Bug::NeverSweep
             | Bug::ScanSkipsPointers
+            | Bug::ScanPastLock
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => {
-                Workload::Scripts
-            }
+            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => Workload::Scripts,
             _ => Workload::Strings,
         };
         let reading_threads = bug == Bug::PublishAfterSending;
@@ -355,7 +365,14 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
-            stalls: matches!(bug, Bug::ProposeFencedWrite | Bug::RepeatWithoutPause),
+            stalls: matches!(
+                bug,
+                Bug::DecideCancelledCommit
+                    | Bug::AbortWithoutCancelling
+                    | Bug::AbortUnknownCommit
+                    | Bug::SettleLateCopy
+                    | Bug::RepeatWithoutPause
+            ),
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
             repairs: false,

@@ -127,7 +127,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 54] = [
+    pub const ALL: [Self; 57] = [
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,

@@ -87,7 +87,7 @@ impl Backlog {
         writes: Writes,
     ) -> Option<Weighed> {
         let items = writes.items();
-        let work = Work::of(context.replica.table(), &self.growth, &writes, &items);
+        let work = Work::of(context, &self.growth, &writes, &items);
         let (lane, request) = (lane_of(&work), Weighed { requester, writes, items, work });
         // Without fences, only its connection's order keeps a write that was given up from undoing
         // the next. So such writes keep their order in a lane, and pass none in the other.
@@ -138,8 +138,7 @@ impl Backlog {
         let mut request = self.lanes[lane].waiting.pop_first()?;
         self.note_left(&request);
         // Its items may have grown meanwhile.
-        let table = context.replica.table();
-        request.work = Work::of(table, &self.growth, &request.writes, &request.items);
+        request.work = Work::of(context, &self.growth, &request.writes, &request.items);
         Some(request)
     }
 

@@ -3,6 +3,8 @@
 //! An edit that depends on its item's value costs what that item takes: what is stored, and all that
 //! unapplied entries may add to it. A wrong guess costs time, and never an answer.
 
+use std::cell::OnceCell;
+
 use huddle_base::SeededMap;
 use huddle_commands::{growth_bytes_max, needs_value, only_reads};
 use huddle_store::{HEADS_ONLY, Table};
@@ -15,6 +17,7 @@ use huddle_wire::limits::{
 };
 use huddle_wire::step::{Action, Step};
 
+use crate::context::Context;
 use crate::proposal::{ShareWrite, Writes};
 use crate::state::{Header, ItemKey, State, missing_records, reads_value};
 
@@ -106,7 +109,9 @@ fn passes(step: &Step) -> usize {
 }
 
 impl Work {
-    pub fn of(table: &dyn Table, earlier: &Growth, writes: &Writes, items: &[KeyHash]) -> Self {
+    pub fn of(context: &Context, earlier: &Growth, writes: &Writes, items: &[KeyHash]) -> Self {
+        let (table, shares) = (context.replica.table(), &context.state.shares);
+        let prepared_bytes = OnceCell::new();
         let uses = uses(writes);
         let is_known = are_sizes_in_memory(table, &uses);
         let mut item_bytes = if is_known { 0 } else { UNKNOWN_ITEMS_BYTES };
@@ -116,6 +121,9 @@ impl Work {
             let mut bytes = 0;
             if reads {
                 let stored = if is_known { stored_bytes(table, used, item) } else { 0 };
+                let prepared = || *prepared_bytes.get_or_init(|| shares.item_bytes_max());
+                let stored =
+                    if shares.locks().has(used.key) { stored.max(prepared()) } else { stored };
                 let size = stored + earlier.0.get(&item).unwrap_or(&0) + added;
                 bytes =
                     size.min(VALUE_BYTES_MAX).saturating_mul(used.passes).min(RESULTS_BYTES_MAX);

@@ -103,6 +103,8 @@ impl Leader {
             for key in std::mem::take(&mut order.waiting) {
                 let item_key = ItemKey::new(&key);
                 match State::header(context.replica.table(), item_key).and_then(Header::owned) {
+                    // A commit that is about to write it may have been confirmed already.
+                    _ if context.state.shares.locks().has(&key) => order.waiting.push(key),
                     None => order.not_owned.push(key),
                     Some(item)
                         if !self.in_flight.contains(item_key.hash)
@@ -173,8 +175,9 @@ impl Orders {
 }
 
 fn is_live(context: &Context, key: &[u8]) -> bool {
-    key.len() <= QUALIFIED_KEY_BYTES_MAX
-        && State::header(context.replica.table(), ItemKey::new(key))
-            .and_then(Header::owned)
-            .is_some_and(|item| item.value_bytes.is_some())
+    context.state.shares.locks().has(key)
+        || key.len() <= QUALIFIED_KEY_BYTES_MAX
+            && State::header(context.replica.table(), ItemKey::new(key))
+                .and_then(Header::owned)
+                .is_some_and(|item| item.value_bytes.is_some())
 }

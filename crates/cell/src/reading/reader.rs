@@ -41,6 +41,7 @@ const READS_PER_ADVICE: u64 = 4;
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
     cell: CellId,
+    history: u32,
     versions: Versions,
     authority: ReadAuthority,
     applied: u64,
@@ -84,6 +85,7 @@ impl Cell {
         let staged = state.incoming.first_key_value().zip(state.incoming.last_key_value());
         Reader {
             cell: state.id,
+            history: self.context.map.history(),
             versions: state.versions(),
             authority: ReadAuthority::of(replica),
             applied: replica.applied(),

@@ -180,8 +180,12 @@ fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     let mut shop = Shop::open(3, 3);
     let value = Bytes::from(vec![7; VALUE_BYTES_MAX / 2]);
     let create = |item| Change::set(key(item), value.clone());
-    let tickets = (1000..1060).map(|item| shop.begin_write(vec![create(item)]));
-    for ticket in Vec::from_iter(tickets) {
+    let tickets = Vec::from_iter((1000..1060).map(|item| shop.begin_write(vec![create(item)])));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.node(leader).set_backed_up_routers((0..1000).map(huddle_wire::ConnectionId).collect());
+    shop.run(seconds(1) / 5);
+    shop.node(leader).set_backed_up_routers(Vec::new());
+    for ticket in tickets {
         let written = shop.end_write(ticket);
         assert_eq!(written, [Written::Applied { existed: false }]);
     }

@@ -133,7 +133,7 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         shop.step();
     }
-    assert_eq!(entries_to_apply(&mut shop), 1);
+    assert_eq!(entries_to_apply(&mut shop), 2, "the write, and its cancellation");
     for server in &shop.servers {
         server.folder.borrow().disks[&Group::Cell(CellId(0))].set_syncs_at_once(true);
     }

@@ -354,7 +354,7 @@ fn a_scan_returns_each_key_once_while_items_move_and_a_cell_drains() {
 }
 
 #[test]
-fn a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes() {
+fn a_write_whose_results_are_too_large_changes_nothing() {
     let mut shop = Shop::open(3, 3);
     shop.restart_router(huddle_router::Options { value_bytes_max: 1 << 20, ..Default::default() });
     shop.change(vec![Change::set("long", vec![7; VALUE_BYTES_MAX - 100])]);
@@ -362,9 +362,13 @@ fn a_batch_whose_results_fill_the_routers_memory_sends_no_more_changes() {
     operations.push(Operation::Append("x".into()));
 
     let written = shop.try_change(vec![Change::run("long", operations); 16]);
-    let applied = written.iter().take_while(|it| matches!(it, Written::Ran(_))).count();
-    assert_eq!(applied, 10, "each yields 7 MiB");
-    assert!(written[applied..].iter().all(|it| *it == Written::NotApplied));
+    assert!(written.contains(&Written::Ran(vec![
+        Value::Error(
+            huddle_wire::item::ItemError::ResultsTooLarge
+        );
+        8
+    ])));
+    assert_eq!(written.iter().filter(|it| **it == Written::NotApplied).count(), 15);
     let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
-    assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 90)]);
+    assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 100)]);
 }

@@ -64,6 +64,10 @@ fn only_so_many_large_outcomes_wait_for_a_countersign() {
     let leader = shop.leader_of(CellId(0)).unwrap();
     request(&mut shop, leader, || write_request(CellId(0), &changes));
 
-    let answered: usize = replies(&mut shop, 1900, |_| true).iter().sum();
-    assert!(REQUESTS - answered <= 128, "{} values wait", REQUESTS - answered);
+    // The rest were refused, and take no memory.
+    let is_large = |body: &ReplyBody| matches!(body, ReplyBody::Commit(it) if it.outcome.size_bytes() >= LARGE_BYTES);
+    let early: usize = (0..1900).map(|_| replies(&mut shop, 1, is_large)[0]).sum();
+    shop.loses = Box::new(|_| false);
+    let waited: usize = replies(&mut shop, 1000, is_large).iter().sum();
+    assert!(early + waited > 0 && waited <= 128, "{waited} values waited");
 }

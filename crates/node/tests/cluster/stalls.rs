@@ -308,7 +308,8 @@ fn assert_few_are_applied(item: Operation, run: Vec<Operation>) {
     let (began, leader) = (shop.now, shop.leader_of(CellId(0)).unwrap());
     let changes = [Change::run("large", run)];
     for id in (1..=70).map(RequestId) {
-        let request = Request { id, cell: CellId(0), history: 0, body: write_request(CellId(0), &changes) };
+        let request =
+            Request { id, cell: CellId(0), history: 0, body: write_request(CellId(0), &changes) };
         shop.node(leader).handle_request(began, ConnectionId(0), request);
     }
     shop.node(leader).set_backed_up_routers(vec![ConnectionId(0)]);

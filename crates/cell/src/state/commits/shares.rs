@@ -107,6 +107,13 @@ impl Shares {
         self.prepared.values().any(|share| share.index <= index)
     }
 
+    /// The most that any of them writes for each of its keys.
+    pub fn item_bytes_max(&self) -> usize {
+        let average =
+            |share: &PreparedShare| share.changed_bytes as usize / share.keys.len().max(1);
+        self.prepared.values().map(average).max().unwrap_or(0)
+    }
+
     /// What they count toward capacity.
     pub fn reserved_bytes(&self) -> u64 {
         self.prepared.values().map(|share| share.reserved_bytes).sum()
