@@ -183,7 +183,7 @@ fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     let tickets = Vec::from_iter((1000..1060).map(|item| shop.begin_write(vec![create(item)])));
     let leader = shop.leader_of(CellId(0)).unwrap();
     shop.node(leader).set_backed_up_routers((0..1000).map(huddle_wire::ConnectionId).collect());
-    shop.run(seconds(1) / 5);
+    shop.run(crate::seconds(1) / 5);
     shop.node(leader).set_backed_up_routers(Vec::new());
     for ticket in tickets {
         let written = shop.end_write(ticket);

@@ -134,7 +134,9 @@ fn a_large_directory_is_rebuilt_in_parts_once_its_new_home_has_room() {
     for cell in [CellId(0), CellId(2)] {
         let keys = (20_000..).map(key).filter(|key| map.home(KeyHash::of(key)) == cell);
         let sets = keys.take(1100).map(|key| Change::set(key, vec![7; 1000]));
-        assert!(shop.try_change(sets.collect()).contains(&Written::Full));
+        let tickets = Vec::from_iter(sets.map(|set| shop.begin_write(vec![set])));
+        let written = Vec::from_iter(tickets.into_iter().flat_map(|it| shop.end_write(it)));
+        assert!(written.contains(&Written::Full));
     }
 
     order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
@@ -400,6 +402,7 @@ fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_re
     shop.run(seconds(3));
     let leader = shop.leader_of(CellId(0)).unwrap();
     let request = Request {
+        history: 0,
         id: ID,
         cell: CellId(0),
         body: write_request(CellId(0), &[Change::delete(key(item))]),

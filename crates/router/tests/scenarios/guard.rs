@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_router::{Change, Found, Options, Want, Written};
+use huddle_commands::changes::{Change, Written};
+use huddle_router::{Found, Options, Want};
 use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, Map};
 

@@ -187,14 +187,22 @@ fn commits_go_on_while_a_cell_is_added_and_others_are_drained() {
 }
 
 #[test]
-fn a_locked_item_neither_expires_nor_moves() {
+fn an_order_finds_the_keys_of_a_commit_that_is_only_just_confirmed() {
+    let mut shop = Shop::open(6, 6);
+    shop.write(1000..1020);
+    shop.gather(1000..1020, CellId(1));
+    assert_eq!(shop.locate(1000..1020), [CellId(1); 20]);
+}
+
+#[test]
+fn a_locked_item_does_not_expire() {
     let mut shop = Shop::open(6, 6);
     let (item, other) = (shop.native_of(CellId(0)), shop.keys_of(1, 1).remove(0));
     shop.commit(on_all("pexpire", &[key(item)], &["300"])).unwrap();
     let steps = vec![step("persist", &key(item), &[]), step("set", &other, &["a"])];
     let ticket = shop.begin(Commit::of(steps));
     let decide = shop.intercept(is_decide);
-    assert_eq!(shop.gather(item..item + 1, CellId(1)), 0);
+    shop.run(seconds(2) / 5);
     shop.deliver_late(decide);
     assert_eq!(replies(shop.end(ticket))[0], Reply::Integer(1));
     assert_eq!(shop.values(&[key(item), other]), ["write 1", "a"]);
