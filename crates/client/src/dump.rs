@@ -165,7 +165,6 @@ impl Client {
         &self,
         parts: Vec<Result<Commit, Loaded>>,
     ) -> Result<(Vec<Result<Committed, Loaded>>, Vec<Pending>), Error> {
-        self.inner.contests.check()?;
         let unsent: Vec<_> = parts.iter().map(|it| it.as_ref().err().copied()).collect();
         let mut unknown: Vec<Pending> = Vec::new();
         let mut unloaded = |error| match error {
@@ -173,7 +172,6 @@ impl Client {
                 unknown.extend((!unknown.contains(&outcome)).then_some(outcome));
                 Loaded::Unknown
             }
-            CommitError::Other(Error::Stopped) => Loaded::Unknown,
             CommitError::Uncommitted(Uncommitted::Conflict) => Loaded::Changed,
             CommitError::Uncommitted(Uncommitted::Full { .. }) => Loaded::Full,
             CommitError::Uncommitted(Uncommitted::Limit { .. })
@@ -181,6 +179,9 @@ impl Client {
             _ => Loaded::Unavailable,
         };
         let sent = self.commit_apart(parts.into_iter().flatten().collect()).await;
+        if sent.iter().any(|it| matches!(it, Err(CommitError::Other(Error::Stopped)))) {
+            return Err(Error::Stopped);
+        }
         let mut sent = sent.into_iter().map(|ended| ended.map_err(&mut unloaded));
         let all = unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect();
         Ok((all, unknown))
