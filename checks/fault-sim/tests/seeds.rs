@@ -332,14 +332,15 @@ fn every_planted_bug_is_caught() {
             Bug::LeaveLogFileWithoutHeader => continue,
             // The tests of the crate `script` catch this one.
             Bug::SwapOvertakenItem => continue,
-            // These need a request that is minutes late, or one moment of a handover. The cell's model catches them.
-            Bug::RunForgottenCommit | Bug::HandOverLockedKey => continue,
+            // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.
+            Bug::RunForgottenCommit
+            | Bug::HandOverLockedKey
+            | Bug::SettleLateCopy
+            | Bug::SettleInAnyOrder
+            | Bug::AbortUnknownCommit => continue,
             Bug::DecideCancelledCommit
             | Bug::AbortWithoutCancelling
             | Bug::AbortShareOnTimeout
-            | Bug::AbortUnknownCommit
-            | Bug::SettleLateCopy
-            | Bug::SettleInAnyOrder
             | Bug::ReleaseLockedItem
             | Bug::ReadPastLock
             | Bug::ScanPastLock => &[Promise::Latest],
@@ -367,11 +368,7 @@ fn every_planted_bug_is_caught() {
             freezes,
             stalls: matches!(
                 bug,
-                Bug::DecideCancelledCommit
-                    | Bug::AbortWithoutCancelling
-                    | Bug::AbortUnknownCommit
-                    | Bug::SettleLateCopy
-                    | Bug::RepeatWithoutPause
+                Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause
             ),
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),

@@ -1,12 +1,13 @@
 //! A commit across cells takes effect in all of them or in none, whoever dies meanwhile.
 
+use huddle_base::planted::{self, Bug};
 use huddle_commands::Reply;
 use huddle_router::{Options, Output, Resolution, Uncommitted};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::commit::{Commit, Version};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, List};
-use huddle_wire::{CellId, KeyHash};
+use huddle_wire::{CellId, ConnectionId, KeyHash};
 
 use super::{is_decide, is_settle, on_all, replies, request_in, step};
 use crate::harness::Packet;
@@ -139,6 +140,33 @@ fn shares_wait_for_their_deciding_cell_and_are_dropped_if_it_is_lost() {
     shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
     assert_eq!(shop.resolved[&ticket], Resolution::Forgotten);
     assert_eq!(shop.values(&keys), ["-"; 3]);
+}
+
+/// What the keys hold after their deciding cell has died with the outcome, and has come back.
+fn after_unknown_outcome(bug: Option<Bug>) -> Vec<String> {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    planted::plant(bug);
+    let ticket = shop.begin(on_all("set", &keys, &["new"]));
+    let decide = shop.intercept(is_decide);
+    let (now, leader) = (shop.now, shop.leader_of(CellId(1)).unwrap());
+    shop.node(leader).handle_request(now, ConnectionId(0), decide);
+    shop.run(seconds(1) / 10);
+    let servers = shop.kill_cell(1);
+    assert_eq!(shop.end(ticket), Err(Uncommitted::Unknown { keys: keys.clone() }));
+    shop.run(seconds(1));
+    servers.into_iter().for_each(|server| shop.start(server));
+    shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
+    assert_eq!(shop.resolved[&ticket], Resolution::Committed);
+    shop.values(&keys)
+}
+
+#[test]
+fn a_commit_of_unknown_outcome_is_whole_too() {
+    assert_eq!(after_unknown_outcome(None), ["new"; 2]);
+    if cfg!(debug_assertions) {
+        assert_eq!(after_unknown_outcome(Some(Bug::AbortUnknownCommit)), ["-", "new"]);
+    }
 }
 
 #[test]

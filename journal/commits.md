@@ -1,0 +1,79 @@
+# Commits: whole, once, on any keys
+
+## The problem
+
+0.5 wrote each key by itself. A `MULTI` that moved money between two keys was seen half done in 11% of reads, and stayed half done if a leader died.
+A write had no id, so the router could never send it again: every death of a leader ended some writes as `UNKNOWN`. Around that had grown doubts, fences, setbacks,
+horizons, turns and overtaking, and seven kinds of `Edit`. All of them made up for one missing idea, a request with one outcome that can safely be repeated.
+
+`wire/src/commit/shares.rs` has the protocol. This page has the choices.
+
+## Remembering outcomes
+
+| option | table operations for one `SET` | verdict |
+|---|---|---|
+| A record for each commit, and a floor for each writer | 3 more: put, delete an older one, put the floor | Too dear for the commonest write. |
+| One record for each writer, with all its open outcomes | 1, but it encodes hundreds of outcomes each time | The same. |
+| **Lanes**: a writer has as many as it has commits under way in that cell, and a lane has one record | 1 put, which overwrites | Chosen. They are TigerBeetle's sessions, one for each request in flight. |
+
+A refusal is recorded too. Otherwise a late copy of a request that was sent elsewhere could take effect after its key had come back.
+
+Records must go some day, and then a late copy looks new. A deadline in the request would need the router's clock and the cell's to agree, and no other promise depends on that.
+So an id carries a *mark*: an index that the cell had applied before the attempt began. The cell keeps the index through which it has forgotten, and refuses older marks.
+
+The first idea was to send a first commit without a mark, and learn one from the refusal. That fails just when it matters: if the leader dies with that first copy,
+the next leader's "too old" can't say whether the copy took effect, and a leader's death is an `UNKNOWN` again. So a router that has heard nothing from a cell for a minute asks for a mark first.
+That costs one round trip and no entry. It turned out to do a second job: a cell that fails loses its mark, so no commit locks keys while one of its cells is known to be down,
+and no write is sent into a dead cell only to end as unknown.
+
+Counting records toward the capacity would break "a delete always fits". They have their own bounds: 262,144 lanes, and 64 MiB for outcomes over 8 KiB. The router has a large one replaced as soon as it has heard it.
+
+## Across cells
+
+| option | entries before the answer | verdict |
+|---|---|---|
+| Move the keys together, then run | unbounded | A written item stays, so contended keys starve. Writes would depend on permits. |
+| All cells prepare, and that is the decision (CockroachDB's parallel commits) | 1 | The quickest, and survivors of a lost cell could agree among themselves. But *any* cell that is down then makes the outcome unknown and keeps the others' keys locked, and every cell must remember every verdict. |
+| **All but one prepare, and that one decides** | 2 | Chosen. Only the deciding cell's failure, in the milliseconds between prepare and decide, locks anything. |
+| The same, but answer after the settles | 3 | It would close the last gap in a recovery (below), for half as much latency again. |
+
+The router settles its own shares, and the decision is just the lane's outcome record, which is kept until the router uses the lane again. So the usual commit takes no message between cells, and no entry for cleaning up.
+Cells talk to each other only if the router is silent, has hung up, or is in the way. A verdict names the *entry* that prepared the share. With only the id, a late copy of a Prepare would be committed a second time; the model finds that in a few steps.
+
+A large commit is cut into shares of 1,024 steps even within one cell, since an entry of 65,536 keys would outlast a lease. The same cut serves short steps on large items: the cell answers "heavy", and the router halves the share.
+
+## Who waits
+
+The design said wait-die: the older waits, and the younger aborts. Under steady contention every newcomer is the youngest, so nearly all would abort, again and again.
+*Wound-wait* does the opposite. Newcomers queue, every leader serves its queue in the same order, and only an inversion aborts anybody. A wound is the same question to the deciding cell that a silent router causes, so it cost no new message.
+
+Ages are Lamport clocks, carried on replies. With times of day, a gateway whose clock was an hour ahead would starve. The highest cell decides, so commits on two cells take their locks in one order and never deadlock.
+
+Locks alone would make pipelines over the same keys take turns, at two or three entries each. But plain `SET`s depend on nothing that their keys hold, and if one cell decides them all, its log orders them.
+So such shares hold keys together. A share that is settled while others still hold its keys leaves a note, by which an earlier decision that is settled later skips those keys.
+
+Scripts' locks could have been prepared shares. They are only turns in the leader's memory, since the script's commit checks versions anyway. So a lock costs no entry, and a dead gateway leaves nothing to clean up.
+
+Readers of a locked key wait. At the leader they also join the queue, or a stream of overwriters would keep them out for ever. Scans and counts wait for the shares that were prepared when they came, or `DBSIZE` just after an `MSET` would be short.
+
+## Locked keys that don't exist
+
+A lock on an absent key is only in the share, so a handover of its slot would let the new home say "absent" and take writes. Giving every such key a placeholder at the Prepare was the first idea. It doubles the writes of a bulk load,
+and a `DEL` of absent keys could find no room. Cancelling the handover would starve it under load. So the handover's Release gives placeholders to just the locked keys of its slots.
+
+## When a cell is lost
+
+Shares that wait for a lost deciding cell are dropped. A router that had heard "committed" settles its shares by itself. So a confirmed commit misses a surviving key only if its router died with the deciding cell,
+or couldn't reach that key's cell before the recovery. Committing such shares instead would apply transactions whose condition had failed. A salvaged cell answers from its disk, and its outcomes go back in time with its data.
+A recovery's plan says that a transaction which had a key in such a cell may have taken effect in part.
+
+## Not built
+
+Commits' keys are not shown to the ledger. It prices reads, and its rates also advise copies, which a written key shouldn't get. And an item that is written while it is on offer stays, so busy keys would spend permits in vain.
+Tags put such keys together from the start.
+
+## What went wrong
+
+- A Decide that waited at a healthy leader for half a second made the router take that leader for silent, and hold back further writes, as it must for a write that can't be repeated. That held back the cancellation too, so the commit ended as unknown.
+  Now only a *new* attempt asks whether the leader is silent, and asks it for a mark if so.
+- The first rule for "too old" applied only to lanes without a record. Marks from a new leader may be lower than the last one's, so that rule wasn't monotonic. It now applies to every id.
