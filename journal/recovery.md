@@ -1,5 +1,7 @@
 # After losing a cell, or the coordinator, for good
 
+[One recovery](generations.md) has since replaced the three tools that this entry describes. The pass that mends the keys of a lost cell has stayed.
+
 **The problem.** In 0.2 a cell that lost all three disks stayed in the map for ever. Its keys failed,
 and so did every key whose *home* it was, though a healthy cell owned the item. Gathering moves most
 items away from home, so that is up to twice the data that was really lost. A coordinator that lost its

@@ -101,7 +101,7 @@ A successor of 0.4 or 0.3 records no departure. So the group notes the generatio
 It stays, and if its server gets a seat there again, that waits rather than overwrite it.
 A removed cell has no holders to ask. Its disk stays if it was ever readmitted, unless its server saw the drain end.
 
-The operator [chooses a history](../docs/operating.md#when-things-break): by the override on a stopped holder, with its own disk or with the kept one.
+The operator [chooses a history](../docs/recovery.md): by the override on a stopped holder, with its own disk or with the kept one.
 
 ## During an upgrade
 

@@ -6,6 +6,7 @@ mod config;
 mod demo;
 mod explain;
 mod logs;
+mod recover;
 mod status;
 
 use std::io::{self, ErrorKind, Write};
@@ -48,6 +49,8 @@ enum Command {
     Explain(explain::Args),
     /// Change a running cluster's settings, cells or servers.
     Admin(admin::Args),
+    /// Bring a cluster back after servers were lost for good. It shows a plan first.
+    Recover(recover::Args),
     /// Save every item of a running cluster to a file.
     Backup(huddle_backup::backup::Args),
     /// Write the items of a backup to a cluster.
@@ -90,6 +93,7 @@ fn run() -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Admin(args) => admin::run(args),
+        Command::Recover(args) => recover::run(args),
         Command::Backup(args) => huddle_backup::backup::run(args),
         Command::Restore(args) => huddle_backup::restore::run(args),
         Command::Import(args) => huddle_backup::import::run(args),

@@ -49,6 +49,9 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let state = if coordinator.up { "up" } else { "DOWN" };
     writeln!(output, "coordinator  {state}, on servers {first}, {second} and {third}")?;
 
+    if status.generation != "0" {
+        writeln!(output, "generation   {}", status.generation)?;
+    }
     write!(output, "formats      version {}", status.format_version)?;
     if !status.upgrade_awaits.is_empty() {
         let awaited: Vec<_> = status.upgrade_awaits.iter().map(|server| server.0).collect();
@@ -58,7 +61,10 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
 
     if let Some(step) = status.recovery {
         let step = format!("{step:?}").to_lowercase();
-        writeln!(output, "RECOVERING   from a write-off or an override, at the step \"{step}\"")?;
+        writeln!(
+            output,
+            "RECOVERING   at the step \"{step}\" of the mend, which needs every cell"
+        )?;
     }
 
     let placement = format!("{placement:?}").to_lowercase();

@@ -1,6 +1,7 @@
 # 05. A lapsed `--trust-own-disk` acts again when the server restarts
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed.** Found by the reviews and tests of 0.4.
+The option is gone. [`huddle recover`](../generations.md) acts once, for a plan whose hash names the running processes, and a restored folder is of an earlier generation. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** `override_comes_back_by_itself`: a server found damage, started itself again with the same words, and overrode on its empty disk.
 A confirmed write was lost.

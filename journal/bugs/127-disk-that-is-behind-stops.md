@@ -24,7 +24,7 @@ Only a peer that took part in that era could say that it was no fork.
 The disk in question is the same in both columns. Let its peers have run 0.4 or 0.3 at that restart, so that they saved no era. Let `w`'s key have been written again on the left, and their logs trimmed.
 Then their disks can be the same in both columns too. To catch up is to erase `w`, which on the right is the key's latest value. So the server waits.
 
-It says so in its log and in `huddle status`, with the way out: move the folder aside, and start it empty. [The guide](../../docs/operating.md#when-things-break) says how an operator tells the two apart.
+It says so in its log and in `huddle status`, with the way out: move the folder aside, and start it empty. [The guide](../../docs/recovery.md) says how an operator tells the two apart.
 The status used to name no such wait during an upgrade. It now asks each server whose greeting shows that it runs 0.5.
 
 **What is left.** A peer that ran 0.5 at that restart has saved the era's name, but no message below format 7 carries it. The stopped disk could ask, or compare again once the upgrade has ended.

@@ -1,6 +1,7 @@
 # 145. An override that waited for the upgrade is offered to a peer that has since served, and writes are lost
 
-**Fixed in part.** Found by the simulation: seed 6504160 with `--wide --repairs`.
+**Fixed.** Found by the simulation: seed 6504160 with `--wide --repairs`.
+The option is gone. [`huddle recover`](../generations.md) finds the cell whole if its two servers answer, and otherwise gives them up by name. Their disks never join the new generation. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** The override on A waits for the upgrade's end. B and C then join by their own answers, and save writes while A is cut off, so that its override hasn't lapsed.
 B is restored from a backup. It went on with A alone, by the override, and without those writes.

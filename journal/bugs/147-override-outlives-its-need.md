@@ -1,6 +1,7 @@
 # 147. The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell
 
-**Fixed in part.** Found by a tester of [bug 133](133-a-thousand-idle-servers.md)'s fix.
+**Fixed.** Found by a tester of [bug 133](133-a-thousand-idle-servers.md)'s fix.
+The option is gone, and with [`huddle recover`](../generations.md) nothing stands in for other cells. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** On 72 real servers, with the collectors down. A cell was overridden, served again, and was then cut off and written off. A gateway beside it read 28 where 51 was saved, and got `OK` for a write that was lost.
 It also took no fault but the cut, if that came 0.2 s after a sound cell's follower was ready with the override. Collectors widened that window from 1.7 s to 47 s.

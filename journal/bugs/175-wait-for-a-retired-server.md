@@ -15,7 +15,7 @@ A spare that once ran has the same effect.
 Going on in the second gives old values, and confirms writes that are then lost. That is [bug 3](03-backup-and-two-former-members.md), which is open only where the map lists no other server. Ending this wait would open it for more clusters.
 That D was replaced or its disk released proves nothing, since it may get a seat again. It would take an order that bars a server for good. We have built none, and it would leave such a cluster as exposed as one that never had a fourth.
 
-**What was done.** The log and the guide say what ends the wait: start any other server of the map, even a retired one, or else use the override. A spare that keeps running avoids it.
+**What was done.** The log and the guide say what ends the wait: start any other server of the map, even a retired one, or else run `huddle recover`. A spare that keeps running avoids it.
 
 **Test.** `an_empty_disk_catches_up_after_a_power_cut_without_a_retired_server` is expected to fail, and `the_retired_server_or_the_override_ends_that_wait` tries both ways out. They are in `crates/node/tests/cluster/witnesses.rs`.
 

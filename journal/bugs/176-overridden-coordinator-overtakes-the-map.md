@@ -1,6 +1,7 @@
 # 176. An overridden coordinator overtakes the true map, and a sound cell vanishes
 
-**Fixed in part.**
+**Fixed.**
+[`huddle recover`](../generations.md) starts the coordinator anew from the newest map of all. Servers that it never heard of stop on their return, and keep their disks. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** Found by a tester of the operator's tools. A host of the coordinator was down during `add-cell`. After a power cut it had the only disk, and got the override before the other cells were back.
 All confirmed keys of the added cell were then old or absent. A write-off, a drain, a change of seats and a capacity were forgotten in the same way.

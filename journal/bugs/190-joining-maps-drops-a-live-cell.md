@@ -1,6 +1,7 @@
 # 190. Joining a forked map to the true one drops a live cell
 
-**Fixed in part.** Found by a tester of the fix of [bug 176](176-overridden-coordinator-overtakes-the-map.md).
+**Fixed.** Found by a tester of the fix of [bug 176](176-overridden-coordinator-overtakes-the-map.md).
+With [`huddle recover`](../generations.md) no maps are joined, so no cell is dropped unless a plan has printed that. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** Cell 1 was added and drained, and cell 2 was added. An override on an old disk forgot all that, and the operator added a cell, which got the number 1.
 Then cell 2's servers returned. After the rebuild that the status asked for, the new cell 1 was gone while its servers ran, and half of the confirmed keys with it. Its folders were kept, but nothing named them.

@@ -1,6 +1,7 @@
 # 31. After the override, a key that had moved has two owners, or can never be used again
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed.** Found by the reviews and tests of 0.4.
+[`huddle recover`](../generations.md) prints that a salvaged cell may lose later writes and deletes, and mends every key before the cell serves. [No system can know more](../generations.md#what-no-system-can-do). The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** `override_leaves_a_key_unusable`: `SET`, `KEYS` and backups failed for good. A key that had moved out read `old`.
 

@@ -1,6 +1,7 @@
 # 97. Two servers that were only out of reach during an override serve old values
 
-**Fixed in part.** Found by a reviewer.
+**Fixed.** Found by a reviewer.
+After [`huddle recover`](../generations.md) the old servers are of another generation, so they are never heard, whatever their ids. What they serve to a gateway that reaches only them is [an assumption](../generations.md#what-no-system-can-do), for which the plan asks. The rest of this file is the record of 0.5's partial fix.
 
 **How it showed.** In a review, on real processes under load. Two servers of a cell were cut off, and the third was overridden beside a new machine. When the cut ended, the old two got passes from other
 cells, and served for 0.2 s, until they heard from the third. A key read 36 after 77 was saved. If they can't reach the third, they go on.

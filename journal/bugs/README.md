@@ -10,7 +10,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
 | [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | fixed, but for an assumption |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | fixed |
-| [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | **fixed in part** |
+| [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | fixed |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |
 | [7](07-wiped-successor-passes-for-new.md) | A wiped successor passes for its first incarnation | fixed |
 | [8](08-late-grant-after-a-reboot.md) | After a reboot, a late grant gives a lease as long as the former uptime | fixed |
@@ -36,7 +36,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
 | [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | **fixed in part** |
 | [30](30-override-reuses-numbers.md) | After the override, reused numbers of moves give a new key two owners | fixed |
-| [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | **fixed in part** |
+| [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | fixed |
 | [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
 | [33](33-backup-over-an-unreadable-one.md) | A backup overwrites an earlier one that it can't read | fixed |
 | [34](34-reused-machines.md) | Reused machines join their old cluster, while `init` exits with 0 | fixed |
@@ -102,7 +102,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [94](94-old-gateway-calls-a-set-a-hash.md) | A gateway of 0.3 calls a set a hash | fixed |
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
-| [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | **fixed in part** |
+| [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | fixed |
 | [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
@@ -150,9 +150,9 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | fixed |
 | [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
-| [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | **fixed in part** |
+| [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
-| [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | **fixed in part** |
+| [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | fixed |
 | [148](148-upgrade-stops-a-cell-overridden-long-ago.md) | An upgrade stops a cell for 12 s, if it ever had the override under 0.4 or 0.3 | fixed |
 | [149](149-waiting-reads-take-gigabytes.md) | A burst of large reads beside a write takes gigabytes of a server's memory | fixed |
 | [150](150-repeated-write-off-does-not-warn.md) | A repeated `write-off` drops its warning, while the cut-off cell goes on serving | fixed |
@@ -181,7 +181,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [173](173-kept-disk-after-a-plain-start.md) | One start without the override makes a kept disk unusable | fixed |
 | [174](174-new-cells-stop-a-sound-one.md) | Two new cells that can't start stop a sound one | fixed |
 | [175](175-wait-for-a-retired-server.md) | Three machines wait for a fourth that was retired long ago | **open** |
-| [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | **fixed in part** |
+| [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | fixed |
 | [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
 | [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |
 | [179](179-third-reaches-one-of-a-restarted-pair.md) | A restarted pair doesn't serve if its excluded third reaches only one of them | fixed |
@@ -195,5 +195,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | **open** |
 | [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
-| [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | **fixed in part** |
+| [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits that aren't traced | **open** |

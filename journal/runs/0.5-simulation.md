@@ -133,7 +133,7 @@ At `a0a76f6`, 100,000 ran with `--wide` from 9000000. **Four end without rest,**
 
 The first two are the wait of a kept disk, which is a cost of [bug 9](../bugs/09-two-old-disks.md)'s fix, and is among the known issues under [bug 127](../bugs/127-disk-that-is-behind-stops.md).
 A server that was once readmitted is replaced during the upgrade, and gets a seat in that group again after it. It says `it keeps its disk`, and takes no part. The other two have a leader, and save further entries.
-The simulation's operator doesn't move that disk aside, as [the guide](../../docs/operating.md#when-things-break) says to. The judge is unchanged, and both seeds are in [the list of cases](../../checks/faults/bugs.txt).
+The simulation's operator doesn't move that disk aside, as [the guide](../../docs/recovery.md) says to. The judge is unchanged, and both seeds are in [the list of cases](../../checks/faults/bugs.txt).
 
 | seed | replaced, in format 6 | seated again, in format 7 | waits in |
 |---|---|---|---|

@@ -270,12 +270,6 @@ impl World {
         }
     }
 
-    /// The key may have become absent at this instant.
-    pub fn allow_loss(&mut self, key: usize) {
-        let (start, end) = (self.clients.tick(), self.clients.tick());
-        self.record(key, Call { start, end, action: Action::PossibleLoss });
-    }
-
     fn record(&mut self, key: usize, call: Call) {
         self.digest((key, call.start, call.end));
         self.tally.operations += 1;

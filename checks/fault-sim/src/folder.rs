@@ -6,9 +6,8 @@ use std::sync::Arc;
 pub(crate) use huddle_node::memory_folder::Folder;
 use huddle_store::memory_disk::{Image, MemoryDisk};
 use huddle_wire::founding::Affiliation;
-use huddle_wire::recovery::OverrideStart;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map, ServerId};
+use huddle_wire::{Group, Map};
 
 /// A backup of a folder.
 #[derive(Clone, Default)]
@@ -17,7 +16,6 @@ pub(crate) struct Backup {
     pub format_version: Option<FormatVersion>,
     pub images: BTreeMap<Group, Image>,
     pub new_seats: BTreeMap<Group, u64>,
-    pub override_starts: BTreeMap<ServerId, OverrideStart>,
     pub map: Option<Arc<Map>>,
 }
 
@@ -29,7 +27,6 @@ impl Backup {
             format_version: folder.format_version,
             images,
             new_seats: folder.new_seats.clone(),
-            override_starts: folder.override_starts.clone(),
             map: folder.map.clone(),
         }
     }
@@ -45,7 +42,6 @@ impl Backup {
             format_version: self.format_version,
             disks: disks.collect(),
             new_seats: self.new_seats,
-            override_starts: self.override_starts,
             synced_map: self.map.clone(),
             map: self.map,
             ..Folder::default()

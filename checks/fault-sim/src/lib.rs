@@ -117,10 +117,6 @@ pub struct Options {
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.
     pub wide: bool,
-    /// Whether a wide run also has the override, and rebuilds of the coordinator.
-    pub repairs: bool,
-    /// Whether it writes cells off instead. Only with the workload of strings.
-    pub write_offs: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// A bug to plant.

@@ -42,12 +42,6 @@ struct Args {
     /// Spoil disks beside replacements and drains, and give ids to second machines.
     #[arg(long, conflicts_with = "death")]
     wide: bool,
-    /// Also lose two disks of a group or the whole coordinator, and repair that as an operator would.
-    #[arg(long, requires = "wide")]
-    repairs: bool,
-    /// Lose a whole cell instead, and write it off.
-    #[arg(long, requires = "wide", conflicts_with_all = ["repairs", "workload"])]
-    write_offs: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -87,8 +81,6 @@ fn main() -> ExitCode {
         stalls: args.stalls,
         death: args.death,
         wide: args.wide,
-        repairs: args.repairs,
-        write_offs: args.write_offs,
         surges: args.surges,
         bug: args.plant,
         trace: args.trace,

@@ -34,8 +34,6 @@ pub(crate) struct Server {
     pub keeps_backup: bool,
     /// Whether a plot keeps it from starting.
     pub is_kept_down: bool,
-    /// Whether it is started with the override.
-    pub trusts_own_disk: bool,
     pub clock: Clock,
     pub paused_until: Micros,
     pub disk_stalled_until: Micros,
@@ -56,7 +54,6 @@ impl Server {
             backup: Backup::default(),
             keeps_backup: false,
             is_kept_down: machine >= scenario.servers(),
-            trusts_own_disk: false,
             clock,
             paused_until: 0,
             disk_stalled_until: 0,
@@ -99,7 +96,6 @@ impl World {
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
-            trust_own_disk: self.servers[server].trusts_own_disk,
             ..Config::new(self.servers[server].entry.clone(), hosts, founders, self.random.random())
         };
         let clock = self.clock_at_start(server);
@@ -183,7 +179,6 @@ impl World {
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
         self.follow_seat_moves(server);
-        self.note_override_used(server);
         self.note_joins(server);
         self.trace_replicas(server);
         self.note_step_for_survival(server);

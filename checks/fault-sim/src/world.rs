@@ -157,7 +157,7 @@ impl World {
             crate::freezes::plan(&mut scenario);
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
-        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
+        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let mut clients = Clients::new(seed, scenario.keys);
@@ -220,20 +220,9 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
-        self.finish_rebuild()?;
         self.check_survival()?;
         self.bring_dead_server_back();
-        let mut rest = self.await_quiescence();
-        if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
-            && (self.override_again() || self.override_beside_lost_claim())
-        {
-            rest = self.await_quiescence();
-        }
-        if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
-            && self.write_off_unstarted_cells()?
-        {
-            rest = self.await_quiescence();
-        }
+        let rest = self.await_quiescence();
         match &rest {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {

@@ -7,7 +7,6 @@ use huddle_fault_sim::{Options, Promise, Tally, Workload, run_all};
 const SEEDS: u64 = 2000;
 const DEATH_SEEDS: u64 = 500;
 const WIDE_SEEDS: u64 = 800;
-const REPAIR_SEEDS: u64 = 200;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
@@ -189,28 +188,6 @@ fn no_write_is_lost_when_disks_go_bad_beside_replacements_and_stand_ins() {
 }
 
 #[test]
-fn the_override_on_a_sound_disk_and_a_rebuilt_coordinator_lose_nothing() {
-    let tally = run(REPAIR_SEEDS, Options { wide: true, repairs: true, ..Options::default() });
-    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
-    for probe in [
-        "sim: a peer joined an overridden disk",
-        "sim: the coordinator's disks were lost",
-        "node: rebuilt the coordinator",
-        "cell: rebuilt a directory",
-    ] {
-        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
-    }
-}
-
-#[test]
-fn a_write_off_loses_only_what_its_cell_may_have_owned() {
-    let tally = run(REPAIR_SEEDS, Options { wide: true, write_offs: true, ..Options::default() });
-    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
-    let ran = tally.probes.contains_key("sim: a key may have been lost with its cell");
-    assert!(ran || !cfg!(debug_assertions), "no key was ever at risk");
-}
-
-#[test]
 fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
     for (seeds, workload, mirrors) in [
         (300, Workload::Strings, false),
@@ -372,8 +349,6 @@ fn every_planted_bug_is_caught() {
             ),
             death: bug == Bug::ForgetAnswers,
             wide: WIDE_BUGS.contains(&bug),
-            repairs: false,
-            write_offs: false,
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

@@ -86,7 +86,7 @@ async fn write(client: &Client, words: &[Bytes]) -> Result<Reply, Error> {
         (b"APPEND", _) => return Ok(run_at_once(client, &[words.to_vec()]).await?.remove(0)),
         (b"FLUSHDB", []) => client.flush_database().await?,
         (b"HUDDLE.MOVE", [cell, keys @ ..]) => {
-            let moved = client.admin().move_to(CellId(number(cell)), keys.to_vec()).await?;
+            let moved = huddle_admin::move_to(client, CellId(number(cell)), keys.to_vec()).await?;
             return Ok(Reply::number(moved));
         }
         _ => panic!("no call for {words:?}"),

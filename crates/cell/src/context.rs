@@ -38,10 +38,6 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub countersigns: Countersigns,
-    /// How many overrides its history had had when its map was last known to be the latest.
-    pub overrides_compared: u64,
-    /// The same when it last led. Its term may have risen since it put something in the outbox.
-    pub overrides_as_leader: u64,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -68,8 +64,6 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             countersigns: Countersigns::new(config.seed),
-            overrides_compared: 0,
-            overrides_as_leader: 0,
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,
@@ -225,12 +219,8 @@ impl Context {
 
     /// Sends the frames that are due, each to the server that is taken to lead its cell.
     pub fn flush_outbox(&mut self, now: Time) {
-        let override_count = self.overrides_as_leader;
-        for (cell, mut messages) in self.outbox.take_due(now) {
+        for (cell, messages) in self.outbox.take_due(now) {
             let Some(to) = self.outbox.leader_of(&self.map, cell) else { continue };
-            if override_count > 0 {
-                messages.insert(0, MoveMessage::History { override_count });
-            }
             if self.outbox.take_detour(cell) {
                 self.send_by_followers(cell, to, &messages);
             }
@@ -250,7 +240,8 @@ impl Context {
 
     /// Sends to the server `to` of another cell. Its answers come back to this server.
     pub fn send_frame(&mut self, cell: CellId, to: ServerId, messages: Vec<MoveMessage>) {
-        let message = CellMessage::Move { from: self.state.id, sender: self.config.me, messages };
+        let (from, term, sender) = (self.state.id, self.replica.term(), self.config.me);
+        let message = CellMessage::Move { from, term, sender, messages };
         self.outputs.push_back(Output::Peer(to, PeerMessage::Cell { cell, message }));
     }
 

@@ -25,8 +25,8 @@ impl Cell {
             (CellMessage::Replica(message), _) => {
                 context.replica.handle_message(now, from, message)
             }
-            (CellMessage::Move { from: cell, sender, messages }, Some(leader))
-                if cell != context.state.id && !context.may_be_left_behind(cell, &messages) =>
+            (CellMessage::Move { from: cell, term, sender, messages }, Some(leader))
+                if cell != context.state.id && !context.map.losses.has_left_behind(cell, term) =>
             {
                 context.outbox.heard(cell, sender);
                 for message in messages {
@@ -61,8 +61,6 @@ impl Cell {
                 leader.ledger.set_share(share_items);
                 leader.direct(now, directive);
             }
-            (CellMessage::Reconcile(answer), Some(leader)) => leader.reconcile(answer),
-            (CellMessage::Clear { mark }, Some(leader)) => leader.clear(mark),
             (CellMessage::LeaderUnreachable { silent_for }, Some(_)) => {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, from, me, SilentFor(silent_for));

@@ -4,10 +4,10 @@
 
 use huddle_base::{Time, UnixMillis};
 use huddle_item::Stored;
+use huddle_store::Table;
 use huddle_wire::control::CellStatus;
-use huddle_wire::coordination::Report;
-use huddle_wire::recovery::OVERRIDE_TERM_GAP;
-use huddle_wire::recovery::Override;
+use huddle_wire::control::survey::TableSurvey;
+use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
@@ -28,6 +28,21 @@ pub struct Inspection {
     pub staged_by: Vec<MoveId>,
     /// The open moves that have released it from here.
     pub released_by: Vec<MoveId>,
+}
+
+/// What the `table` of `cell` tells a survey. Its disk is of `generation`, and has seen `term`.
+pub fn survey_table(
+    cell: CellId,
+    table: &dyn Table,
+    generation: Generation,
+    term: u64,
+) -> TableSurvey {
+    let state = State::load(cell, table);
+    TableSurvey {
+        items: state.totals.key_counts.iter().map(|it| it.keys).sum(),
+        mend_serial: state.totals.recovery.serial,
+        is_unmended: state.reconciling.is_unmended(generation, term),
+    }
 }
 
 impl Cell {
@@ -66,57 +81,19 @@ impl Cell {
         self.context.state.is_lost(cell)
     }
 
-    /// The cells of a rebuilt map whose write-off the leader has applied.
-    pub fn revived_cells(&self) -> impl Iterator<Item = CellId> {
-        let map = &self.context.map;
-        let is_possible = self.leader.is_some() && map.is_rebuilt();
-        let cells = is_possible.then(|| map.live_cells()).into_iter().flatten();
-        cells.map(|(cell, _)| cell).filter(|&cell| self.has_written_off(cell))
-    }
-
-    /// Whether the cell was overridden, and may still hold items or slots that it had given away.
+    /// Whether the cell was salvaged, and may still hold items or slots that it had given away.
     pub fn may_hold_given_keys(&self) -> bool {
-        self.context.is_reconciling() && !self.context.is_cleared()
+        self.context.is_reconciling()
     }
 
-    /// Whether its cell has reported an override whose mark this replica has yet to apply, though it
-    /// has a leader, or no entry since. Otherwise the trusted disk itself may be so after a restart.
-    pub fn is_behind_override(&self) -> bool {
-        let (replica, count) = (&self.context.replica, self.context.replica.override_count());
-        (replica.leader().is_some() || replica.last().term / OVERRIDE_TERM_GAP < count)
-            && self.context.state.reconciling.override_count < count
-            && count <= self.context.map.losses.override_count(self.id())
+    /// Whether it went on from a disk that may be old, and only a recovery can begin its mend.
+    pub fn awaits_recovery(&self) -> bool {
+        self.context.is_unmended() && !self.context.awaits_mend()
     }
 
-    /// The name of the history that its last override began, once it has applied that.
-    pub fn history_name(&self) -> Option<u64> {
-        let (count, name) = self.context.state.reconciling.history;
-        (count > 0 && count == self.context.replica.override_count()).then_some(name)
-    }
-
-    /// Whether the map has given up this replica's history, for that of another override.
+    /// Whether a map of format 7 has given up this replica's history.
     pub fn is_left_behind(&self) -> bool {
         self.context.map.losses.has_left_behind(self.id(), self.context.replica.term())
-            || self.context.has_lost_override_number()
-    }
-
-    /// Whether its history's override got the number of another, and so can't go on.
-    pub fn has_taken_number(&self) -> bool {
-        // A follower may only have yet to apply its mark.
-        (self.leader.is_some() && self.context.is_override_number_taken())
-            || self.context.has_lost_override_number()
-    }
-
-    /// Whether an override waits to hear that this server's map is the latest.
-    pub fn needs_latest_map(&self) -> bool {
-        let count = self.context.replica.override_count();
-        count > self.context.state.reconciling.override_count.max(self.context.overrides_compared)
-    }
-
-    /// The coordinator's leader has just said that it is.
-    pub fn confirm_map(&mut self) {
-        self.context.replica.confirm_seats();
-        self.context.overrides_compared = self.context.replica.override_count();
     }
 
     /// The rounds in which another cell countersigns this one's answers.
@@ -132,23 +109,6 @@ impl Cell {
     /// Whether the log has begun a recovery that the map lacks.
     pub fn is_ahead_of_map(&self) -> bool {
         self.context.state.totals.recovery.serial > self.context.map.losses.serial()
-    }
-
-    /// What goes with a report, until the coordinator has begun a recovery for the cell's override.
-    pub fn override_news(&self, report: &Report) -> Option<Override> {
-        let reconciling = self.context.state.reconciling;
-        reconciling.mark.map(|mark| Override {
-            mark,
-            count: reconciling.override_count,
-            moved_total: report.moved_total,
-            slots: report.slots.clone(),
-        })
-    }
-
-    /// The permits that the cell was ever granted, as far as this replica has heard.
-    pub fn granted_total(&self) -> u64 {
-        let heard = self.leader.as_ref().map_or(0, |leader| leader.granted_total);
-        heard.max(self.context.state.totals.permits.granted_total)
     }
 
     /// Whether a client's write is still waiting for its answer.

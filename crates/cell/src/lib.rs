@@ -133,7 +133,7 @@ pub use copies::REVOCATION_INTERVAL_DEFAULT;
 pub use countersigns::Countersigns;
 use expiry::Expiry;
 use feed::Feed;
-pub use inspect::Inspection;
+pub use inspect::{Inspection, survey_table};
 use leader::Leader;
 use pending::Pending;
 use reachability::Reachability;
@@ -217,16 +217,8 @@ impl Cell {
         if let Some(entry) = map.cell(self.context.state.id) {
             self.context.replica.set_seats(entry.seats);
         }
-        let overrides = map.losses.override_count(self.id());
-        // The option may be left over from that override, beside a backup from before it.
-        if overrides > self.context.map.losses.override_count(self.id()) {
-            self.context.replica.withdraw_override();
-        }
         self.context.countersigns.set_needed(map.signers_needed() > 0);
         self.context.map = map;
-        let floor = overrides + u64::from(self.context.is_override_number_taken());
-        self.context.replica.set_override_floor(floor);
-        self.context.replica.set_history(overrides);
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);
         }
@@ -378,9 +370,6 @@ impl Cell {
             self.committing = term.map(|_| Committing::new(now, &self.context));
             self.context.decided_at = now;
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
-            if self.leader.is_some() {
-                self.context.overrides_as_leader = self.context.replica.override_count();
-            }
         }
     }
 }

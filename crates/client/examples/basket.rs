@@ -33,6 +33,5 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    println!("{:?}", client.explain(basket[0].clone()).await?);
     Ok(())
 }

@@ -11,9 +11,9 @@ use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, u
 use huddle_wire::{CellEntry, CellId};
 use tokio::task::JoinSet;
 
-use crate::admin_connections::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::crowded::Position;
 use crate::driver::Call;
+use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
 use crate::{Change, Client, Error, Glob, Written};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
@@ -143,6 +143,16 @@ pub(crate) fn list_from(from: Cursor, database: Option<Database>, count: usize) 
 }
 
 impl Client {
+    /// Like [`Self::flush_database`], for every database.
+    pub async fn flush_all(&self) -> Result<(), Error> {
+        self.begin_flush_all().finish().await
+    }
+
+    /// Like [`Self::begin_flush`], for every database.
+    pub fn begin_flush_all(&self) -> Flush<'_> {
+        Flush::new(self, None)
+    }
+
     /// One step of a scan of this database. Start with a cursor of zero.
     pub async fn scan(&self, cursor: u64, options: &ScanOptions) -> Result<ScanPage, Error> {
         self.scan_within(cursor, options, |_| true).await
@@ -239,7 +249,14 @@ impl Client {
     }
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {
-        match self.ask_cell(cell, &Control::CountKeys { id: REQUEST_ID }, ANSWER_TIMEOUT).await {
+        match self
+            .ask_leader(
+                huddle_wire::Group::Cell(cell),
+                &Control::CountKeys { id: REQUEST_ID },
+                ANSWER_TIMEOUT,
+            )
+            .await
+        {
             Ok(Notice::KeyCounts { counts, .. }) => Ok(*counts),
             _ if self.map().live_cells().all(|(live, _)| live != cell) => Ok(Default::default()),
             _ => Err(Error::Unavailable(format!("cell {cell} has no leader that answers"))),

@@ -1,7 +1,5 @@
 #![doc = include_str!("../README.md")]
 
-mod admin;
-mod admin_connections;
 mod apart;
 mod commands;
 mod commit;
@@ -12,9 +10,9 @@ mod driver;
 mod dump;
 mod keyspace;
 mod link;
+pub mod peer_calls;
 mod per_key;
 mod questions;
-mod rebuilding;
 mod rediscovery;
 mod types;
 mod unsaved;
@@ -30,7 +28,6 @@ use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
 
-pub use admin::Admin;
 pub use bytes::Bytes;
 pub use commit::{CommitError, Pending};
 pub use dump::DumpPage;
@@ -43,7 +40,6 @@ pub use huddle_router::{
     Shedding, Uncommitted, Waits, Written,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
-pub use huddle_wire::coordination::{Effect, Order};
 pub use huddle_wire::data::{Condition, Edit};
 pub use huddle_wire::founding::ClusterId;
 pub use huddle_wire::item::{
@@ -57,10 +53,9 @@ pub use questions::{Questions, Replies};
 pub use types::*;
 pub use unsaved::Unsaved;
 
-use admin::MoveCounts;
-use admin_connections::AdminConnections;
 use dialer::Dialer;
 use driver::{Call, Caller, Patience, Task};
+use peer_calls::AdminConnections;
 
 /// How long a new client looks for leaders before it takes calls regardless. Guessed.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -84,7 +79,6 @@ pub struct Client {
 struct Inner {
     task: Task,
     admin: Arc<AdminConnections>,
-    moves: Arc<Mutex<MoveCounts>>,
     deadline: Duration,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
@@ -107,10 +101,10 @@ impl Client {
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
         let router = Router::new(id, options.router, map, clock::now());
 
-        let (admin, moves) = (Arc::new(AdminConnections::new(dialer)), Arc::default());
+        let admin = Arc::new(AdminConnections::new(dialer));
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, moves, deadline, _first: None });
+        let inner = Arc::new(Inner { task, admin, deadline, _first: None });
         Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
@@ -123,12 +117,12 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, moves, deadline, .. } = &*self.inner;
+        let Inner { task, admin, deadline, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
-        let (admin, moves, first) = (admin.clone(), moves.clone(), Arc::clone(&self.inner));
+        let (admin, first) = (admin.clone(), Arc::clone(&self.inner));
         let deadline = *deadline;
-        let inner = Inner { task, admin, moves, deadline, _first: Some(first) };
+        let inner = Inner { task, admin, deadline, _first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 

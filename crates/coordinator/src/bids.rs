@@ -22,8 +22,6 @@ use crate::{draining, homes};
 
 struct LatestReport {
     report: Report,
-    /// The permits that the cell has ever been granted, if it said.
-    granted_total: Option<u64>,
     from: ServerId,
     at: Time,
     /// No cycle has seen it yet.
@@ -36,8 +34,6 @@ struct LatestReport {
 
 #[derive(Default)]
 pub(crate) struct Bids {
-    /// Whether a cell may have been granted more than its account says.
-    pub may_lack_grants: bool,
     latest: BTreeMap<CellId, LatestReport>,
     market: Market,
     pub accounting: Accounting,
@@ -51,13 +47,7 @@ pub(crate) fn wants_permits(report: &Report) -> bool {
 }
 
 impl Bids {
-    pub fn record(
-        &mut self,
-        now: Time,
-        from: ServerId,
-        report: Report,
-        granted_total: Option<u64>,
-    ) {
+    pub fn record(&mut self, now: Time, from: ServerId, report: Report) {
         if self.recent(now, report.cell).is_some_and(|last| last.applied > report.applied) {
             return;
         }
@@ -66,15 +56,7 @@ impl Bids {
         // A report that was sent before the cell heard of a grant asks for the same permits again.
         let granting = self.latest.get(&report.cell).is_some_and(|last| last.granting);
         let waiting = granting || wants_permits(&report);
-        let latest = LatestReport {
-            report,
-            granted_total,
-            from,
-            at: now,
-            fresh: !granting,
-            granting,
-            waiting,
-        };
+        let latest = LatestReport { report, from, at: now, fresh: !granting, granting, waiting };
         self.latest.insert(latest.report.cell, latest);
     }
 
@@ -108,8 +90,7 @@ impl Bids {
             map.live_cells().map(|(cell, _)| Some(self.latest.get(&cell)?.report.items));
         self.items_total = items.try_fold(0, |total, items| Some(items?.saturating_add(total)));
         let settings = &map.settings;
-        let is_paused =
-            settings.moves_paused || permits.unaccounted(map) || map.has_inherited_settings();
+        let is_paused = settings.moves_paused || permits.unaccounted(map);
         let mut free = if is_paused { 0 } else { permits.free(map.asked_move_budget()) };
 
         let bids: Vec<_> = self.latest.values().filter_map(|it| it.bid(now, map)).collect();
@@ -134,21 +115,15 @@ impl Bids {
     }
 
     fn changed_accounts(&self, map: &Map, permits: &Permits) -> BTreeMap<CellId, Account> {
-        let change = |LatestReport { report, granted_total, .. }: &LatestReport| {
+        let change = |LatestReport { report, .. }: &LatestReport| {
             // A removed cell can spend nothing more, and will never give anything back.
             let removed = map.cell(report.cell)?.stage == CellStage::Removed;
             let returned = if removed { u64::MAX } else { report.returned_total };
             let before = permits.account(report.cell);
-            // After a rebuild, an account is opened only by a report that names the cell's grants.
+            // A new generation's coordinator learns each account from the cell's first report.
             let is_opening = map.is_rebuilt() && !permits.has_account(report.cell);
-            if is_opening && granted_total.is_none() {
-                return None;
-            }
             let accounted = report.moved_total.saturating_add(report.returned_total);
-            let granted = match map.is_rebuilt() || self.may_lack_grants {
-                true => before.with_earlier_grants(granted_total.unwrap_or(0).max(accounted)),
-                false => before,
-            };
+            let granted = before.with_earlier_grants(report.granted_total.max(accounted));
             let after = granted.reported(report.moved_total, returned);
             (after != before || is_opening).then_some((report.cell, after))
         };

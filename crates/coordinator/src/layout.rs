@@ -13,11 +13,10 @@ use std::sync::Arc;
 use huddle_base::Time;
 use huddle_replica::Position;
 use huddle_wire::coordination::Report;
-use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::Supported;
 use huddle_wire::{
     CellEntry, CellId, CellStage, EarlierMap, Group, Homes, Map, Promised, SeatChange, Seats,
-    ServerEntry, ServerId, Settings, SlotRange,
+    ServerEntry, ServerId, Settings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -208,29 +207,12 @@ impl Layout {
         self.goal_without_drains = settled;
     }
 
-    /// Removes a lost cell, and starts the recovery: see `recovery`.
-    pub fn write_off(&mut self, cell: CellId, rooms: &[(CellId, u64)]) {
-        self.goal = homes::share_by_room(&self.goal, cell, rooms);
-        self.remove_cell(cell, 0);
-        let losses = &mut self.map_mut().losses;
-        losses.cells.push(cell);
-        losses.step = Some(RecoveryStep::Stop);
-    }
-
     /// Sets every slot's home, with a handover count so high that no delayed report can undo it.
     pub fn fix_homes(&mut self, homes: Homes) {
         let count = self.handover_counts.highest().saturating_add(UNREPORTED_HANDOVERS_MAX);
         self.handover_counts.set(ALL_SLOTS, count);
         let map = self.map_mut();
         (map.homes, map.losses.handover_count) = (homes, count);
-    }
-
-    /// Whether `cell` is home to all of `slots`, and none has changed hands more than `count` times.
-    pub fn has_left_with(&self, cell: CellId, slots: SlotRange, count: u32) -> bool {
-        let kept = self.handover_counts.below(slots, count.saturating_add(1));
-        slots.first <= slots.last
-            && kept.into_iter().map(homes::slot_count).sum::<usize>() == homes::slot_count(slots)
-            && self.map.homes.runs_within(slots).all(|(_, home)| home == cell)
     }
 
     /// The cells that should be homes.
@@ -250,10 +232,6 @@ impl Layout {
             Group::Coordinator => &mut map.coordinator,
             Group::Cell(cell) => {
                 let entry = &mut map.cells[usize::from(cell.0)];
-                // Its seats are about to stop showing its name.
-                if entry.stage != CellStage::New {
-                    entry.founding_slots = entry.founding_slots.or(entry.name());
-                }
                 // The change is in no entry of the cell's own log.
                 let change = SeatChange { former: leaver, successor, entry: Position::default() };
                 entry.seats.change = Some(change);

@@ -51,14 +51,11 @@ mod layout;
 mod leader;
 mod limits;
 mod liveness;
-mod memory;
 mod orders;
-mod overrides;
 mod pending_orders;
 mod permits;
 mod rebuilding;
 mod recovery;
-mod revival;
 mod seat_assignment;
 mod spread;
 mod state;
@@ -74,12 +71,10 @@ use huddle_replica::{Event, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, Order, Overview, Report};
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::recovery::Override;
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings};
+use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry, ServerId, Settings};
 
 use crate::leader::{Context, Leader};
-use crate::memory::Memory;
 pub use crate::rebuilding::write_rebuilt_state;
 use crate::state::State;
 use crate::unconfirmed::Unconfirmed;
@@ -146,34 +141,7 @@ impl Coordinator {
     /// Takes a cell's report. Only the leader acts on it.
     pub fn handle_report(&mut self, now: Time, from: ServerId, report: Report) {
         if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_report(&mut context, from, report, None);
-        }
-    }
-
-    /// The same, with the permits that the cell was ever granted, by any coordinator.
-    pub fn handle_report_with_grants(
-        &mut self,
-        now: Time,
-        from: ServerId,
-        report: Report,
-        granted_total: u64,
-    ) {
-        if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_report(&mut context, from, report, Some(granted_total));
-        }
-    }
-
-    /// Takes a cell's word that it was overridden. Only the leader acts on it.
-    pub fn handle_overridden(&mut self, now: Time, from: ServerId, cell: CellId, news: &Override) {
-        if let Some((leader, mut context)) = self.leading(now) {
-            leader.handle_overridden(&mut context, from, (cell, news));
-        }
-    }
-
-    /// Takes another server's map, which may have what a rebuild forgot. Only the leader acts on it.
-    pub fn handle_map(&mut self, now: Time, map: Arc<Map>) {
-        if let Some((leader, context)) = self.leading(now) {
-            leader.handle_map(&context, map);
+            leader.handle_report(&mut context, from, report);
         }
     }
 
@@ -262,15 +230,9 @@ impl Coordinator {
         self.leader.as_ref()?.drain_wait(now)
     }
 
-    /// If it leads: the first new cell that it keeps from starting empty, though the map may not show it.
-    pub fn cell_held_back(&self) -> Option<CellId> {
-        let map = self.map().filter(|_| self.leads())?;
-        map.live_cells().map(|(cell, _)| cell).find(|&cell| self.memory().holds_back(map, cell))
-    }
-
-    /// If it leads: why it decides nothing after an override.
-    pub fn revival_wait(&self) -> Option<String> {
-        self.leader.as_ref()?.revival_wait()
+    /// Whether it leads, and decides nothing because a server has a later map than its log.
+    pub fn is_outdated(&self, now: Time) -> bool {
+        self.leader.as_ref().is_some_and(|it| it.is_outdated(now, &self.state))
     }
 
     /// Whether this replica leads.
@@ -293,18 +255,12 @@ impl Coordinator {
         self.replica
     }
 
-    fn memory(&self) -> Memory {
-        let history = self.replica.override_count();
-        Memory::new(history, self.state.marked_history)
-    }
-
     fn leading(&mut self, now: Time) -> Option<(&mut Leader, Context<'_>)> {
         self.step_down_if_deposed();
         let context = Context {
             now,
             leased: self.replica.may_read(now),
             seats: self.replica.seats(),
-            memory: self.memory(),
             next_index: self.replica.last_index() + 1,
             hosts_caught_up: self.replica.holders_in_step(now),
             config: &self.config,
@@ -337,7 +293,7 @@ impl Coordinator {
             }
             let Some(entry) = self.replica.next_to_apply(now, u64::MAX) else { return };
             let map_before = self.state.map().cloned();
-            self.state.apply(entry.term, &entry.command, self.replica.table_mut());
+            self.state.apply(&entry.command, self.replica.table_mut());
             if let Some((leader, mut context)) = self.leading(now) {
                 leader.applied(&mut context, entry.index, map_before.as_deref());
             }

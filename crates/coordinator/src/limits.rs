@@ -10,9 +10,6 @@
 //! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
 //!   last minute, and every move that may yet happen without a new grant, holds one of those. An
 //!   automatic budget changes in the same way when a cell is added or removed.
-//!
-//! A lower figure is promised only once the setting is spread, and no order is confirmed until the
-//! promise is too. So a rebuilt coordinator forgets neither.
 
 use huddle_base::probe;
 use huddle_wire::coordination::{Effect, Order};
@@ -24,13 +21,6 @@ use crate::orders::Refusal::{self, Never, NotYet};
 
 impl Observations<'_> {
     pub fn set_capacity(self, draft: &mut Draft<'_>, bytes: u64) -> Result<(), Refusal> {
-        if draft.map.has_inherited_settings() {
-            return Err(NotYet(
-                "the rebuilt coordinator hasn't reached two servers of every cell, which may know of \
-                 a later capacity: start them, or write their cell off"
-                    .into(),
-            ));
-        }
         let (promised, asked) = (draft.map.promised, draft.map.settings.capacity_bytes);
         if bytes < promised.capacity_bytes {
             self.check_peaks(draft, bytes)?;
@@ -40,9 +30,6 @@ impl Observations<'_> {
             }
             ask_capacity(draft, bytes);
             self.check_logged(draft)?;
-            if !self.is_spread(&draft.map) {
-                return Err(NotYet("some cell has fewer than two servers with the new map".into()));
-            }
             probe::hit("coordinator: promised a lower capacity");
         }
         ask_capacity(draft, bytes);
@@ -71,9 +58,8 @@ impl Observations<'_> {
         if !is_in_force || (is_lowering && self.permits_taken > asked) {
             return Some(Effect::Pending);
         }
-        let is_safe = self.is_spread(committed) && !committed.has_inherited_settings();
         let is_obeyed = *order != Order::PauseMoves(true) || !self.may_move_unaware(committed);
-        (!is_lowering && is_safe && is_obeyed).then_some(Effect::Done)
+        (!is_lowering && is_obeyed).then_some(Effect::Done)
     }
 
     /// A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
@@ -92,7 +78,7 @@ impl Observations<'_> {
         let (promised, asked) = (draft.map.promised.move_budget, draft.map.asked_move_budget());
         if asked < promised && self.permits_taken > asked {
             probe::hit("coordinator: a lower budget waited for permits");
-        } else if asked > promised || (asked < promised && self.is_spread(&draft.map)) {
+        } else if asked != promised {
             draft.to_mut().map_mut().promised.move_budget = asked;
         }
     }
@@ -113,7 +99,7 @@ impl Observations<'_> {
         }
     }
 
-    /// Nobody knows how much a written-off cell's disks hold, nor after a rebuild a drained one's.
+    /// Nobody knows how much a lost cell's disks hold, nor after a recovery a drained one's.
     fn check_left_disks(self, map: &Map) -> Result<(), Refusal> {
         let is_unknown = |&(_, cell): &(_, CellId)| {
             let is_gone = map.seats(Group::Cell(cell)).is_none();
@@ -132,8 +118,8 @@ impl Observations<'_> {
         let lost = map.losses.written_off().filter_map(|cell| map.cell(cell));
         lost.flat_map(|entry| entry.seats.servers).find(is_unseen).map_or(Ok(()), |server| {
             Err(NotYet(format!(
-                "server {server} is down, and its written-off disk may hold more: start it on an \
-                 empty folder, on any machine if its own is gone"
+                "server {server} is down or left behind, and its lost cell's disk may hold more: start \
+                 it on an empty folder, on any machine if its own is gone"
             )))
         })
     }
@@ -160,21 +146,10 @@ pub(crate) fn changes_a_setting(order: &Order) -> bool {
     )
 }
 
-/// Raises the serial if a cycle has changed a setting or a promise, so that a rebuild can tell.
-pub(crate) fn count_changes(draft: &mut Draft<'_>, committed: &Map) {
-    let map = &draft.map;
-    if (map.settings != committed.settings || map.promised != committed.promised)
-        && map.capacity_serial == committed.capacity_serial
-        && !map.has_inherited_settings()
-    {
-        draft.to_mut().map_mut().count_new_setting();
-    }
-}
-
 /// Lets cells fill up to the promised capacity again, because no order waits to lower it.
 pub(crate) fn restore_capacity(draft: &mut Draft<'_>) {
     let promised = draft.map.promised.capacity_bytes;
-    if draft.map.settings.capacity_bytes != promised && !draft.map.has_inherited_settings() {
+    if draft.map.settings.capacity_bytes != promised {
         probe::hit("coordinator: gave up a lower capacity");
         ask_capacity(draft, promised);
     }

@@ -14,8 +14,6 @@ use crate::bids::Bids;
 use crate::draining;
 use crate::layout::{Draft, Layout};
 use crate::liveness::Liveness;
-use crate::memory::Memory;
-use crate::recovery::SILENCE_MIN;
 use crate::seat_assignment::SeatAssigner;
 
 /// Why an order wasn't carried out.
@@ -43,9 +41,6 @@ pub(crate) struct Observations<'a> {
     pub permits_taken: u64,
     /// Whether some cell may hold a permit.
     pub has_permits_out: bool,
-    /// The committed map, if it is spread.
-    pub spread: Option<&'a Map>,
-    pub memory: Memory,
 }
 
 impl<'a> Observations<'a> {
@@ -69,8 +64,6 @@ impl<'a> Observations<'a> {
             Order::AddCell => self.add_cell(draft)?,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
-            Order::WriteOffCell(cell) => self.write_off(draft, cell)?,
-            Order::RebuildCoordinator => return Err(Never("the coordinator is up".into())),
             Order::Replace(server) => self.replace(draft, server, overdue)?,
         }
         Ok(())
@@ -95,13 +88,8 @@ impl<'a> Observations<'a> {
         }
     }
 
-    /// Whether a rebuilt coordinator would know all the essentials of `map`: see `spread`.
-    pub fn is_spread(self, map: &Map) -> bool {
-        self.spread.is_some_and(|spread| spread.has_same_essentials(map))
-    }
-
     pub fn assigner(self, layout: &'a Layout) -> SeatAssigner<'a> {
-        let Self { now, asked_at, hosts_caught_up, liveness, memory, .. } = self;
+        let Self { now, asked_at, hosts_caught_up, liveness, .. } = self;
         SeatAssigner {
             now,
             asked_at,
@@ -111,22 +99,18 @@ impl<'a> Observations<'a> {
             liveness,
             needs_data_port: true,
             avoids_kept_disks: false,
-            memory,
         }
     }
 
-    /// A recent report from every cell that may hold anything. After a rebuild or an override,
+    /// A recent report from every cell that may hold anything. After a recovery,
     /// the map may call one new that no longer is.
     pub fn reports(self, map: &Map) -> Result<Vec<&'a Report>, Refusal> {
         let report = |cell| {
             let unknown = || NotYet(format!("cell {cell} hasn't said lately how much it holds"));
             self.bids.recent(self.now, cell).ok_or_else(unknown)
         };
-        let cells = map.live_cells().filter(|(_, cell)| {
-            cell.stage != CellStage::New
-                || map.is_rebuilt()
-                || self.memory.may_have_started(map, cell)
-        });
+        let cells =
+            map.live_cells().filter(|(_, cell)| cell.stage != CellStage::New || map.is_rebuilt());
         cells.map(|(id, _)| report(id)).collect()
     }
 
@@ -146,14 +130,9 @@ impl<'a> Observations<'a> {
     pub fn check_few_cells_are_new(self, map: &Map) -> Result<(), Refusal> {
         let cells = map.live_cells().filter(|(_, cell)| cell.stage != CellStage::Draining);
         let (added, staying): (Vec<_>, Vec<_>) = cells.partition(|(_, cell)| cell.is_being_added());
-        // If all that stay are lost, no write-off is possible without another new cell.
-        let silent = self.liveness.silent(self.now, map, SILENCE_MIN);
-        let is_any_up =
-            staying.iter().flat_map(|(_, cell)| cell.seats.servers).any(|it| !silent.contains(&it));
-        if is_any_up && added.len() >= staying.len() {
+        if added.len() >= staying.len() {
             let reason = "most cells would be new, which can stop the others: wait until the new \
-                          ones are active, or replace their dead servers. If the others are lost, \
-                          stop their servers for 10 s";
+                          ones are active, or replace their dead servers";
             return Err(NotYet(reason.into()));
         }
         Ok(())

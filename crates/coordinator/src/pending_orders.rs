@@ -2,7 +2,7 @@
 //!
 //! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
 //! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
-//! and one that changes a setting only once that is spread.
+//! and one that changes a setting only once that is in force.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -45,7 +45,7 @@ pub(crate) struct PendingOrders {
     waiting: Vec<PendingOrder>,
     /// The orders that the cycle in flight carries out.
     proposed: Vec<PendingOrder>,
-    /// Committed orders that change a setting, until it is spread.
+    /// Committed orders that change a setting, until it is in force.
     confirming: Vec<PendingOrder>,
     vacating: Option<ServerId>,
 }
@@ -111,7 +111,7 @@ impl PendingOrders {
         }
     }
 
-    /// Answers the orders whose settings are now spread, or have taken too long.
+    /// Answers the orders whose settings are now in force, or have taken too long.
     pub fn confirm_settings(
         &mut self,
         observations: Observations<'_>,

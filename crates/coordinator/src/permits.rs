@@ -42,7 +42,7 @@ impl Account {
         self.granted.saturating_sub(self.moved).saturating_sub(self.returned)
     }
 
-    /// After a rebuild or an override, counts as granted whatever the cell says that it was.
+    /// Counts as granted whatever the cell says that it was.
     pub fn with_earlier_grants(self, granted: u64) -> Self {
         Self { granted: self.granted.max(granted.min(EARLIER_GRANTS_MAX)), ..self }
     }
@@ -72,7 +72,7 @@ pub(crate) struct Permits {
     accounts: BTreeMap<CellId, Account>,
     /// Batches of spent permits, each with the clock reading at which it is free again.
     cooling: VecDeque<(Time, u64)>,
-    /// The one of those batches that no cell reported, if the coordinator was rebuilt or overridden.
+    /// The one of those batches that no cell reported, if the coordinator began with a recovery.
     presumed: Option<(Time, u64)>,
 }
 
@@ -80,14 +80,9 @@ impl Permits {
     /// For a coordinator that can't know what moved in the last minute.
     pub fn all_spent(budget: u64) -> Self {
         let mut permits = Self::default();
-        permits.presume_spent(budget);
+        permits.cool(budget);
+        permits.presumed = permits.cooling.back().map(|&(free_at, _)| (free_at, budget));
         permits
-    }
-
-    /// Counts the whole budget as just spent.
-    pub fn presume_spent(&mut self, budget: u64) {
-        self.cool(budget);
-        self.presumed = self.cooling.back().map(|&(free_at, _)| (free_at, budget));
     }
 
     /// The last committed reading of the replicated clock.

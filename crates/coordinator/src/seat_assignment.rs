@@ -15,7 +15,6 @@ use huddle_wire::{CellStage, Group, Map, ServerEntry, ServerId};
 
 use crate::draining;
 use crate::liveness::Liveness;
-use crate::memory::Memory;
 
 /// The most servers that a refusal names. Guessed.
 const REASONS_MAX: usize = 6;
@@ -66,7 +65,6 @@ pub(crate) struct SeatAssigner<'a> {
     /// Whether a sound holder's seat is withheld from a server with a disk that the group hasn't
     /// released. That server may take no part, rather than overwrite it.
     pub avoids_kept_disks: bool,
-    pub memory: Memory,
 }
 
 impl<'a> SeatAssigner<'a> {
@@ -113,10 +111,10 @@ impl<'a> SeatAssigner<'a> {
         self.map.servers.iter().filter(|it| !seated.contains(&it.id)).filter_map(judge).collect()
     }
 
-    /// Whether a spare's disk is surely `group`'s. After a rebuild or an override, two cells may have
+    /// Whether a spare's disk is surely `group`'s. After a recovery, two cells may have
     /// had one number, and the other's terms and seats could outrank this one's.
     fn trusts_disk(self, spare: ServerId, group: Group) -> bool {
-        self.memory == Memory::Whole
+        !self.map.is_rebuilt()
             || self.map.seats(group).is_some_and(|seats| seats.seat_left_by(spare).is_some())
     }
 
@@ -250,23 +248,17 @@ impl<'a> SeatAssigner<'a> {
     fn is_new(self, group: Group) -> bool {
         let Group::Cell(cell) = group else { return false };
         let entry = self.map.cell(cell);
-        entry.is_some_and(|it| {
-            it.stage == CellStage::New && !self.memory.may_have_started(self.map, it)
-        })
+        entry.is_some_and(|it| it.stage == CellStage::New && !self.map.may_have_started(it))
     }
 
     /// Adds the way out for a cell that is called new, and isn't treated so.
     fn explain_doubt(self, reason: String, group: Group) -> String {
         match group {
             Group::Cell(cell)
-                if self
-                    .map
-                    .cell(cell)
-                    .is_some_and(|it| self.memory.may_have_started(self.map, it)) =>
+                if self.map.cell(cell).is_some_and(|it| self.map.may_have_started(it)) =>
             {
                 format!(
-                    "{reason}. Cell {cell} may have started before a rebuild or an override: \
-                     start its servers, or stop them all and write it off"
+                    "{reason}. Cell {cell} may have started unseen: start its servers, or run huddle recover"
                 )
             }
             _ => reason,

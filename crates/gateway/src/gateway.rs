@@ -35,6 +35,7 @@ pub struct Gateway {
     pub monitors: Monitors,
     pub scripts: Scripts,
     pub sharing: Sharing,
+    pub move_counts: huddle_admin::MoveCounts,
     pub slow_log: SlowLog,
     /// The router that does all the threads' background work, and takes no query.
     pub first_client: SetOnce<Client>,
@@ -71,6 +72,7 @@ impl Gateway {
             strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             work: Work::new(args.buffer_bytes / 2, Duration::from_millis(args.deadline_ms)),
             overload: Overload::default(),
+            move_counts: Default::default(),
             metrics: Metrics::default(),
             connections: Connections::default(),
             monitors: Monitors::default(),

@@ -98,7 +98,7 @@ async fn fetch_cluster_stats(worker: &Worker) -> ClusterStats {
     let began_at = Instant::now();
     let (key_counts, overview) = join(
         timeout(CLUSTER_STATS_TIMEOUT, client.key_counts()),
-        timeout(CLUSTER_STATS_TIMEOUT, client.overview()),
+        timeout(CLUSTER_STATS_TIMEOUT, huddle_admin::overview(client)),
     )
     .await;
     let (overview, map) = (overview.ok().flatten(), client.map());

@@ -7,10 +7,9 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use huddle_admin::Order;
 use huddle_base::SeededMap;
-use huddle_client::{
-    CellId, Database, ItemError, Operation, Order, Projection, ScanOptions, Value,
-};
+use huddle_client::{CellId, Database, ItemError, Operation, Projection, ScanOptions, Value};
 use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
 

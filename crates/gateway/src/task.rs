@@ -2,7 +2,8 @@
 //! ask about the cluster answer in JSON.
 
 use bytes::Bytes;
-use huddle_client::{Client, Database, Effect, Error, Explanation, ScanOptions};
+use huddle_admin::{Effect, Explanation};
+use huddle_client::{Client, Database, Error, ScanOptions};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
@@ -77,9 +78,7 @@ async fn attempt_flush(
 ) -> Result<(), Error> {
     let client = client_for(chunk, database, task).await?;
     match task {
-        Task::FlushAll => {
-            flush::run(chunk, client.admin().begin_flush_all(), silence, outlet).await
-        }
+        Task::FlushAll => flush::run(chunk, client.begin_flush_all(), silence, outlet).await,
         _ => flush::run(chunk, client.begin_flush(), silence, outlet).await,
     }
 }
@@ -120,12 +119,16 @@ async fn attempt(
         | Task::Watched(..) => {
             unreachable!("`run` has dealt with these")
         }
-        Task::Status => json(json!(Status::new(client.status().await))),
+        Task::Status => json(json!(Status::new(
+            huddle_admin::status(client, &chunk.worker.gateway.move_counts).await
+        ))),
         Task::Cluster => json(cluster(&chunk.worker.gateway, client)),
-        Task::Explain(key) => json(explanation(key, &client.explain(key.clone()).await?)),
+        Task::Explain(key) => {
+            json(explanation(key, &huddle_admin::explain(client, key.clone()).await?))
+        }
         Task::Move(target, keys) => {
-            let admin = client.admin();
-            let moving = silence.bound(admin.move_to(*target, keys.clone()), Error::Unknown);
+            let moving =
+                silence.bound(huddle_admin::move_to(client, *target, keys.clone()), Error::Unknown);
             match run_errand(chunk, moving, 1).await {
                 Err(Error::Unknown(reason)) => {
                     Reply::Error(name_all(Failure::Unknown, keys, &reason))
@@ -142,7 +145,7 @@ async fn attempt(
         Task::PrepareLoad(entries) => dump::prepare_load(client, entries.clone()).await?,
         Task::Digests(entries) => dump::digests(chunk, client, entries.clone()).await?,
         Task::Order(order) => {
-            let result = client.admin().order(order.clone()).await;
+            let result = huddle_admin::order(client, order.clone()).await;
             tracing::info!(?order, ?result, "passed on an operator's order");
             if result? == Effect::Pending { Reply::Simple("PENDING") } else { Reply::OK }
         }

@@ -58,6 +58,10 @@ impl AgreedTime {
         self.own = offset_micros;
     }
 
+    pub fn own(&self) -> WallClock {
+        WallClock { offset_micros: self.own }
+    }
+
     /// While it isn't settled this is the last agreement, or else a time at which nothing is due.
     pub fn clock(&self) -> WallClock {
         WallClock { offset_micros: self.agreed.unwrap_or(0) }

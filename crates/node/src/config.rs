@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use huddle_replica::Timing;
 use huddle_store::Disk;
-use huddle_wire::founding::{Affiliation, Host};
-use huddle_wire::recovery::OverrideStart;
+use huddle_wire::control::survey::{Enrolment, Source};
+use huddle_wire::founding::{Affiliation, ClusterId, Host};
+use huddle_wire::generation::Generation;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map, ServerEntry, ServerId, Settings};
+use huddle_wire::{CellId, Group, Map, ServerEntry, Settings};
 
 /// How one server starts. The same configuration serves for every restart.
 #[derive(Clone, Debug)]
@@ -23,10 +24,6 @@ pub struct Config {
     pub founders: usize,
     /// The settings of the first map. Later changes are orders.
     pub settings: Settings,
-    // Off unless the server has `--trust-own-disk`. That option, in crates/server/src/args.rs, says
-    // what it gains and when to use it. See journal/coming-back.md.
-    /// The operator's override: rejoin without hearing from both peers. It can lose writes.
-    pub trust_own_disk: bool,
     /// A server that stays silent this long loses its seats to spares; none never replaces one.
     pub replace_after: Option<Duration>,
     // Gains notice of a server whose data port can't be reached; no speed was measured. Off because
@@ -55,7 +52,6 @@ impl Config {
             coordinators,
             founders,
             settings: Settings::default(),
-            trust_own_disk: false,
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             calls_data_ports: false,
             timing: Timing::default(),
@@ -73,6 +69,18 @@ pub trait Storage {
     fn affiliation(&self) -> Affiliation;
     /// Saves that, and returns once it is synced.
     fn save_affiliation(&mut self, affiliation: Affiliation);
+    /// The generation that its disks and its map belong to.
+    fn generation(&self) -> Generation;
+    /// Saves that, and returns once it is synced.
+    fn save_generation(&mut self, generation: Generation);
+    /// What recoveries have done to the server.
+    fn load_enrolment(&self) -> Enrolment;
+    /// Saves that, and returns once it is synced.
+    fn sync_enrolment(&mut self, enrolment: &Enrolment);
+    /// If the folder has lost its identity, and still has disks: the cluster and the map that it had.
+    fn recall(&self) -> Option<(ClusterId, Map)> {
+        None
+    }
     /// The newest format that anything in the folder may have; none before the first is saved.
     fn format_version(&self) -> Option<FormatVersion>;
     /// Saves that, and returns once it is synced.
@@ -91,17 +99,21 @@ pub trait Storage {
     fn is_foreign(&self, _group: Group) -> bool {
         false
     }
+    /// Shows `look` a cell's disk that no replica has open, if it exists and can be read.
+    fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk));
+    /// Makes what can be read of a cell's damaged disk the one that is opened next.
+    fn salvage(&mut self, _cell: CellId) {}
+    /// Keeps a cell's disk, which is closed, where nothing uses or deletes it. `by` is the generation
+    /// that does without it.
+    fn set_aside(&mut self, cell: CellId, by: Generation);
     /// Deletes a group's disk, whose [`Disk`] has been dropped.
     fn discard(&mut self, group: Group);
     /// The seats that were last saved as new, each with its generation.
     fn load_new_seats(&self) -> BTreeMap<Group, u64>;
     /// Saves those, and returns once they are synced.
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>);
-    /// Each server's last start with the override, as far as this one knows.
-    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart>;
-    /// Saves those, and returns once they are synced.
-    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>);
-    /// A map from the last one synced to the last one saved; none if it is missing or damaged.
+    /// A map from the last one synced to the last one saved; none if it is missing, damaged or of
+    /// another generation.
     fn load_map(&mut self) -> Option<Map>;
     /// Saves the map, without waiting for a sync.
     fn save_map(&mut self, map: &Arc<Map>);

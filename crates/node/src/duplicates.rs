@@ -24,6 +24,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 struct Heard {
     address_hash: u64,
     at: Time,
+    /// When a message really came, and wasn't only expected.
+    spoke_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -38,7 +40,7 @@ impl Duplicates {
     pub fn admit(&mut self, now: Time, sender: Sender) -> bool {
         let Sender { server, address_hash, .. } = sender;
         let known = self.heard.get(&server);
-        if known.is_some_and(|it| it.address_hash != address_hash && now - it.at < SILENCE) {
+        if self.is_taken(now, sender) {
             probe::hit("node: ignored a second server with one id");
             if now >= self.next_warning {
                 (self.warning, self.next_warning) = (Some(server), now + WARNING_INTERVAL);
@@ -46,14 +48,27 @@ impl Duplicates {
             return false;
         }
         if known.is_some() || self.heard.len() < SERVERS_MAX {
-            self.heard.insert(server, Heard { address_hash, at: now });
+            self.heard.insert(server, Heard { address_hash, at: now, spoke_at: Some(now) });
         }
         true
     }
 
+    /// Whether another machine has lately spoken under the sender's id.
+    pub fn is_taken(&self, now: Time, sender: Sender) -> bool {
+        let known = self.heard.get(&sender.server);
+        known.is_some_and(|it| it.address_hash != sender.address_hash && now - it.at < SILENCE)
+    }
+
+    /// The servers from which a message has lately come.
+    pub fn heard_lately(&self, now: Time) -> impl Iterator<Item = ServerId> {
+        let is_recent = move |it: &Heard| it.spoke_at.is_some_and(|at| now - at < SILENCE);
+        self.heard.iter().filter(move |(_, it)| is_recent(it)).map(|(&server, _)| server)
+    }
+
     /// Acts as if these servers had just been heard at their addresses.
     pub fn expect<'a>(&mut self, now: Time, servers: impl Iterator<Item = &'a ServerEntry>) {
-        let heard = |it: &ServerEntry| Heard { address_hash: address_hash(it), at: now };
+        let heard =
+            |it: &ServerEntry| Heard { address_hash: address_hash(it), at: now, spoke_at: None };
         self.heard.extend(servers.map(|server| (server.id, heard(server))));
     }
 

@@ -7,7 +7,7 @@
 //! - The id is synced before anything else is stored or sent under it, and never changes.
 //! - The folder's format version is raised before any message from a server with a higher one is
 //!   handled, and before a map with a higher one is used.
-//! - Only servers with the same id exchange Raft messages, moves or maps.
+//! - Only servers with the same id and generation exchange Raft messages, moves or maps.
 //! - A coordinator starts from three empty disks only in an incarnation in which `init` asked for
 //!   that, and never on a server that knows its cluster to be founded.
 //! - A server that no other member has answered since it started invites nobody, and gives no
@@ -22,8 +22,9 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::founding::{Affiliation, ClusterId, FoundingStatus, Host, Sender};
+use huddle_wire::generation::Generation;
 use huddle_wire::version::{FormatVersion, Supported, Versions, WIRE_VERSION};
-use huddle_wire::{Group, ServerEntry, ServerId};
+use huddle_wire::{ServerEntry, ServerId};
 
 use crate::{Config, Storage};
 
@@ -43,6 +44,8 @@ pub(crate) enum Relation {
     SameCluster,
     /// They have different ids, or one can't read the other's formats.
     Foreign,
+    /// They have the same id, and different generations.
+    OtherGeneration,
     /// The sender has no id.
     SenderIsEmpty,
     /// The sender has this id, and this server has none.
@@ -55,9 +58,9 @@ pub(crate) struct Identity {
     founders: usize,
     started_at: Time,
     affiliation: Affiliation,
+    generation: Generation,
     versions: Versions,
     started_with_disks: bool,
-    trusts_own_disk: bool,
     /// Whether another server with the same id has answered this incarnation.
     was_answered: bool,
     /// Whether `init` has asked, in this incarnation, for the cluster to be founded.
@@ -86,11 +89,9 @@ impl Identity {
                 supported: Supported::by_this_build(),
                 active: storage.format_version(),
             },
+            generation: storage.generation(),
             started_with_disks: !storage.groups().is_empty(),
-            trusts_own_disk: config.trust_own_disk
-                && storage.groups().contains(&Group::Coordinator),
-            // With the override, the operator says that this disk is right, even if it is the last.
-            was_answered: config.trust_own_disk,
+            was_answered: false,
             was_asked_to_found: false,
             servers_heard: BTreeSet::from([config.server.id]),
             last_call: None,
@@ -101,6 +102,10 @@ impl Identity {
 
     pub fn affiliation(&self) -> Affiliation {
         self.affiliation
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.generation
     }
 
     pub fn versions(&self) -> Versions {
@@ -164,6 +169,9 @@ impl Identity {
         let Some(theirs) = sender.cluster_id else { return Relation::SenderIsEmpty };
         let ours = self.affiliation.cluster_id();
         if ours == Some(theirs) || (ours.is_some() && planted::is_on(Bug::IgnoreClusterId)) {
+            if sender.generation != self.generation {
+                return Relation::OtherGeneration;
+            }
             sender.versions.active.into_iter().for_each(|it| self.raise_version(it, storage));
             // Only hosts have the id before the cluster is founded.
             if !is_host {
@@ -195,11 +203,20 @@ impl Identity {
     }
 
     /// Makes an empty server a member.
-    pub fn join(&mut self, by: ServerId, cluster_id: ClusterId, storage: &mut dyn Storage) {
+    pub fn join(
+        &mut self,
+        by: ServerId,
+        cluster_id: ClusterId,
+        generation: Generation,
+        storage: &mut dyn Storage,
+    ) {
         assert_eq!(self.affiliation, Affiliation::Empty, "a folder's id never changes");
         probe::hit("node: an empty server was invited");
         self.invited_by = Some((by, cluster_id));
         self.was_answered = true;
+        if std::mem::replace(&mut self.generation, generation) != generation {
+            storage.save_generation(generation);
+        }
         self.save(Affiliation::Member(cluster_id), storage);
     }
 
@@ -227,7 +244,6 @@ impl Identity {
             affiliation: self.affiliation,
             is_established: self.may_invite() && map_version > 1,
             has_unclaimed_disks: self.started_with_disks && self.affiliation == Affiliation::Empty,
-            trusts_own_disk: self.trusts_own_disk,
             hosts: self.hosts.clone(),
             founders_missing: self.founders.saturating_sub(self.servers_heard.len()) as u32,
             called_by: self.invited_by.or(recent_call.map(|(_, server, id)| (server, id))),

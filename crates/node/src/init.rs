@@ -119,9 +119,7 @@ fn decide(
     if let Some((server, id)) = hosts.iter().find_map(|host| host.called_by) {
         return Ok(Step::Refuse(Obstacle::ExistingMember(server, id)));
     }
-    // Only the coordinator's own disk has the map that such disks belong to.
-    let is_overridden = hosts.iter().any(|host| host.trusts_own_disk);
-    if let Some(status) = statuses.iter().find(|it| it.has_unclaimed_disks && !is_overridden) {
+    if let Some(status) = statuses.iter().find(|it| it.has_unclaimed_disks) {
         return Ok(Step::Refuse(Obstacle::UnclaimedDisks(status.server)));
     }
     let missing = hosts.iter().map(|host| host.founders_missing).max().unwrap_or(0);
@@ -189,8 +187,7 @@ impl fmt::Display for Obstacle {
             Self::UnclaimedDisks(server) => write!(
                 formatter,
                 "server {server} has data in a folder that has lost its identity. To recover that \
-                 data, restart with --trust-own-disk a server that still has its `map` file, or a host \
-                 of the coordinator that has that disk. To give it up, start it on an empty folder"
+                 data, run huddle recover. To give it up, start it on an empty folder"
             ),
             Self::ExistingMember(server, id) => write!(
                 formatter,

@@ -9,15 +9,15 @@
 //! - `replicas` opens and closes replicas as seats are gained and lost.
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `last_writes` ignores a write whose frame comes twice.
-//! - `rebuilding` checks an order to host a new coordinator.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `roll_call` keeps a written-off cell from serving after a cold start. In a very large cluster
-//!   a `collector` makes the calls for all. `stand_in` says when the override does without them.
+//!   a `collector` makes the calls for all.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
 //!
 //! Invariants:
 //! - A server founds no cluster unless `init` tells it to, and ignores servers of other clusters.
+//! - It exchanges no entry, move or map with a server of another generation (`node::generations`).
 //! - Serving needs no coordinator. A server finds its map on its disk, or at any server that it
 //!   knows or that knows it.
 //! - A cell's disk is seeded only if the coordinator's leader has confirmed, during this incarnation of
@@ -40,12 +40,10 @@ mod last_writes;
 mod membership;
 pub mod memory_folder;
 mod node;
-mod rebuilding;
 mod relay;
 mod replicas;
 mod roll_call;
 mod signers;
-mod stand_in;
 mod stopping;
 mod wide_calls;
 mod witnesses;

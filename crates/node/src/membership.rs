@@ -12,7 +12,7 @@ use huddle_base::Time;
 use huddle_coordinator::HEARTBEAT_INTERVAL;
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellEntry, CellId, Map, Seats, ServerEntry, ServerId};
+use huddle_wire::{CellId, Map, Seats, ServerEntry, ServerId};
 
 use crate::Config;
 use crate::identity::Identity;
@@ -29,7 +29,7 @@ const REPLY_INTERVAL: Duration = Duration::from_secs(4);
 const HEARTBEATS_PER_ADDRESS: u32 = 3;
 /// The most addresses kept beside the map's. Derived: the most servers that a map lists.
 const ADDRESSES_MAX: usize = 16_384;
-/// The most servers remembered that the map lacks. Guessed: a rebuild needs only one.
+/// The most servers remembered that the map lacks. Guessed: each of the three that they call keeps so many.
 const NEWCOMERS_MAX: usize = 64;
 
 /// When a new map must reach the disk. While a server waits for that, it answers nobody.
@@ -37,7 +37,7 @@ pub(crate) enum MapSync {
     /// Before the server acts on it: disks are made and deleted because of it, or it has a write-off
     /// that roll calls must be told of.
     First,
-    /// It says where the coordinator is, or has what a rebuilt one can learn only from a map.
+    /// It says where the coordinator is, or has what a survey can learn only from a map.
     Soon,
     /// Whatever it changes is learnt again from the coordinator.
     Never,
@@ -61,7 +61,7 @@ pub(crate) struct Membership {
     /// Where the command line or a peer says that the coordinator's hosts are, until each has been heard from.
     /// Either that or the saved map may be out of date, so they are tried in turn.
     configured: BTreeMap<ServerId, String>,
-    /// Servers that have called this one while the map lacked them. A rebuild may need them as hosts.
+    /// Servers that have called this one while the map lacked them. A recovery may need them.
     newcomers: BTreeMap<ServerId, ServerEntry>,
     heartbeats_sent: u32,
     /// The coordinator's leader, unless it has left a heartbeat without the reply that it wanted.
@@ -73,8 +73,6 @@ pub(crate) struct Membership {
     /// Whether every heartbeat should ask for one.
     wants_reply: bool,
     replied_at: Time,
-    /// The same, but a new leader doesn't reset it.
-    answered_at: Time,
     /// The first map version that the coordinator's leader called the latest during this
     /// incarnation.
     confirmed_version: Option<u64>,
@@ -109,7 +107,6 @@ impl Membership {
             awaiting_reply: false,
             wants_reply: false,
             replied_at: now,
-            answered_at: now,
             confirmed_version: None,
             last_heartbeat: now,
             next_heartbeat: now,
@@ -164,12 +161,7 @@ impl Membership {
         let is_later = map.version > self.map_version()
             && map.coordinator.generation >= self.mapped_hosts().generation;
         if is_later {
-            // Earlier maps of a rebuilt coordinator may have strayed.
-            let is_rebuild =
-                map.coordinator.generation > self.mapped_hosts().generation && map.is_rebuilt();
-            if is_rebuild
-                || self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells)
-            {
+            if self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells) {
                 self.losses_version = map.version;
             }
             self.map = Some(Arc::clone(map));
@@ -180,19 +172,6 @@ impl Membership {
             }
         }
         is_later
-    }
-
-    /// The map that it holds, if a rebuilt `map` has forgotten what became of this server's cell,
-    /// a loss or a setting. It then keeps its own, which may be the last that says so.
-    pub fn map_that_knows_better(&self, map: &Map) -> Option<&Arc<Map>> {
-        self.map.as_ref().filter(|held| {
-            let is_own = |(cell, known): (CellId, &CellEntry)| {
-                known.seats.servers.contains(&self.me.id) || map.cell_of(self.me.id) == Some(cell)
-            };
-            (map.version > held.version && map.forgotten_cells(held).any(is_own))
-                || map.has_strayed_for(self.me.id, held)
-                || map.lacks_settings_of(held)
-        })
     }
 
     /// How soon `map` must be synced, by how it differs from the one held.
@@ -351,16 +330,10 @@ impl Membership {
             self.leader_doubted_until = now + REPLY_INTERVAL;
         }
         (self.leader, self.awaiting_reply, self.replied_at) = (Some(from), false, now);
-        self.answered_at = now;
         if reply.map_version > 0 {
             self.confirmed_version.get_or_insert(reply.map_version);
         }
         true
-    }
-
-    /// For how long no leader of the coordinator has answered, or else since this server started.
-    pub fn coordinator_silence(&self, now: Time) -> Duration {
-        now - self.answered_at
     }
 
     /// Brings the next heartbeat forward, because it has news.

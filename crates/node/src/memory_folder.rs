@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use huddle_store::Disk;
 use huddle_store::memory_disk::MemoryDisk;
+use huddle_wire::control::survey::{Enrolment, Source};
 use huddle_wire::founding::Affiliation;
-use huddle_wire::recovery::OverrideStart;
+use huddle_wire::generation::Generation;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Group, Map, ServerId};
+use huddle_wire::{CellId, Group, Map};
 
 use crate::Storage;
 
@@ -20,14 +21,18 @@ use crate::Storage;
 pub struct Folder {
     /// The cluster that it belongs to.
     pub affiliation: Affiliation,
+    /// The generation that it belongs to.
+    pub generation: Generation,
+    /// What recoveries have done to it.
+    pub enrolment: Enrolment,
+    /// The disks that recoveries have set aside.
+    pub set_aside: Vec<(CellId, MemoryDisk)>,
     /// The newest format that anything in it may have.
     pub format_version: Option<FormatVersion>,
     /// The disk of each replica.
     pub disks: BTreeMap<Group, MemoryDisk>,
     /// The seats that it has gained during an upgrade.
     pub new_seats: BTreeMap<Group, u64>,
-    /// Each server's last start with the override.
-    pub override_starts: BTreeMap<ServerId, OverrideStart>,
     /// The last map that was saved.
     pub map: Option<Arc<Map>>,
     /// The last one that was synced.
@@ -51,7 +56,41 @@ pub struct SharedFolder {
     pub new_disk: fn() -> MemoryDisk,
 }
 
+impl SharedFolder {
+    /// A folder that holds nothing, and whose disks sync at once.
+    pub fn empty() -> Self {
+        Self { folder: Rc::default(), new_disk: MemoryDisk::instant }
+    }
+}
+
 impl Storage for SharedFolder {
+    fn generation(&self) -> Generation {
+        self.folder.borrow().generation
+    }
+
+    fn save_generation(&mut self, generation: Generation) {
+        self.folder.borrow_mut().generation = generation;
+    }
+
+    fn load_enrolment(&self) -> Enrolment {
+        self.folder.borrow().enrolment.clone()
+    }
+
+    fn sync_enrolment(&mut self, enrolment: &Enrolment) {
+        self.folder.borrow_mut().enrolment = enrolment.clone();
+    }
+
+    fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk)) {
+        if source == Source::Current && self.groups().contains(&Group::Cell(cell)) {
+            look(&mut self.open(Group::Cell(cell)));
+        }
+    }
+
+    fn set_aside(&mut self, cell: CellId, _: Generation) {
+        let folder = &mut *self.folder.borrow_mut();
+        folder.set_aside.extend(folder.disks.remove(&Group::Cell(cell)).map(|disk| (cell, disk)));
+    }
+
     fn affiliation(&self) -> Affiliation {
         self.folder.borrow().affiliation
     }
@@ -88,16 +127,13 @@ impl Storage for SharedFolder {
         self.folder.borrow_mut().new_seats = seats.clone();
     }
 
-    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
-        self.folder.borrow().override_starts.clone()
-    }
-
-    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>) {
-        self.folder.borrow_mut().override_starts = starts.clone();
-    }
-
     fn load_map(&mut self) -> Option<Map> {
-        self.folder.borrow().map.as_deref().cloned()
+        self.folder
+            .borrow()
+            .map
+            .as_deref()
+            .filter(|it| it.generation() == self.generation())
+            .cloned()
     }
 
     fn save_map(&mut self, map: &Arc<Map>) {

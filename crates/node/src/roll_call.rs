@@ -27,7 +27,6 @@ use huddle_wire::recovery::{PASS_SPAN, vouchers_needed};
 use huddle_wire::{CellEntry, CellId, Map, ServerId};
 
 use crate::collector_calls::{self, CollectorCalls};
-use crate::stand_in::StandIn;
 use crate::wide_calls::{self, Reach, WideCalls};
 
 /// A pass is renewed once it is this old. Guessed: the rest of it outlasts several elections.
@@ -65,7 +64,6 @@ pub(crate) struct RollCall {
     /// The cell that the rest is about.
     cell: Option<CellId>,
     pass_until: Time,
-    pub stand_in: StandIn,
     /// The latest answer of each server of the map, while it can count.
     answers: BTreeMap<ServerId, Answer>,
     /// The last question that each server of the map has ever answered as a leader.
@@ -84,10 +82,6 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    pub fn new(is_overridden: bool) -> Self {
-        Self { stand_in: StandIn::new(is_overridden), ..Self::default() }
-    }
-
     /// Says which cell the server has a seat in. A pass is good for one cell only.
     pub fn set_cell(&mut self, cell: CellId) {
         if self.cell.replace(cell).is_some_and(|former| former != cell) {
@@ -95,16 +89,9 @@ impl RollCall {
         }
     }
 
-    pub fn advance_stand_in(&mut self, now: Time, map: &Map, has_joined: bool) {
-        if self.stand_in.advance(now, &map.losses, has_joined) {
-            // Its tries may have grown seldom while it waited for its peers.
-            self.wide_calls = WideCalls::default();
-        }
-    }
-
-    /// Whether it has one, or the override stands in for one.
+    /// Whether it has one.
     pub fn has_pass(&self, now: Time) -> bool {
-        now < self.pass_until || self.stand_in.holds(now)
+        now < self.pass_until
     }
 
     /// What is left of its pass, on any other server's clock.
@@ -148,7 +135,7 @@ impl RollCall {
         let Some(cell) = self.cell.filter(|_| is_due || has_news) else { return Asked::default() };
         let others = Vec::from_iter(map.live_cells().filter(|&(id, _)| id != cell));
         self.count_answers(now, &others);
-        if self.pass_until - now > PASS_SPAN - RENEWAL_AGE && !self.stand_in.is_armed() {
+        if self.pass_until - now > PASS_SPAN - RENEWAL_AGE {
             self.answers.clear();
             let renew_at = now + (self.pass_until - now - (PASS_SPAN - RENEWAL_AGE));
             (self.rounds, self.next_round, self.wide_calls) = (0, renew_at, WideCalls::default());
@@ -165,9 +152,7 @@ impl RollCall {
         }
         let own = others.partition_point(|&(id, _)| id < cell);
         let mut collectors = Vec::new();
-        // A server with the override relies on no leader or collector, so that it soon does without.
-        let is_urgent = self.stand_in.is_armed();
-        let mut servers = if collector_calls::is_used(map) && !is_urgent {
+        let mut servers = if collector_calls::is_used(map) {
             let left = self.pass_until - now;
             collectors = self.collector_calls.take_due(now, map, leads, left);
             let reach = self.collector_calls.take_direct(now, (own, others.len()), leads, left);
@@ -176,12 +161,7 @@ impl RollCall {
             // After a cold start only the first cell asks all others. They ask it, and hear that it serves.
             let has_hope =
                 self.has_pass(now) || own == 0 || self.answers.values().any(|it| it.is_serving);
-            match self.wide_calls.take_due(
-                now,
-                others.len(),
-                leads || is_urgent,
-                has_hope || is_urgent,
-            ) {
+            match self.wide_calls.take_due(now, others.len(), leads, has_hope) {
                 None => Vec::new(),
                 Some(Reach::Probe) => self.servers_in_window(now, own, &others),
                 Some(reach) => self.servers_within(now, reach, own, &others),
@@ -218,7 +198,6 @@ impl RollCall {
         }
         if let Some(since) = since {
             self.extend_pass(since + PASS_SPAN);
-            self.stand_in.end();
         }
     }
 

@@ -21,6 +21,10 @@ Examples:
         --coordinators 0=a.example:7401,1=b.example:7401,2=c.example:7401
   A new cluster is then founded, once, by `huddle init`.";
 
+/// What an operator is told to do in place of a command that `huddle recover` has replaced.
+pub const REPLACED_BY_RECOVER: &str = "With every server running that still has a disk, run `huddle \
+    recover --seeds HOST:PEER_PORT`. It prints a plan, and changes nothing until that is confirmed";
+
 /// The options of `huddle server`. Restarts use the same ones.
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -85,13 +89,8 @@ pub struct Args {
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
-    // Gains an end to a wait that would last for ever; there is no figure to measure. Off because
-    // an old disk then loses saved writes. Turn it on for one start, on the latest disk, when the
-    // peers that it waits for are lost for good. See journal/coming-back.md and
-    // journal/recovery.md.
-    /// Come back without hearing from both peers, on a disk that was given up if there is one. If
-    /// this disk is old, saved writes are lost. It acts once, until the server is started without it
-    #[arg(long)]
+    /// Only so that it can be refused with the reason.
+    #[arg(long, hide = true)]
     pub trust_own_disk: bool,
 
     #[command(flatten)]
@@ -185,6 +184,10 @@ impl Args {
 
     /// Checks the options against each other, and says how the node is to start.
     pub(crate) fn config(&self, seed: u64) -> anyhow::Result<Config> {
+        anyhow::ensure!(
+            !self.trust_own_disk,
+            "--trust-own-disk is gone. Start this server without it. {REPLACED_BY_RECOVER}"
+        );
         for address in [&self.listen, &self.peer_listen] {
             ensure!(
                 huddle_net::is_loopback(address)? || self.certs.is_some() || self.insecure,
@@ -211,7 +214,6 @@ impl Args {
         let mut config = Config::new(server, coordinators, self.founders as usize, seed);
         config.calls_data_ports = true;
         config.settings = self.settings.settings();
-        config.trust_own_disk = self.trust_own_disk;
         config.replace_after =
             (self.replace_after > 0).then(|| Duration::from_secs(self.replace_after));
         Ok(config)

@@ -21,6 +21,7 @@ use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::Request;
+use huddle_wire::generation::Generation;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinSet, spawn_local};
 
@@ -112,14 +113,24 @@ impl<A: RequestHandler> DataPort<A> {
     }
 
     /// Serves one connection until it ends.
-    pub async fn serve(self: Rc<Self>, Connection { reader, writer }: Connection) {
+    pub async fn serve(
+        self: Rc<Self>,
+        Connection { reader, writer }: Connection,
+        generation: Generation,
+    ) {
+        let hang_up = self.handler.borrow_mut().inbound().totals.end_of(generation);
         let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let id = self.handler.borrow_mut().inbound().add_data(writer, task);
         let mut source =
             Source { id, reader, behind_since: None, parked: JoinSet::new(), parked_bytes: 0 };
         let mut turn = |context: &mut Context| self.poll_turn(context, &mut source);
         let ended = poll_fn(|context| self.fairness.poll_turn(context, &mut turn));
-        if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
+        let ended = tokio::select! {
+            biased;
+            () = hang_up => Ok(()),
+            ended = ended => ended,
+        };
+        if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended {
             tracing::debug!(%error, "closing a connection to the data port");
         }
         self.handler.borrow_mut().handle_closed(id);
@@ -268,7 +279,7 @@ mod tests {
             let request = Request { id, cell: CellId(0), history: 0, body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();
-            spawn_local(port.clone().serve(served));
+            spawn_local(port.clone().serve(served, Generation::FIRST));
 
             let is_backlogged = || table.borrow().inbound.has_room(ConnectionId(1)) == Some(false);
             while !is_backlogged() || port.parking.0.available_permits() < QueueLimit::PLACES {

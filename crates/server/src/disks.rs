@@ -1,7 +1,7 @@
 //! The node's storage, on real disks, and what the process does when one goes wrong.
 //!
 //! A damaged disk is set aside (*given up*), and its replica comes back empty and catches up from
-//! its peers. Until it has, the damaged disk is kept, and `--trust-own-disk` goes back to it. A
+//! its peers. Until it has, the damaged disk is kept, and `huddle recover` can go back to it. A
 //! disk that is full or failing stops the server, because its files may be the only good ones.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use huddle_node::{Config, Group, Storage};
 use huddle_store::{Disk, DiskError, Options};
-use huddle_wire::founding::Affiliation;
-use huddle_wire::recovery::OverrideStart;
+use huddle_wire::control::survey::{Enrolment, Source};
+use huddle_wire::founding::{Affiliation, ClusterId};
+use huddle_wire::generation::Generation;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{Map, ServerId};
+use huddle_wire::{CellId, Map};
 use tokio::sync::Notify;
 
 use crate::folder::Folder;
@@ -27,10 +28,6 @@ pub struct Disks {
     capacity_bytes: u64,
     /// None once they have been compared with a map.
     own_limits: Option<OwnLimits>,
-    trust_own_disk: bool,
-    /// The groups whose disk was deleted by this process. Their next must start empty, whatever is
-    /// kept.
-    deleted: BTreeSet<Group>,
     /// The groups whose open disk replaces a kept one, and has not caught up.
     catching_up: BTreeSet<Group>,
     /// Told whenever a disk makes progress.
@@ -52,8 +49,6 @@ impl Disks {
             folder,
             capacity_bytes: config.settings.capacity_bytes,
             own_limits: Some(own_limits),
-            trust_own_disk: config.trust_own_disk,
-            deleted: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             wake,
             published,
@@ -73,8 +68,39 @@ impl Disks {
         }
     }
 
+    fn options(&self, group: Group) -> Options {
+        let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
+        Options {
+            folder: path.clone(),
+            owner: self.folder.disk_owner(group),
+            table_bytes_max: if group == Group::Coordinator { 0 } else { self.capacity_bytes },
+            on_progress: Arc::new(move || wake.notify_one()),
+            on_failure: Arc::new(move |error| match error {
+                DiskError::Damaged(_) => restart(error),
+                _ => stop(format!("{}: {error}", path.display())),
+            }),
+        }
+    }
+
+    /// The damaged disk stays as it is, since only a copy of it is opened.
+    fn inspect_damaged(
+        &self,
+        group: Group,
+        look: &mut dyn FnMut(&mut Disk),
+    ) -> Result<(), DiskError> {
+        let folder = self.folder.disk_path(group);
+        if !huddle_store::has_kept_disk(&folder)? {
+            return Ok(());
+        }
+        let copy = folder.with_extension("copy");
+        let options = Options { folder: copy.clone(), ..self.options(group) };
+        let opened = huddle_store::open_salvaged_copy(&folder, options, huddle_node::last_applied);
+        let looked = opened.map(|mut disk| look(&mut disk));
+        looked.and(std::fs::remove_dir_all(copy).map_err(DiskError::from))
+    }
+
     fn open_or_replace(&mut self, group: Group, options: &Options) -> Result<Disk, DiskError> {
-        let mut disk = match huddle_store::open(options.clone()) {
+        let disk = match huddle_store::open(options.clone()) {
             Err(error @ DiskError::Damaged(_)) => {
                 tracing::warn!(?group, %error, "giving a disk up, to come back empty");
                 huddle_store::give_up(&options.folder)?;
@@ -84,31 +110,62 @@ impl Disks {
         };
         if huddle_store::has_kept_disk(&options.folder)? {
             self.catching_up.insert(group);
-            if self.trust_own_disk && !self.deleted.contains(&group) {
-                drop(disk);
-                salvage(group, options)?;
-                disk = huddle_store::open(options.clone())?;
-            } else {
-                tracing::warn!(?group, "a disk that was given up is kept, for --trust-own-disk");
-            }
+            tracing::warn!(?group, "a disk that was given up is kept, for `huddle recover`");
         }
         Ok(disk)
     }
 }
 
-/// A server whose kept disk is beyond use carries on: the override needs a second server running.
-fn salvage(group: Group, options: &Options) -> Result<(), DiskError> {
-    match huddle_store::salvage(options.clone(), huddle_node::last_applied) {
-        Ok(()) => tracing::warn!(?group, "--trust-own-disk: using the disk that was given up"),
-        Err(error @ (DiskError::Damaged(_) | DiskError::UnknownFormat(_))) => {
-            tracing::error!(?group, %error, "--trust-own-disk can't use the disk that was given up");
-        }
-        Err(error) => return Err(error),
-    }
-    Ok(())
-}
-
 impl Storage for Disks {
+    fn generation(&self) -> Generation {
+        self.folder.generation()
+    }
+
+    fn save_generation(&mut self, generation: Generation) {
+        tracing::info!(%generation, "the data folder has a new generation");
+        self.folder.save_generation(generation).unwrap_or_else(|error| stop(error));
+    }
+
+    fn load_enrolment(&self) -> Enrolment {
+        self.folder.load_enrolment()
+    }
+
+    fn sync_enrolment(&mut self, enrolment: &Enrolment) {
+        self.folder.sync_enrolment(enrolment).unwrap_or_else(|error| stop(error));
+    }
+
+    fn recall(&self) -> Option<(ClusterId, Map)> {
+        self.folder.recall()
+    }
+
+    fn inspect(&mut self, cell: CellId, source: Source, look: &mut dyn FnMut(&mut Disk)) {
+        let group = Group::Cell(cell);
+        match source {
+            // A folder without an identity has given all its disks up.
+            Source::Current
+                if self.affiliation() == Affiliation::Empty || self.is_foreign(group) => {}
+            Source::Current => look(&mut self.open(group)),
+            Source::Damaged => self.inspect_damaged(group, look).unwrap_or_else(|error| {
+                tracing::warn!(?group, %error, "a recovery can't use the disk that was given up");
+            }),
+        }
+    }
+
+    fn salvage(&mut self, cell: CellId) {
+        self.published.store(None);
+        let options = self.options(Group::Cell(cell));
+        tracing::warn!(%cell, "going on from the disk that was given up");
+        huddle_store::salvage(options, huddle_node::last_applied)
+            .unwrap_or_else(|error| stop(error));
+    }
+
+    fn set_aside(&mut self, cell: CellId, by: Generation) {
+        self.published.store(None);
+        self.catching_up.remove(&Group::Cell(cell));
+        let path = self.folder.set_aside(cell, by).unwrap_or_else(|error| stop(error));
+        tracing::warn!(path = %path.display(), "set a disk aside: delete it once the cluster is sound");
+    }
+
     fn affiliation(&self) -> Affiliation {
         self.folder.affiliation()
     }
@@ -132,17 +189,7 @@ impl Storage for Disks {
 
     fn open(&mut self, group: Group) -> Disk {
         self.published.store(None);
-        let (wake, path) = (self.wake.clone(), self.folder.disk_path(group));
-        let options = Options {
-            folder: path.clone(),
-            owner: self.folder.disk_owner(group),
-            table_bytes_max: if group == Group::Coordinator { 0 } else { self.capacity_bytes },
-            on_progress: Arc::new(move || wake.notify_one()),
-            on_failure: Arc::new(move |error| match error {
-                DiskError::Damaged(_) => restart(error),
-                _ => stop(format!("{}: {error}", path.display())),
-            }),
-        };
+        let options = self.options(group);
         let opened = self.open_or_replace(group, &options);
         opened.unwrap_or_else(|error| stop(format!("{}: {error}", options.folder.display())))
     }
@@ -169,7 +216,6 @@ impl Storage for Disks {
         match huddle_store::delete(&path, self.folder.disk_owner(group)) {
             Ok(()) => {
                 tracing::info!(?group, "deleted a disk that holds nothing that its group needs");
-                self.deleted.insert(group);
             }
             // The coordinator knows only that this cluster has no need of it.
             Err(DiskError::Foreign) => {
@@ -185,17 +231,6 @@ impl Storage for Disks {
 
     fn sync_new_seats(&mut self, seats: &BTreeMap<Group, u64>) {
         self.folder.sync_new_seats(seats).unwrap_or_else(|error| stop(error));
-    }
-
-    fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
-        self.folder.load_override_starts()
-    }
-
-    fn sync_override_starts(&mut self, starts: &BTreeMap<ServerId, OverrideStart>) {
-        // A full disk must not stop a witness. Forgetting a start costs no answer.
-        if let Err(error) = self.folder.sync_override_starts(starts) {
-            tracing::warn!(%error, "can't save the starts with --trust-own-disk");
-        }
     }
 
     fn load_map(&mut self) -> Option<Map> {

@@ -25,6 +25,7 @@ use huddle_store::Fetch;
 use huddle_wire::codec::{Encoded, Message};
 use huddle_wire::data::{Request, RequestBody};
 use huddle_wire::founding::Sender;
+use huddle_wire::generation::Generation;
 use huddle_wire::peer::{Output, PeerMessage};
 use huddle_wire::{ConnectionId, ServerId};
 use tokio::sync::Notify;
@@ -79,6 +80,7 @@ impl Server {
             let deliver: Deliver = Rc::new(move |sender, frame| {
                 server.upgrade().ok_or(Error::Closed)?.borrow_mut().handle_peer(sender, frame)
             });
+            config.totals.generation.send_replace(node.generation());
             let (cluster, security) = (config.cluster.clone(), config.security.clone());
             let outbound = Outbound::new(cluster, node.as_sender(), security, deliver);
             let (inbound, map_frame) = (Inbound::new(0, config.totals.clone()), Default::default());
@@ -160,6 +162,10 @@ impl Server {
     }
 
     fn after_input(&mut self) {
+        let generation = self.node.generation();
+        if *self.inbound.totals.generation.borrow() != generation {
+            self.inbound.totals.generation.send_replace(generation);
+        }
         self.queue_outputs();
         self.wake.notify_one();
     }
@@ -272,7 +278,12 @@ fn sender_of(hello: &Hello) -> Option<Sender> {
 }
 
 /// Serves one connection to the peer port until it ends.
-pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
+pub async fn serve_peer(
+    server: Shared,
+    connection: Connection,
+    hello: Hello,
+    generation: Generation,
+) {
     let Connection { mut reader, writer } = connection;
     let task = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let (caller, sender) = (hello.caller, sender_of(&hello));
@@ -285,7 +296,13 @@ pub async fn serve_peer(server: Shared, connection: Connection, hello: Hello) {
         server.inbound.flush_all();
         result
     });
-    if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended.await {
+    let generation_ends = server.borrow().inbound.totals.end_of(generation);
+    let ended = tokio::select! {
+        biased;
+        () = generation_ends => Ok(()),
+        ended = ended => ended,
+    };
+    if let Err(error @ (Error::Malformed(_) | Error::TooLong(_))) = ended {
         tracing::debug!(?caller, %error, "closing a connection to the peer port");
     }
     sender.inspect(|it| server.borrow_mut().outbound.remove_way_back(id, it.server));

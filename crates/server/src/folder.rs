@@ -1,14 +1,14 @@
 //! A server's data folder.
 //!
 //! ```text
-//! identity       its format, its server, and its cluster's name and id
+//! identity       its format, its server, and its cluster's name, id and generation
 //! map            the last cluster map, which a power loss may take back or damage
 //! synced-map     the last one that changed this server's groups, the coordinator, the settings or the losses
 //! new-seats      the seats that it gained during an upgrade, until it has caught up
-//! override-used  there while the last start had `--trust-own-disk`
-//! overriders     each server's last start with that option
+//! recovery       what `huddle recover` has done to this server: a lock, or the charter that it took
 //! cell-N/        a replica's disk, as the store lays it out
 //! coordinator/   likewise
+//! cell-N.before-G/   a disk that generation G did without; only an operator deletes it
 //! ```
 //!
 //! The map and each disk carry the cluster's id too, since a folder may be restored piece by piece.
@@ -24,8 +24,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, bail, ensure};
 use huddle_node::Group;
+use huddle_wire::control::survey::Enrolment;
 use huddle_wire::founding::{Affiliation, ClusterId};
-use huddle_wire::recovery::OverrideStart;
+use huddle_wire::generation::Generation;
 use huddle_wire::version::{
     FormatVersion, OLDEST_STORED_VERSION, Supported, WIRE_VERSION, decode_reshaped, decode_stored,
     encode_stored,
@@ -38,8 +39,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Tells this layout from those of 0.1 and 0.2. Later changes raise the [`FormatVersion`] instead.
 const FORMAT: u32 = 3;
 const IDENTITY_FILE: &str = "identity";
-const OVERRIDE_FILE: &str = "override-used";
-const OVERRIDERS_FILE: &str = "overriders";
+const RECOVERY_FILE: &str = "recovery";
 const MAP_FILE: &str = "map";
 const SYNCED_MAP_FILE: &str = "synced-map";
 /// Folders of format 7 may have it. Nothing reads it.
@@ -67,6 +67,8 @@ struct Identity {
     server: ServerId,
     affiliation: Affiliation,
     format_version: Option<FormatVersion>,
+    #[serde(default)]
+    generation: Generation,
 }
 
 /// A folder that this process has locked, and found to be its own.
@@ -112,8 +114,14 @@ impl Found {
         let lock = || {
             fs::create_dir_all(path)?;
             let (cluster, affiliation) = (cluster.to_owned(), Affiliation::Empty);
-            let identity =
-                Identity { format: FORMAT, cluster, server, affiliation, format_version: None };
+            let identity = Identity {
+                format: FORMAT,
+                cluster,
+                server,
+                affiliation,
+                format_version: None,
+                generation: Generation::FIRST,
+            };
             let mut folder = Folder {
                 path: path.to_owned(),
                 lock: File::open(path)?,
@@ -180,26 +188,55 @@ impl Folder {
         self.identity.affiliation
     }
 
-    /// If the identity is lost and disks are left, takes the cluster's id from the saved maps. Only
-    /// an operator can vouch that they are this server's.
-    pub fn recall_identity(&mut self) -> io::Result<()> {
-        let mut found = Vec::new();
-        for name in [SYNCED_MAP_FILE, MAP_FILE] {
-            let contents = self.read(name)?.unwrap_or_default();
-            if let Some((map, mark)) = contents.split_last_chunk()
-                && let Ok(map) = decode_reshaped::<EarlierMap, Map>(map)
-            {
-                found.push((ClusterId(u64::from_le_bytes(*mark)), map.format_version));
-            }
+    /// If the identity is lost and disks are left: the cluster and the map that the folder had.
+    pub fn recall(&self) -> Option<(ClusterId, Map)> {
+        if self.affiliation() != Affiliation::Empty || self.groups().ok()?.is_empty() {
+            return None;
         }
-        let Some(&(id, version)) = found.iter().max() else { return Ok(()) };
-        let do_maps_agree = found.iter().all(|&(other, _)| other == id);
-        if self.affiliation() != Affiliation::Empty || !do_maps_agree || self.groups()?.is_empty() {
-            return Ok(());
+        let load = |name| {
+            let contents = self.read(name).ok()??;
+            let (map, mark) = contents.split_last_chunk()?;
+            Some((
+                ClusterId(u64::from_le_bytes(*mark)),
+                decode_reshaped::<EarlierMap, Map>(map).ok()?,
+            ))
+        };
+        let found = Vec::from_iter([SYNCED_MAP_FILE, MAP_FILE].into_iter().filter_map(load));
+        let do_maps_agree = found.iter().all(|it| it.0 == found[0].0);
+        found.into_iter().max_by_key(|(_, map)| map.version).filter(|_| do_maps_agree)
+    }
+
+    /// The generation that its disks and its map belong to.
+    pub fn generation(&self) -> Generation {
+        self.identity.generation
+    }
+
+    /// Saves that, with a sync.
+    pub fn save_generation(&mut self, generation: Generation) -> io::Result<()> {
+        self.identity.generation = generation;
+        self.save_identity()
+    }
+
+    /// What recoveries have done to the server.
+    pub fn load_enrolment(&self) -> Enrolment {
+        self.load(RECOVERY_FILE).unwrap_or_default()
+    }
+
+    /// Saves that, with a sync.
+    pub fn sync_enrolment(&self, enrolment: &Enrolment) -> io::Result<()> {
+        write_and_sync(&self.path, RECOVERY_FILE, &self.encode(enrolment))
+    }
+
+    /// Renames a cell's disk so that nothing uses or deletes it, and returns its new path.
+    pub fn set_aside(&self, cell: CellId, by: Generation) -> io::Result<PathBuf> {
+        let path = self.disk_path(Group::Cell(cell));
+        let mut aside = path.with_extension(format!("before-{}", by.count));
+        // A disk from before that generation may have been put back, and be set aside again.
+        while aside.try_exists()? {
+            aside.as_mut_os_string().push("+");
         }
-        tracing::warn!(cluster_id = %id, "--trust-own-disk: taking the lost identity from the map");
-        self.identity.affiliation = Affiliation::Member(id);
-        self.save_format_version(version)
+        fs::rename(&path, &aside)?;
+        self.lock.sync_all().map(|()| aside)
     }
 
     /// Saves that, with a sync. Maps from before the folder lost its identity are then removed.
@@ -228,21 +265,6 @@ impl Folder {
         write_and_sync(&self.path, IDENTITY_FILE, &serde_json::to_vec(&self.identity)?)
     }
 
-    /// Notes, with a sync, that this start has the override. Says whether the last one hadn't.
-    pub fn note_override(&self) -> io::Result<bool> {
-        let is_new = !self.path.join(OVERRIDE_FILE).try_exists()?;
-        if is_new {
-            write_and_sync(&self.path, OVERRIDE_FILE, b"--trust-own-disk")?;
-        }
-        Ok(is_new)
-    }
-
-    /// Notes that it hasn't.
-    pub fn forget_override(&self) -> io::Result<()> {
-        let removed = or_missing(fs::remove_file(self.path.join(OVERRIDE_FILE)))?;
-        removed.map_or(Ok(()), |()| self.lock.sync_all())
-    }
-
     /// Where a group's disk is.
     pub fn disk_path(&self, group: Group) -> PathBuf {
         self.path.join(disk_name(group))
@@ -250,7 +272,8 @@ impl Folder {
 
     /// What marks a group's disk as that group's, in this cluster.
     pub fn disk_owner(&self, group: Group) -> u64 {
-        xxh3_64(&[&self.cluster_mark()[..], disk_name(group).as_bytes()].concat())
+        let mark = self.recall().map_or(self.cluster_mark(), |(id, _)| id.0.to_le_bytes());
+        xxh3_64(&[&mark[..], disk_name(group).as_bytes()].concat())
     }
 
     fn cluster_mark(&self) -> [u8; 8] {
@@ -272,10 +295,14 @@ impl Folder {
     }
 
     /// The later of the two saved maps, but not one that is missing, damaged, another cluster's or
-    /// of another version.
+    /// of another version or generation.
     pub fn load_map(&self) -> Option<Map> {
         let load = |name| decode_reshaped::<EarlierMap, Map>(&self.read_marked(name)?).ok();
-        [SYNCED_MAP_FILE, MAP_FILE].into_iter().filter_map(load).max_by_key(|map| map.version)
+        [SYNCED_MAP_FILE, MAP_FILE]
+            .into_iter()
+            .filter_map(load)
+            .filter(|map| map.generation() == self.generation())
+            .max_by_key(|map| map.version)
     }
 
     /// Saves the map, without waiting for a sync.
@@ -316,19 +343,6 @@ impl Folder {
         write_and_sync(&self.path, NEW_SEATS_FILE, &self.encode(seats))
     }
 
-    /// Each server's last start with the override.
-    pub fn load_override_starts(&self) -> BTreeMap<ServerId, OverrideStart> {
-        self.load(OVERRIDERS_FILE).unwrap_or_default()
-    }
-
-    /// Saves those, with a sync.
-    pub fn sync_override_starts(
-        &self,
-        starts: &BTreeMap<ServerId, OverrideStart>,
-    ) -> io::Result<()> {
-        write_and_sync(&self.path, OVERRIDERS_FILE, &self.encode(starts))
-    }
-
     /// None if the file is missing, damaged, another cluster's or of another version.
     fn load<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         decode_stored(&self.read_marked(name)?).ok()
@@ -343,7 +357,7 @@ impl Folder {
     }
 
     /// Makes a folder of no known cluster ours. Disks in it could be anybody's, so none is used.
-    /// Nor are its maps, which have a cluster's id, and are left for [`Self::recall_identity`].
+    /// Nor are its maps, which have a cluster's id, and are left for [`Self::recall`].
     fn adopt(&mut self) -> anyhow::Result<()> {
         for group in self.groups()? {
             tracing::warn!(?group, "the identity is lost: setting a disk aside");
@@ -424,8 +438,8 @@ fn disk_name(group: Group) -> String {
 /// Whether a server may have made this entry of its folder, or a draft or an earlier form of it.
 fn is_own_name(name: &str) -> bool {
     let stem = name.split('.').next().unwrap_or(name);
-    [IDENTITY_FILE, OVERRIDE_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
-        || [MILESTONES_FILE, NEW_SEATS_FILE, OVERRIDERS_FILE].contains(&stem)
+    [IDENTITY_FILE, MAP_FILE, SYNCED_MAP_FILE, "coordinator"].contains(&stem)
+        || [MILESTONES_FILE, NEW_SEATS_FILE, RECOVERY_FILE].contains(&stem)
         || stem.strip_prefix("cell-").is_some_and(|number| number.parse::<u16>().is_ok())
 }
 
@@ -501,6 +515,7 @@ mod tests {
             server: ServerId(1),
             affiliation,
             format_version: Some(WIRE_VERSION),
+            generation: Generation::FIRST,
         };
         let seats = Seats::new(1, [0, 1, 2].map(ServerId));
         let entry = |id| ServerEntry {

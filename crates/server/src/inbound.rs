@@ -19,7 +19,9 @@ use huddle_net::{FrameWriter, LossProbe};
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::generation::Generation;
 use rustc_hash::FxHashMap;
+use tokio::sync::watch;
 
 use crate::unsent::Unsent;
 
@@ -65,6 +67,8 @@ pub struct Totals {
     pub fetches: AtomicU64,
     /// What each has yet to be sent.
     pub unsent: Unsent,
+    /// The node's generation. No connection outlasts the one in which it was admitted.
+    pub generation: watch::Sender<Generation>,
     /// The threads that have had clients.
     threads: AtomicUsize,
     /// One for each connection to the data port.
@@ -72,6 +76,12 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// Ends once the node has left `generation`.
+    pub fn end_of(&self, generation: Generation) -> impl Future<Output = ()> + use<> {
+        let mut present = self.generation.subscribe();
+        async move { _ = present.wait_for(|it| *it != generation).await }
+    }
+
     /// Whether replies to some router are being lost. It takes a system call for each connection.
     pub fn loses_replies(&self) -> bool {
         self.loss_probes().values().any(LossProbe::is_losing_packets)

@@ -18,7 +18,6 @@ mod inbound;
 pub mod init;
 mod metrics;
 mod outbound;
-mod overriding;
 mod own_limits;
 mod ports;
 mod privacy;
@@ -34,8 +33,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
-pub use args::{Args, SettingsArgs, default_threads};
+pub use args::{Args, REPLACED_BY_RECOVER, SettingsArgs, default_threads};
 use huddle_net::{Password, Security, clock, http};
 use huddle_node::Node;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -84,7 +82,7 @@ fn runtime() -> tokio::runtime::Builder {
 
 async fn serve(args: Args) -> anyhow::Result<()> {
     let seed = getrandom::u64().map_err(|error| anyhow::anyhow!("no randomness: {error}"))?;
-    let mut config = args.config(seed)?;
+    let config = args.config(seed)?;
     // While this lives, a closed terminal or a rotation of logs ends nothing.
     let _hangups = signal(SignalKind::hangup())?;
     restart::prepare()?;
@@ -122,12 +120,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         }
     }
 
-    let mut folder = found.claim()?;
-    config.trust_own_disk = overriding::acts(&folder, args.trust_own_disk)
-        .context("can't note the use of --trust-own-disk in the data folder")?;
-    if config.trust_own_disk {
-        folder.recall_identity()?;
-    }
+    let folder = found.claim()?;
 
     let wake = Arc::new(Notify::new());
     let published = Published::default();

@@ -129,8 +129,9 @@ pub async fn serve_peers(accept_config: AcceptConfig, server: Shared, mut listen
             screener.borrow_mut().note_call(hello);
             Ok(())
         };
+        let generation = me.generation;
         handshakes.begin(call, me, screen, async move |connection, hello| {
-            event_loop::serve_peer(server, connection, hello).await;
+            event_loop::serve_peer(server, connection, hello, generation).await;
         });
     }
 }
@@ -142,9 +143,15 @@ pub async fn serve_data(accept_config: AcceptConfig, server: Shared, mut listene
     loop {
         let (call, port) = (listener.accept().await, port.clone());
         let me = accept_config.welcome(&server);
+        let generation = me.generation;
         match &readers {
             Some(readers) => readers.assign(call, me).await,
-            None => handshakes.begin(call, me, |_| Ok(()), async move |it, _| port.serve(it).await),
+            None => handshakes.begin(
+                call,
+                me,
+                |_| Ok(()),
+                async move |it, _| port.serve(it, generation).await,
+            ),
         }
     }
 }

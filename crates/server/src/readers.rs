@@ -177,13 +177,13 @@ async fn run(
     let port = DataPort::start(thread.clone());
     tokio::task::spawn_local(async move {
         while let Some((call, me, load)) = calls.recv().await {
-            let port = port.clone();
+            let (port, generation) = (port.clone(), me.generation);
             handshakes.begin(
                 call,
                 me,
                 |_| Ok(()),
                 async move |connection, _| {
-                    port.serve(connection).await;
+                    port.serve(connection, generation).await;
                     drop(load);
                 },
             );

@@ -36,7 +36,7 @@ struct Command {
 }
 
 /// Whether this process began with [`start_again`], and so not at anybody's wish.
-pub fn has_restarted_itself() -> bool {
+fn has_restarted_itself() -> bool {
     env::var_os(RESTARTED).is_some()
 }
 

@@ -6,12 +6,13 @@
 use huddle_base::Time;
 use huddle_node::Node;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::waits::Wait;
 
 /// What was last logged.
 #[derive(Default)]
 pub struct StatusLog {
     affiliation: Option<Affiliation>,
-    waits: Vec<String>,
+    waits: Vec<Wait>,
     is_short_of_space: bool,
     status: Status,
 }
@@ -34,7 +35,7 @@ impl StatusLog {
         }
         let waits = node.waits(now);
         for wait in waits.iter().filter(|wait| !self.waits.contains(wait)) {
-            tracing::warn!("{wait}; see \"When things break\" in the operator's guide");
+            tracing::warn!("{wait}; see docs/recovery.md");
         }
         self.waits = waits;
         let is_short = node.cell().is_some_and(|cell| cell.replica().table().is_short_of_space());

@@ -1,7 +1,7 @@
 //! Opens the real disk in a folder, and sets aside one that is given up.
 //!
 //! ```text
-//! lock                  held by the one process that has the disk open; 0.3 and 0.4 leave it empty
+//! lock                  held by the one process that has the disk open
 //! current/manifest      the format and the table's file; replaced atomically
 //! current/log/          the log, on raft-engine
 //! current/log-synced    how far the log is known to be synced
@@ -33,8 +33,6 @@ use crate::table::FileTable;
 use crate::{Disk, LogWrite};
 
 const LOCK: &str = "lock";
-/// Any will do. Earlier releases empty the file whenever they take the lock.
-const LOCK_BYTES: u64 = 1;
 const CURRENT: &str = "current";
 pub(crate) const DRAFT: &str = "draft";
 pub(crate) const KEPT: &str = "kept";
@@ -132,21 +130,6 @@ pub fn is_foreign(folder: &Path, owner: u64) -> bool {
     Manifest::read(&folder.join(CURRENT)).is_ok_and(|manifest| manifest.owner != owner)
 }
 
-/// Says whether a release before 0.5 was the last to use the disk here. From now on, it wasn't.
-pub fn take_over(folder: &Path) -> Result<bool, DiskError> {
-    let is_inherited = fs::metadata(folder.join(LOCK)).is_ok_and(|lock| lock.len() == 0);
-    if is_inherited {
-        mark(&lock(folder)?)?;
-    }
-    Ok(is_inherited)
-}
-
-/// A length takes no room, which a full disk may not have.
-fn mark(lock: &File) -> io::Result<()> {
-    lock.set_len(LOCK_BYTES)?;
-    lock.sync_all()
-}
-
 /// Notes that the open disk has caught up, so that the kept one is no longer the better of the two.
 pub fn note_caught_up(folder: &Path) -> Result<(), DiskError> {
     if has_kept_disk(folder)? {
@@ -206,12 +189,7 @@ pub(crate) fn remove_if_present(folder: &Path) -> Result<(), DiskError> {
 /// could, and a power loss must not undo a rename that this incarnation has acted on.
 pub(crate) fn lock(folder: &Path) -> Result<File, DiskError> {
     fs::create_dir_all(folder)?;
-    let is_new = !folder.join(LOCK).try_exists()?;
     let file = File::options().write(true).create(true).truncate(false).open(folder.join(LOCK))?;
-    // One that an earlier release left empty is for `take_over` to find.
-    if is_new {
-        mark(&file)?;
-    }
     // A process that was just killed holds its lock a little longer.
     for _ in 0..LOCK_TRIES {
         match file.try_lock() {

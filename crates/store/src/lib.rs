@@ -36,9 +36,9 @@ pub use context::Options;
 pub use error::DiskError;
 pub use folder::{
     delete, give_up, has_kept_disk, is_foreign, note_caught_up, open, open_with_log_files_of,
-    sync_names, take_over,
+    sync_names,
 };
-pub use salvage::{Applied, salvage};
+pub use salvage::{Applied, open_salvaged_copy, salvage};
 pub use table::check_table_file;
 
 /// The longest key that a table takes.

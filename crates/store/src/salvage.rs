@@ -1,4 +1,4 @@
-//! Rebuilds a disk from one that was given up, for the server's `--trust-own-disk`.
+//! Rebuilds a disk from one that was given up, for `huddle recover`.
 //!
 //! It works on a copy, so the kept disk stays exactly as it is. The table must pass every check: one
 //! that lacked items would call them absent. Everything else may be damaged or missing. Of the log,
@@ -15,7 +15,7 @@ use crate::folder::{self, DRAFT, KEPT};
 use crate::log::{FileLog, LOG_FOLDER};
 use crate::manifest::Manifest;
 use crate::table::FileTable;
-use crate::{DiskError, LogContents, LogWrite, Options, Table};
+use crate::{Disk, DiskError, LogContents, LogWrite, Options, Table};
 
 /// The last log entry that has been applied to a table.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,6 +40,20 @@ pub fn salvage(options: Options, applied: fn(&dyn Table) -> Applied) -> Result<(
     folder::promote_draft(&folder)
 }
 
+/// Opens a copy of what can be read of the disk that is kept in `folder`, and changes nothing there. The
+/// copy is made in the folder that `options` name, which must not be in use. The caller deletes it.
+pub fn open_salvaged_copy(
+    folder: &Path,
+    options: Options,
+    applied: fn(&dyn Table) -> Applied,
+) -> Result<Disk, DiskError> {
+    folder::remove_if_present(&options.folder)?;
+    let (lock, draft) = (folder::lock(&options.folder)?, folder::empty_draft(&options.folder)?);
+    rebuild(&folder.join(KEPT), Arc::new(Context::new(options.clone(), draft, lock)), applied)?;
+    folder::promote_draft(&options.folder)?;
+    crate::open(options)
+}
+
 fn rebuild(
     kept: &Path,
     context: Arc<Context>,
@@ -47,9 +61,9 @@ fn rebuild(
 ) -> Result<(), DiskError> {
     let table_generation = match Manifest::read(kept) {
         Err(DiskError::Damaged(_)) => oldest_table(kept)?,
+        Ok(manifest) if manifest.owner != context.options.owner => return Err(DiskError::Foreign),
         manifest => manifest?.table_generation,
     };
-    // The operator vouches for the disk, and a cluster that lost every identity has a new id.
     let manifest = Manifest { table_generation, owner: context.options.owner };
     fs::copy(manifest.table_path(kept), manifest.table_path(&context.current))?;
     let (table, by_table) = FileTable::open(context.clone(), manifest)?;

@@ -80,6 +80,8 @@ pub struct Report {
     /// Whether it holds nothing, is home to nothing, has no move open, and has sealed itself
     /// against new ones for good. Only a draining cell does.
     pub drained: bool,
+    /// Permits granted, ever, by any coordinator.
+    pub granted_total: u64,
     /// Permits spent, ever: one for each item released.
     pub moved_total: u64,
     /// Permits given back unspent, ever.
@@ -142,11 +144,6 @@ pub enum Order {
     CancelDrain(CellId),
     /// Gives a server's seat to a spare.
     Replace(ServerId),
-    /// Accepts that a cell and the items that it owned are lost for good. They become absent.
-    WriteOffCell(CellId),
-    /// Starts a new coordinator in place of one that is lost for good. The client library carries
-    /// this out, since there is no coordinator to do so.
-    RebuildCoordinator,
     /// Lets the move budget follow the number of cells.
     SetAutomaticMoveBudget,
 }
@@ -156,8 +153,8 @@ pub enum Order {
 pub enum Effect {
     /// The map has the change.
     Done,
-    /// The map has the new setting, but too few servers have it for a rebuilt coordinator to be sure
-    /// to. Or grants obey a lower budget, but the permits already taken don't fit in it yet.
+    /// The map has the new setting, but it isn't in force yet. Grants obey a lower budget while the
+    /// permits already taken don't fit in it, or a cell may not have heard of a pause.
     Pending,
     /// The leader was deposed before it knew whether the order was committed.
     Unknown,

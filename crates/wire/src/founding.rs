@@ -91,8 +91,6 @@ pub struct FoundingStatus {
     pub is_established: bool,
     /// Whether it found disks in a folder that had lost its identity, and set them aside.
     pub has_unclaimed_disks: bool,
-    /// Whether it was started with `--trust-own-disk`, and would use such a disk of the coordinator.
-    pub trusts_own_disk: bool,
     /// Its `--coordinators`.
     pub hosts: [Host; 3],
     /// How many more servers must start before there are `--founders` of them.

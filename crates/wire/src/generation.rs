@@ -42,8 +42,9 @@ pub struct Ancestry {
     pub generation: Generation,
     /// Those that it descends from.
     pub ancestors: BTreeSet<Generation>,
-    /// The servers whose folders of earlier generations may hold the only copy of a write.
-    pub given_up: BTreeSet<ServerId>,
+    /// The servers whose folders may hold the only copy of a write, each with the count of the
+    /// generation that gave it up.
+    pub given_up: BTreeMap<ServerId, u32>,
     /// Each cell that was ever salvaged, with the [serial](crate::recovery::Losses::serial) of the
     /// mend that it must finish before it serves.
     pub salvaged: BTreeMap<CellId, u32>,
@@ -53,5 +54,10 @@ impl Ancestry {
     /// Whether this generation took the place of `other`, at once or through others.
     pub fn descends_from(&self, other: Generation) -> bool {
         self.ancestors.contains(&other)
+    }
+
+    /// Whether a folder that `server` has of `generation` was given up.
+    pub fn has_given_up(&self, server: ServerId, generation: Generation) -> bool {
+        self.given_up.get(&server).is_some_and(|&count| generation.count < count)
     }
 }

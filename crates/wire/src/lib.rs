@@ -38,10 +38,10 @@ mod redirect;
 pub mod redis_cluster;
 pub mod replica;
 pub mod seeding;
-mod settings_serial;
 pub mod step;
 pub mod usage;
 pub mod version;
+pub mod waits;
 
 pub use earlier_map::EarlierMap;
 pub use ids::*;

@@ -124,21 +124,6 @@ impl CellEntry {
     pub fn is_being_added(&self) -> bool {
         self.stage == CellStage::New && self.founding_slots.is_none_or(|it| it == Self::IN_DOUBT)
     }
-
-    /// What tells an added cell from another that an override has given its number: a hash of its first
-    /// three servers, in the shape of an empty run. It is lost if a seat first changes hands while the
-    /// cell is new, or below format 7.
-    pub fn name(&self) -> Option<SlotRange> {
-        match self.founding_slots {
-            None if self.seats.generation == 0 => {
-                let servers = self.seats.servers.map(|it| it.0.to_le_bytes());
-                let hash = KeyHash::of(servers.as_flattened()).0;
-                let (first, last) = (hash as u16 | 0x8000, (hash >> 16) as u16 & 0x7fff);
-                Some(SlotRange { first: Slot(first), last: Slot(last) })
-            }
-            slots => slots.filter(|&it| it.first > it.last && it != Self::IN_DOUBT),
-        }
-    }
 }
 
 /// A Raft group of which a server may keep a replica.

@@ -42,8 +42,6 @@ pub enum MoveMessage {
     WantPart { number: u64, part: u32 },
     /// Source to target: that part.
     Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
-    /// Begins each frame of a cell that was overridden: how often its history was.
-    History { override_count: u64 },
     /// Not a step of a move: it is about a prepared share of a commit.
     Share(ShareMessage),
 }

@@ -10,12 +10,12 @@ use huddle_base::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
+use crate::control::survey::Charter;
 use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Report};
 use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
-use crate::recovery::{Override, OverrideStart, Reconciliation};
 use crate::replica::ReplicaMessage;
 use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
 
@@ -43,6 +43,8 @@ pub enum PeerMessage {
     AskTimeOfDay { asked_at: Time },
     /// The answer.
     TimeOfDay(TimeOfDay),
+    /// To a server of another generation: a map of the sender's, and its charter if it has that.
+    Generation { map: Arc<Map>, charter: Option<Arc<Charter>> },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
     /// Is the sender's `cell` still part of the cluster?
@@ -54,13 +56,8 @@ pub enum PeerMessage {
     Mirror(MirrorMessage),
     /// Between a relay and a cell.
     Feed(FeedMessage),
-    /// The answer to a roll call within one cell: what is left of the sender's pass, and whether its
-    /// override stands in for one.
-    SharedPass { cell: CellId, nonce: u64, left: Duration, stands_in: bool },
-    /// To a rebuilt coordinator: also the permits that the cell was ever granted.
-    ReportWithGrants { report: Report, granted_total: u64 },
-    /// To the coordinator: `cell` was overridden, and needs a recovery.
-    Overridden { cell: CellId, news: Override },
+    /// The answer to a roll call within one cell: what is left of the sender's pass.
+    SharedPass { cell: CellId, nonce: u64, left: Duration },
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
     /// The answer to that `nonce`.
@@ -69,10 +66,6 @@ pub enum PeerMessage {
     AskCountersign { cell: CellId, overrides: u64, round: u64 },
     /// It is. From a server of the same cell, this says that other cells have said so.
     Countersign { cell: CellId, round: u64 },
-    /// The sender's last start with the override. The receiver saves it, and answers.
-    TellOverrideStart(OverrideStart),
-    /// The receiver's last such start, as far as the sender knows.
-    KnownOverrideStart(OverrideStart),
     /// A roll call that the receiver is to put to all cells, as their *collector*.
     Collect { server: ServerEntry, caller: Caller, nonce: u64 },
     /// From a collector: the roll calls that it had got when it drew `nonce`.
@@ -135,8 +128,8 @@ impl PeerMessage {
 pub enum CellMessage {
     /// From another replica of the same cell.
     Replica(ReplicaMessage),
-    /// From `sender`, which leads the cell `from`. A follower passes it to its leader, once.
-    Move { from: CellId, sender: ServerId, messages: Vec<MoveMessage> },
+    /// From `sender`, which leads the cell `from` in `term`. A follower passes it to its leader, once.
+    Move { from: CellId, term: u64, sender: ServerId, messages: Vec<MoveMessage> },
     /// From a follower to its leader: queries that the follower served, as the cell encodes them, and
     /// how many items it has served in all since the last such message.
     Evidence { queries: Bytes, items_served: u64 },
@@ -146,12 +139,8 @@ pub enum CellMessage {
     Directive(Directive),
     /// From the coordinator: also how many items the cell would own with hashing.
     DirectiveWithShare { directive: Directive, share_items: u64 },
-    /// From the coordinator, in answer to [`PeerMessage::Overridden`].
-    Reconcile(Reconciliation),
     /// From a follower to its leader, for as long as its disk has no room for growth.
     ShortOfSpace,
-    /// From the coordinator: the disk of that override has forgotten no move away.
-    Clear { mark: u64 },
     /// A follower passes on that a router's packets to the leader are lost.
     LeaderLosesPackets,
     /// From a leader to its followers: it gets only this share of a core.

@@ -1,13 +1,13 @@
-//! What the map says after an operator has accepted the loss of a cell, or of the coordinator.
-//!
-//! `journal/recovery.md` explains both procedures.
+//! What the map says after a recovery: which cells were lost, and how far the *mend* has got, in which
+//! the other cells rebuild their directories.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellEntry, CellId, CellStage, Group, Map, Seats, ServerId, SlotRange};
+use crate::seeding::SEED_TERM_GAP;
+use crate::{CellEntry, CellId, CellStage, Map};
 
 /// A router serves only while half of the cells have answered what it sent within this long. Guessed:
 /// several elections.
@@ -40,16 +40,12 @@ pub fn guard_cells(cell_count: usize) -> usize {
 /// cluster signed, it would stop when short of CPU (`journal/frozen-clocks.md`).
 const SIGNERS_MAX: usize = 3;
 
-/// An entry of the losses that names a history has so many bits of the name, and the next bit set.
-const NAME_BITS_PER_ENTRY: u32 = 14;
-
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
-    /// Every cell that was ever written off, in order. The map calls them removed. From 0.5
-    /// it also has [`Losses::OVERRIDE`] for each recovery that followed an override, and
-    /// [`Losses::history_of`] a cell for each history of it that an override has left behind. Three more
-    /// entries then name the history that took its place.
+    /// Every cell that was ever lost, in order, and [`Losses::OVERRIDE`] for each mend. The map calls
+    /// those cells removed. One of format 7 may also have [`Losses::history_of`] a cell for each history
+    /// of it that was given up, and three more entries that named the next.
     pub cells: Vec<CellId>,
     /// The step that every cell is to take now; none once all have taken the last.
     pub step: Option<RecoveryStep>,
@@ -58,10 +54,10 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// Stands for what an overridden cell may have forgotten. No cell has this number.
+    /// Stands for what a salvaged cell may have forgotten. No cell has this number.
     pub const OVERRIDE: CellId = CellId(u16::MAX);
     /// No cell has this number or a higher one.
-    pub const CELLS_MAX: u16 = 1 << NAME_BITS_PER_ENTRY;
+    pub const CELLS_MAX: u16 = 1 << 14;
     /// Derived: each recovery raises epochs, which have a limit.
     pub const SERIAL_MAX: u32 = u16::MAX as u32;
 
@@ -75,27 +71,6 @@ impl Losses {
         CellId(cell.0 | (2 * Self::CELLS_MAX))
     }
 
-    /// Whether the present history of `cell` began with the override that has this mark. Two
-    /// overrides that know nothing of each other have one count, and only one may have it here.
-    pub fn names(&self, cell: CellId, mark: u64) -> bool {
-        self.present_name(cell) == Some(Self::name_of(mark))
-    }
-
-    fn present_name(&self, cell: CellId) -> Option<[CellId; 3]> {
-        let last = self.cells.iter().rposition(|&it| it == Self::history_of(cell))?;
-        self.cells[last + 1..].first_chunk().copied()
-    }
-
-    fn name_of(mark: u64) -> [CellId; 3] {
-        let mixed = mark.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        [1, 2, 3].map(|it| {
-            CellId(
-                ((mixed >> (64 - it * NAME_BITS_PER_ENTRY)) as u16 % Self::CELLS_MAX)
-                    | Self::CELLS_MAX,
-            )
-        })
-    }
-
     /// How many overrides the present history of `cell` has had. One with fewer was left behind.
     pub fn override_count(&self, cell: CellId) -> u64 {
         self.cells.iter().filter(|&&it| it == Self::history_of(cell)).count() as u64
@@ -103,47 +78,16 @@ impl Losses {
 
     /// Whether `term` is of a history of `cell` that an override has left behind.
     pub fn has_left_behind(&self, cell: CellId, term: u64) -> bool {
-        term / OVERRIDE_TERM_GAP < self.override_count(cell)
+        term / SEED_TERM_GAP < self.override_count(cell)
     }
 
-    /// Begins a recovery with a serial above `serial`, in place of any that is under way. Each of
-    /// the `overridden` cells comes with its override's count and mark.
-    pub fn begin_after_override(&mut self, serial: u32, overridden: &[(CellId, u64, u64)]) {
-        let lost = if self.is_writing_off() { self.cells.pop() } else { None };
-        self.cells.resize(serial as usize + usize::from(lost.is_none()), Self::OVERRIDE);
-        for &(cell, count, mark) in overridden {
-            let given_up = self.override_count(cell)..count;
-            let name = (!given_up.is_empty()).then(|| Self::name_of(mark));
-            self.cells.extend(given_up.map(|_| Self::history_of(cell)));
-            self.cells.extend(name.into_iter().flatten());
-        }
+    /// Begins a mend without the cells that are `lost`, in place of any that is under way. Its serial
+    /// is above this map's, and above `begun`.
+    pub fn begin_mend(&mut self, begun: u32, lost: impl Iterator<Item = CellId>) {
+        let serial = self.serial().max(begun.min(Self::SERIAL_MAX));
+        self.cells.resize(serial as usize + 1, Self::OVERRIDE);
         self.cells.extend(lost);
         self.step = Some(RecoveryStep::Stop);
-    }
-
-    /// Takes over the overrides that `stray` has acted on, and begins a recovery if there are any. Their
-    /// cells would refuse a map without them, and may hold what the others hold too.
-    pub fn keep_overrides_of(&mut self, stray: &Self, cells: impl Iterator<Item = CellId>) {
-        if stray.step == Some(RecoveryStep::Stop) && stray.handover_count <= self.handover_count {
-            return;
-        }
-        let mut entries = Vec::new();
-        for cell in cells {
-            let Some(name) = stray.present_name(cell) else { continue };
-            let (own, theirs) = (self.override_count(cell), stray.override_count(cell));
-            // Two histories with one count are both left behind, and the operator overrides one again.
-            let is_rival = own == theirs && self.present_name(cell) != Some(name);
-            let lacking = own..theirs + u64::from(is_rival);
-            if !lacking.is_empty() {
-                entries.extend(lacking.map(|_| Self::history_of(cell)));
-                entries.extend(name);
-            }
-        }
-        if !entries.is_empty() {
-            self.begin_after_override(self.serial().max(stray.serial()), &[]);
-            let end = self.cells.len() - usize::from(self.is_writing_off());
-            self.cells.splice(end..end, entries);
-        }
     }
 
     /// The cells that were written off, in order.
@@ -195,30 +139,8 @@ pub enum RecoveryMessage {
     Verified { serial: u32, last_key: Bytes, outdone: Vec<(Bytes, u64)> },
 }
 
-/// One start of a server with `--trust-own-disk`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OverrideStart {
-    /// One more than that of the last that its folder knew.
-    pub count: u64,
-    /// Drawn at random.
-    pub name: u64,
-}
-
-/// What a cell that was overridden tells the coordinator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Override {
-    /// What the cell calls it.
-    pub mark: u64,
-    /// How many overrides its history has had, with this one.
-    pub count: u64,
-    /// The permits that the trusted disk knows to have been spent.
-    pub moved_total: u64,
-    /// The slots that it holds, each with its handover count.
-    pub slots: Vec<(SlotRange, u32)>,
-}
-
-/// The coordinator's answer to a cell that was overridden.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a log entry of format 7 tells a cell that went on from an old disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reconciliation {
     /// What the cell called the override.
     pub mark: u64,
@@ -230,26 +152,36 @@ pub struct Reconciliation {
     pub returned_total: u64,
 }
 
-/// A rebuilt coordinator's numbers start at a multiple of 2 to this power. Derived: at ten log
+/// A new generation's numbers start at a multiple of 2 to this power. Derived: at ten log
 /// entries a second, a coordinator needs thousands of years to count so far.
 const REBUILD_BITS: u32 = 40;
-/// They are then raised by a random multiple of 2 to this power, so that two operators who rebuild
-/// at once don't give two different maps one version.
-const TIE_BREAK_BITS: u32 = 20;
-/// Set in the first version of a rebuild that inherits its settings. No earlier release sets it.
-const INHERITS_FLAG: u64 = 1 << (TIE_BREAK_BITS + u16::BITS);
 
-/// Whether two entries can't be of one cell: they have different names, or else share no server, which
-/// takes three changes of seats.
-fn are_twins(one: &CellEntry, other: &CellEntry) -> bool {
-    if let Some((name, other_name)) = one.name().zip(other.name()) {
-        return name != other_name;
-    }
-    one.seats.generation.saturating_add(other.seats.generation) < 3
-        && one.seats.servers.iter().all(|it| !other.seats.servers.contains(it))
+/// The serial is a multiple of this until an order sets the capacity.
+const FOUNDING_STEP: u64 = 1 << 10;
+
+/// The version of a new generation's first map. It is above any that a map of `version` can reach.
+pub fn first_version_above(version: u64) -> u64 {
+    (version >> REBUILD_BITS).saturating_add(1) << REBUILD_BITS
 }
 
 impl Map {
+    /// Whether it is of the same generation as `earlier`, and has forgotten no cell, seat or loss of it.
+    /// Only a coordinator that went on from old disks makes a later map that doesn't.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        let follows = |(own, known): (&CellEntry, &CellEntry)| {
+            let has_seats = own.seats.generation > known.seats.generation
+                || (own.seats.generation, own.seats.servers)
+                    == (known.seats.generation, known.seats.servers);
+            has_seats && (known.stage != CellStage::Removed || own.stage == CellStage::Removed)
+        };
+        let counts_histories =
+            |(cell, _)| self.losses.override_count(cell) >= earlier.losses.override_count(cell);
+        self.generation() == earlier.generation()
+            && self.cells.len() >= earlier.cells.len()
+            && self.cells.iter().zip(&earlier.cells).all(follows)
+            && earlier.live_cells().all(counts_histories)
+    }
+
     /// Differs between maps of two generations, and between two that have given up different cells. It is
     /// zero until the first recovery.
     pub fn history(&self) -> u32 {
@@ -257,33 +189,7 @@ impl Map {
         (generation.id as u32 ^ generation.count.reverse_bits()) ^ self.losses.serial()
     }
 
-    /// The first map of a new coordinator on `hosts`. Its version is above any that the lost one
-    /// can have reached. It is also the generation of the seats, and the term and index of the new log.
-    /// Below format 7 it is the capacity's serial too, since a cell may have logged a later one than
-    /// this map has. From then on that waits: see [`Map::has_inherited_settings`].
-    pub fn with_new_coordinator(&self, hosts: [ServerId; 3], random: u16) -> Self {
-        let rebuilds = (self.version >> REBUILD_BITS).saturating_add(1);
-        let version = (rebuilds << REBUILD_BITS) + (u64::from(random) << TIE_BREAK_BITS);
-        let (version, capacity_serial) = (version | INHERITS_FLAG, self.capacity_serial);
-        let coordinator = Seats::new(version, hosts);
-        let mut map = Self { version, coordinator, capacity_serial, ..self.clone() };
-        map.doubt_added_cells();
-        map
-    }
-
-    /// Marks the cells that are being added, since a rebuild or an override may have missed their start.
-    pub fn doubt_added_cells(&mut self) {
-        for entry in self.cells.iter_mut().filter(|it| it.is_being_added()) {
-            entry.founding_slots = Some(CellEntry::IN_DOUBT);
-        }
-    }
-
-    /// Of a new coordinator's first map: whether release 0.5 or a later one made it.
-    pub fn was_rebuilt_by_0_5(&self) -> bool {
-        self.capacity_serial == self.version || self.version & INHERITS_FLAG != 0
-    }
-
-    /// Whether two maps agree on all that a rebuilt coordinator must not forget.
+    /// Whether two maps agree on all that a survey must not miss.
     pub fn has_same_essentials(&self, other: &Self) -> bool {
         self.cells.len() == other.cells.len()
             && self.settings == other.settings
@@ -292,141 +198,15 @@ impl Map {
             && self.losses.cells == other.losses.cells
     }
 
-    /// The cells that had new seats or had been drained in `earlier`, which a rebuild has forgotten
-    /// because no server that answered had heard of it. The entries are those of `earlier`.
-    pub fn forgotten_cells<'a>(
-        &'a self,
-        earlier: &'a Self,
-    ) -> impl Iterator<Item = (CellId, &'a CellEntry)> {
-        let cells = self.live_cells().filter(|_| self.is_rebuilt());
-        // From 0.5 a cell is active only once every rebuild would know it, or during a recovery.
-        let is_number_sure = earlier.losses.step.is_none();
-        cells.filter_map(move |(cell, entry)| {
-            let known = earlier.cell(cell)?;
-            // Otherwise the old coordinator may have given the same number to another cell.
-            let is_same = is_number_sure
-                || known.seats.servers.iter().any(|it| entry.seats.servers.contains(it));
-            let is_later = match known.stage {
-                CellStage::New => false,
-                CellStage::Active | CellStage::Draining => {
-                    known.seats.generation > entry.seats.generation
-                }
-                CellStage::Removed => {
-                    (entry.stage == CellStage::Draining || is_number_sure)
-                        && !earlier.losses.cells.contains(&cell)
-                }
-            };
-            (is_same && is_later).then_some((cell, known))
-        })
+    /// Whether the capacity is the one that the cluster was founded with, and no order's.
+    pub fn has_founding_capacity(&self) -> bool {
+        self.capacity_serial.is_multiple_of(FOUNDING_STEP) && !self.is_rebuilt()
     }
 
-    /// Whether this map was rebuilt without a write-off or an override that every cell of `earlier`
-    /// had taken up, or without a cell that was added after one, and still has one of those cells. It
-    /// was then rebuilt by servers that the others had given up, and can have done nothing that needs
-    /// every cell. A map that stems from an overridden disk has also strayed if it lacks any cell that
-    /// may hold data.
-    pub fn has_strayed_from(&self, earlier: &Self) -> bool {
-        self.has_strayed(earlier, self.twins_in(earlier).next().is_some())
-    }
-
-    /// Whether it lacks a cell of `earlier` that may hold data, or has given its number to another.
-    pub fn lacks_a_cell_of(&self, earlier: &Self) -> bool {
-        self.lacks_a_cell(earlier) || self.twins_in(earlier).next().is_some()
-    }
-
-    /// Whether `server` must keep the map that it has `held`, since this one has strayed. Two cells of
-    /// one number concern only their own servers: the others must follow the operator's choice.
-    pub fn has_strayed_for(&self, server: ServerId, held: &Self) -> bool {
-        self.has_strayed(held, self.twins_in(held).any(|it| held.cell_of(server) == Some(it)))
-    }
-
-    fn has_strayed(&self, earlier: &Self, has_twin: bool) -> bool {
-        if self.version <= earlier.version {
-            return false;
-        }
-        let is_shared =
-            |(cell, entry): (CellId, &CellEntry)| !entry.is_being_added() && self.has(cell, entry);
-        // The two maps may have given all of its seats to different servers.
-        let is_in_both = |(cell, entry): (CellId, &CellEntry)| {
-            let is_same = |own: &CellEntry| {
-                own.stage != CellStage::Removed && !own.is_being_added() && !are_twins(own, entry)
-            };
-            is_shared((cell, entry))
-                || (!entry.is_being_added() && self.cell(cell).is_some_and(is_same))
-        };
-        let lacks_a_loss = || self.lacks_a_loss(earlier) || self.lacks_a_later_loss(earlier);
-        ((has_twin || self.lacks_a_cell(earlier)) && earlier.live_cells().any(is_in_both))
-            || (self.is_rebuilt() && lacks_a_loss() && earlier.live_cells().any(is_shared))
-    }
-
-    /// The numbers under which this map and `earlier` have different cells, which may both hold data.
-    pub fn twins_in<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = CellId> {
-        let is_twin = |&(cell, entry): &(CellId, &CellEntry)| {
-            earlier.cell(cell).is_some_and(|known| are_twins(entry, known))
-                && earlier.may_hold_data(cell)
-                && !entry.is_being_added()
-        };
-        self.live_cells().filter(is_twin).map(|(cell, _)| cell)
-    }
-
-    /// The started cells that `earlier` has no place for: it has none of that number, or another, even
-    /// a removed one. A fork may also have added a cell on the very servers of a drained one.
-    pub fn cells_unknown_to<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = CellId> {
-        let is_unknown = move |&(cell, entry): &(CellId, &CellEntry)| {
-            let is_other = |known: &CellEntry| {
-                let is_drained =
-                    known.stage == CellStage::Removed && !earlier.losses.cells.contains(&cell);
-                are_twins(entry, known) || (is_drained && self.lacks_a_cell(earlier))
-            };
-            !entry.is_being_added() && earlier.cell(cell).is_none_or(is_other)
-        };
-        self.live_cells().filter(is_unknown).map(|(cell, _)| cell)
-    }
-
-    fn lacks_a_loss(&self, earlier: &Self) -> bool {
-        let (own, known) = (&self.losses, &earlier.losses);
-        // At the first step, the lost cell may have come back and served ever since.
-        let was_taken_up =
-            known.step != Some(RecoveryStep::Stop) || known.handover_count > own.handover_count;
-        let lacks_one = || {
-            known.written_off().any(|cell| self.seats(Group::Cell(cell)).is_some())
-                || self
-                    .live_cells()
-                    .any(|(cell, _)| known.override_count(cell) > own.override_count(cell))
-        };
-        !own.cells.starts_with(&known.cells) && was_taken_up && lacks_one()
-    }
-
-    /// An overridden disk may not know an active cell, nor may a rebuild if an earlier release added it.
-    fn lacks_a_cell(&self, earlier: &Self) -> bool {
-        let is_missing = |(cell, entry): (CellId, &CellEntry)| {
-            earlier.may_hold_data(cell)
-                && self.cell(cell).is_none_or(CellEntry::is_being_added)
-                && !self.has(cell, entry)
-        };
-        earlier.live_cells().any(is_missing)
-    }
-
-    /// A cell that a write-off has just made an heir gets no slots before the second step.
-    fn may_hold_data(&self, cell: CellId) -> bool {
-        self.cell(cell).is_some_and(|it| it.stage != CellStage::Removed && !it.is_being_added())
-            && (self.losses.step != Some(RecoveryStep::Stop)
-                || self.homes.runs().any(|(_, home)| home == cell))
-    }
-
-    /// A stray rebuild may have begun again from one server's map, while the others went on.
-    fn lacks_a_later_loss(&self, earlier: &Self) -> bool {
-        let (own, known) = (&self.losses, &earlier.losses);
-        known.step != Some(RecoveryStep::Stop)
-            && !own.cells.is_empty()
-            && known.cells.starts_with(&own.cells)
-            && known.written_off().any(|cell| self.cell(cell).is_none())
-    }
-
-    /// Whether it has `cell`, on one of the servers that `entry` gives it.
-    fn has(&self, cell: CellId, entry: &CellEntry) -> bool {
-        let seats = self.seats(Group::Cell(cell));
-        seats.is_some_and(|it| it.servers.iter().any(|id| entry.seats.servers.contains(id)))
+    /// Raises the serial for a new capacity, above any that a cell can have logged.
+    pub fn count_new_capacity(&mut self) {
+        self.capacity_serial = self.capacity_serial.max(self.version) + 1;
+        self.capacity_serial += u64::from(self.has_founding_capacity());
     }
 
     /// How many other cells must countersign a cell's answers. So this many can be frozen and
@@ -434,11 +214,6 @@ impl Map {
     pub fn signers_needed(&self) -> usize {
         let started = self.live_cells().filter(|(_, it)| !it.is_being_added()).count();
         vouchers_needed(started).min(SIGNERS_MAX)
-    }
-
-    /// The first version of the latest rebuild, or zero.
-    pub fn rebuilt_at(&self) -> u64 {
-        self.coordinator.generation >> TIE_BREAK_BITS << TIE_BREAK_BITS
     }
 
     /// Whether a cell that is called new may hold data: the map that a rebuild began from may have
@@ -456,7 +231,7 @@ impl Map {
         entry.stage == CellStage::New && !self.may_have_started(entry)
     }
 
-    /// Whether the coordinator has ever been rebuilt.
+    /// Whether the coordinator has ever started anew from a map.
     pub fn is_rebuilt(&self) -> bool {
         self.version >> REBUILD_BITS > 0
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use huddle_launch::{Process, Signal};
 use redis::Commands;
@@ -135,7 +136,7 @@ fn servers_whose_disks_fill_up_stop_and_have_lost_nothing() {
 }
 
 #[test]
-fn the_override_brings_back_a_cell_that_lost_two_disks() {
+fn a_recovery_brings_back_a_cell_that_lost_two_disks() {
     let mut cluster = TestCluster::start(3);
     let (mut redis, keys) = (cluster.redis(), keys("item", 200));
     fill(&mut redis, &keys);
@@ -149,18 +150,16 @@ fn the_override_brings_back_a_cell_that_lost_two_disks() {
     }
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
 
-    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
-    cluster.restart(Process::Server(survivor)).unwrap();
+    assert_eq!(verdicts(&cluster.recover(0..3)), ["salvaged"]);
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
 }
 
 #[test]
-fn the_override_uses_a_disk_that_was_given_up() {
+fn a_recovery_uses_a_disk_that_was_given_up() {
     let mut cluster = TestCluster::start(3);
     let (mut redis, keys) = (cluster.redis(), keys("item", 200));
     fill(&mut redis, &keys);
-    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
     let disks = [0, 1, 2].map(|id| cluster.manifest.servers[id].dir.join("cell-0"));
     // Twice, so that the empty replacements are given up too.
     for start in 1..=2 {
@@ -176,11 +175,13 @@ fn the_override_uses_a_disk_that_was_given_up() {
     }
     assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
 
-    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
-    cluster.restart(Process::Server(survivor)).unwrap();
+    assert_eq!(verdicts(&cluster.recover(0..3)), ["salvaged"]);
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
-    assert!(disks.iter().all(|disk| disk.join("replaced").exists() && !disk.join("kept").exists()));
+    let is_kept = |disk: &PathBuf| {
+        disk.join("replaced").exists() != disk.with_extension("before-1").join("kept").exists()
+    };
+    assert!(disks.iter().all(|disk| is_kept(disk) && !disk.join("kept").exists()));
 }
 
 /// Reads, log entries and offers each wait for the disk in their own way.

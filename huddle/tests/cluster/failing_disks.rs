@@ -105,7 +105,6 @@ fn a_folder_of_an_earlier_version_is_refused_and_left_exactly_as_it_is() {
     fs::write(dir.join("identity"), IDENTITY_OF_0_2).unwrap();
     let before = fingerprint(&dir);
 
-    cluster.manifest.servers[0].command.push("--trust-own-disk".into());
     cluster.restart(server).unwrap();
     let (_, status) = eventually("the server stops", || cluster.reap().pop());
     assert_eq!(status.code(), Some(1));

@@ -196,7 +196,6 @@ fn a_gateway_and_a_folder_that_outlive_their_cluster_are_refused_by_the_next() {
 fn init_founds_nothing_over_disks_that_only_lost_their_identity() {
     let (mut cluster, keys) = (TestCluster::start(3), keys("item", 200));
     fill(&mut cluster.redis(), &keys);
-    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
     cluster.all().for_each(|process| cluster.kill(process));
     for server in &cluster.manifest.servers {
         fs::remove_file(server.dir.join("identity")).unwrap();
@@ -204,49 +203,27 @@ fn init_founds_nothing_over_disks_that_only_lost_their_identity() {
     cluster.launch().unwrap();
     fails_saying(init_command(&cluster).output().unwrap(), "has lost its identity");
 
-    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
-    cluster.restart(Process::Server(survivor)).unwrap();
-    init(&cluster);
+    cluster.recover(0..3);
     cluster.wait_ready().unwrap();
     wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
 
 #[test]
-fn an_override_for_one_cell_does_not_start_another_empty_over_its_kept_disks() {
+fn a_recovery_starts_no_cell_empty_over_its_kept_disks() {
     let mut cluster = TestCluster::start_with(6, |options, _| {
         options.server_args.push("--placement=hash".into());
     });
     let keys = keys("item", 200);
     fill(&mut cluster.redis(), &keys);
-    let survivors = [0, 1].map(|cell| cluster.leader(cell));
     cluster.all().for_each(|process| cluster.kill(process));
     for server in &cluster.manifest.servers {
         fs::remove_file(server.dir.join("identity")).unwrap();
         _ = fs::remove_dir_all(server.dir.join("coordinator"));
     }
-    let trust = |cluster: &mut TestCluster, survivor| {
-        let Process::Server(id) = survivor else { unreachable!() };
-        cluster.manifest.servers[id as usize].command.push("--trust-own-disk".into());
-        cluster.restart(survivor).unwrap();
-    };
     cluster.launch().unwrap();
-    trust(&mut cluster, survivors[0]);
-    let mut command = init_command(&cluster);
-    cluster.manifest.servers.iter().for_each(|it| _ = command.args(["--seeds", &it.peer_address]));
-    founded(command.output().unwrap());
-
-    wait_until("it is rebuilt", || cluster.command("admin rebuild-coordinator").status.success());
-    // The first cell has a leader, which has told the new coordinator, and waits for the other.
-    wait_for_log(&cluster, survivors[0], "its cell was overridden");
-    let status = || String::from_utf8(cluster.command("status").stdout).unwrap();
-    wait_until("the recovery has begun", || status().contains("RECOVERING"));
-    let mut redis = eventually("the gateway listens", || {
-        std::net::TcpStream::connect(cluster.address()).ok().map(|_| cluster.redis())
-    });
-    assert_eq!(try_fetch(&mut redis, &keys).unwrap_err().code(), Some("UNAVAILABLE"));
-
-    trust(&mut cluster, survivors[1]);
-    wait_until("the items can be read", || try_fetch(&mut redis, &keys).is_ok());
+    assert!(!verdicts(&cluster.recover(0..6)).contains(&"lost"));
+    wait_until("the gateway listens", || std::net::TcpStream::connect(cluster.address()).is_ok());
+    wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }
 
 #[test]
@@ -274,7 +251,6 @@ fn lose_identities_after_a_drain(also_lost: &[&str]) -> (TestCluster, Vec<String
     wait_until("a drain is ordered", || cluster.command("admin drain 1").status.success());
     let servers = cluster.manifest.servers.clone();
     wait_until("it ends", || servers.iter().all(|it| !it.dir.join("cell-1").exists()));
-    let Process::Server(survivor) = cluster.leader(0) else { unreachable!() };
     cluster.all().for_each(|process| cluster.kill(process));
     for server in &servers {
         _ = fs::remove_dir_all(server.dir.join("coordinator"));
@@ -283,15 +259,14 @@ fn lose_identities_after_a_drain(also_lost: &[&str]) -> (TestCluster, Vec<String
             .chain(&["identity"])
             .for_each(|it| fs::remove_file(server.dir.join(it)).unwrap());
     }
-    cluster.manifest.servers[survivor as usize].command.push("--trust-own-disk".into());
     cluster.launch().unwrap();
     (cluster, keys)
 }
 
 #[test]
-fn the_override_recalls_a_lost_identity_from_the_map() {
+fn a_recovery_recalls_a_lost_identity_from_the_map() {
     let (cluster, keys) = lose_identities_after_a_drain(&[]);
-    init(&cluster);
+    cluster.recover(0..6);
     wait_until("the gateway listens", || std::net::TcpStream::connect(cluster.address()).is_ok());
     wait_until("the items can be read", || try_fetch(&mut cluster.redis(), &keys).is_ok());
 }

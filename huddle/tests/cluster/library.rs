@@ -104,7 +104,7 @@ fn every_way_of_reading_finds_what_another_client_moved() {
     let (value, target) = (Bytes::from("in stock"), CellId(1));
     let keys = fill(&mover, &runtime, 60, &value);
     wait_until("all has moved", || {
-        let _ = runtime.block_on(mover.admin().move_to(target, keys.clone()));
+        let _ = runtime.block_on(huddle_admin::move_to(&mover, target, keys.clone()));
         runtime.block_on(mover.locate(keys.clone())).is_ok_and(|cells| cells.values == [target; 60])
     });
 
@@ -117,8 +117,9 @@ fn every_way_of_reading_finds_what_another_client_moved() {
             fetched.fanout == fanout
         });
     }
-    let explained =
-        eventually("it explains", || runtime.block_on(mover.explain(keys[0].clone())).ok());
+    let explained = eventually("it explains", || {
+        runtime.block_on(huddle_admin::explain(&mover, keys[0].clone())).ok()
+    });
     assert!(explained.exists && explained.cell == target);
 }
 
@@ -136,8 +137,8 @@ fn a_move_is_not_refused_by_a_map_from_before_its_target_started() {
     cluster.leader(1);
     assert!(client.map().cell(CellId(1)).is_none());
 
-    stalled.block_on(client.admin().move_to(CellId(1), keys.clone())).unwrap();
-    let refused = stalled.block_on(client.admin().move_to(CellId(2), keys));
+    stalled.block_on(huddle_admin::move_to(&client, CellId(1), keys.clone())).unwrap();
+    let refused = stalled.block_on(huddle_admin::move_to(&client, CellId(2), keys));
     assert_eq!(refused, Err(Error::Refused("there is no cell 2 that takes items".into())));
 }
 
@@ -159,9 +160,15 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
     let map = client.map();
     let [killed, paused, _] = map.coordinator.servers;
     let down = map.cell_of(killed).unwrap();
+    let counts = huddle_admin::MoveCounts::default();
     let moves = eventually("some have moved", || {
-        let _ = runtime.block_on(client.admin().move_to(CellId(1 - down.0), keys[..20].to_vec()));
-        Some(runtime.block_on(client.status()).moves).filter(|&moves| moves > 0)
+        let _ = runtime.block_on(huddle_admin::move_to(
+            &client,
+            CellId(1 - down.0),
+            keys[..20].to_vec(),
+        ));
+        Some(runtime.block_on(huddle_admin::status(&client, &counts)).moves)
+            .filter(|&moves| moves > 0)
     });
     let cells = eventually("all are found", || runtime.block_on(client.locate(keys.clone())).ok());
 
@@ -180,7 +187,7 @@ fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
     });
     let refused = runtime.block_on(client.del(lost[0].clone()));
     assert!(matches!(refused, Err(Error::Unsaved(it)) if it.not_applied == lost[..1]));
-    let status = runtime.block_on(client.status());
+    let status = runtime.block_on(huddle_admin::status(&client, &counts));
     assert!(status.moves >= moves && status.overview.is_none());
     assert!(status.servers.iter().all(|server| server.cell != Some(down) || !server.up));
     cluster.signal(Process::Server(paused.0), Signal::CONT);
@@ -194,7 +201,7 @@ fn many_keys_are_counted_exactly_while_some_of_them_move() {
     let mover = client.clone();
     let moves = runtime.spawn(async move {
         for target in [0, 1].repeat(10) {
-            drop(mover.admin().move_to(CellId(target), moving.clone()).await);
+            drop(huddle_admin::move_to(&mover, CellId(target), moving.clone()).await);
         }
     });
     loop {
@@ -215,7 +222,7 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
         fill(&ninth, &runtime, 40, &"ninth".into()),
     );
     wait_until("the ninth's have moved", || {
-        let _ = runtime.block_on(ninth.admin().move_to(CellId(1), keys[..40].to_vec()));
+        let _ = runtime.block_on(huddle_admin::move_to(&ninth, CellId(1), keys[..40].to_vec()));
         let cells = runtime.block_on(ninth.locate(keys[..40].to_vec()));
         cells.is_ok_and(|cells| cells.values == [CellId(1); 40])
     });
@@ -246,7 +253,7 @@ fn databases_are_scanned_counted_and_flushed_apart_wherever_their_items_are() {
     assert_eq!(count(&ninth), 0);
     keys.sort();
     assert_eq!(scan(&first, ScanOptions::default()), keys);
-    eventually("all is flushed", || runtime.block_on(ninth.admin().flush_all()).ok());
+    eventually("all is flushed", || runtime.block_on(ninth.flush_all()).ok());
     wait_until("nothing is counted", || {
         runtime.block_on(first.key_counts()) == Ok([KeyCount::default(); DATABASES])
     });

@@ -25,7 +25,6 @@ mod lifecycle;
 mod load;
 mod operating;
 mod overload;
-mod overriding;
 mod own_limits;
 mod phpredis;
 mod pipelines;

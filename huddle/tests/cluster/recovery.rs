@@ -2,6 +2,7 @@
 
 use huddle_launch::Process;
 use redis::{Commands, RedisResult};
+use serde_json::Value;
 
 use crate::support::*;
 
@@ -21,8 +22,7 @@ fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
         keys.map(|(key, _)| key.clone()).collect()
     };
     let (lost, kept) = (owned(true), owned(false));
-    fails_saying(cluster.command("admin rebuild-coordinator"), "is up");
-    fails_saying(cluster.command("admin write-off 0 --accept-data-loss"), "--trust-own-disk");
+    assert!(succeeds(cluster.run_recover("")).contains("nothing seems to need a recovery"));
 
     let hosts: Vec<u32> =
         serde_json::from_value(cluster.status()["coordinator"]["servers"].clone()).unwrap();
@@ -37,16 +37,10 @@ fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
         std::fs::remove_dir_all(disk).unwrap();
         cluster.restart(Process::Server(host)).unwrap();
     }
-    wait_until("the coordinator is rebuilt", || {
-        cluster.command("admin rebuild-coordinator").status.success()
-    });
     let read: RedisResult<Vec<Option<String>>> = redis.mget(&lost);
     assert_eq!(read.unwrap_err().code(), Some("UNAVAILABLE"), "nobody has accepted the loss");
 
-    fails_saying(cluster.command("admin write-off 0"), "--accept-data-loss");
-    wait_until("the cell is written off", || {
-        cluster.command("admin write-off 0 --accept-data-loss").status.success()
-    });
+    assert_eq!(verdicts(&cluster.recover(3..9)), ["lost", "whole", "whole"]);
     wait_until("the recovery is over", || {
         // It checks that no kept key is ever called missing.
         _ = try_fetch(&mut redis, &kept);
@@ -84,17 +78,12 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     }
     wait_until("the first cell is whole", || cluster.status()["cells"][0]["health"] == "healthy");
     (2..6).for_each(|server| cluster.kill(Process::Server(server)));
-    fails_saying(cluster.command("admin rebuild-coordinator"), "start");
+    fails_saying(cluster.run_recover(""), "empty folder");
 
     cluster.add_server().unwrap();
-    wait_until("the coordinator is rebuilt", || {
-        cluster.command("admin rebuild-coordinator").status.success()
-    });
-    let said = eventually("the cell is written off", || {
-        let output = cluster.command("admin write-off 1 --accept-data-loss");
-        output.status.success().then(|| succeeds(output))
-    });
-    assert!(said.contains("only cut off"), "with two cells, it rests on the operator: {said}");
+    let plan = cluster.recover([0, 1, 6]);
+    assert_eq!(verdicts(&plan), ["whole", "lost"]);
+    assert_eq!(plan["needs_others_off"], true, "with two cells, it rests on the operator");
     wait_until("the recovery is over", || {
         let status = cluster.status();
         status["lost_cells"] == serde_json::json!([1]) && status["recovery"].is_null()
@@ -102,24 +91,42 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     fetch(&mut redis, &kept);
 }
 
-/// A cell that was cut off doesn't count those that were added since, so the present count proves nothing.
 #[test]
-fn a_repeated_write_off_warns_whatever_the_count_of_cells() {
+fn only_the_plan_that_was_printed_is_applied_and_only_once_and_it_needs_no_gateway() {
     let mut cluster = TestCluster::start_with(9, |options, _| {
         options.server_args.push("--replace-after=0".into());
     });
-    let in_cell = |server: &serde_json::Value| server["cell"] == 2;
-    for server in cluster.servers().into_iter().filter(in_cell) {
-        cluster.kill(Process::Server(server["id"].as_u64().unwrap() as u32));
-    }
-    let write_off = || {
-        let output = cluster.command("admin write-off 2 --accept-data-loss");
-        output.status.success().then(|| succeeds(output))
+    let plan = |cluster: &TestCluster| -> Value {
+        let output = eventually("there is a plan", || {
+            Some(cluster.run_recover("--json")).filter(|it| it.status.success())
+        });
+        serde_json::from_slice(&output.stdout).unwrap()
     };
-    eventually("the cell is written off", write_off);
+    let apply = |plan: &Value| format!("--apply {}", plan["hash"].as_str().unwrap());
+    let before = plan(&cluster);
+    cluster.kill(Process::Gateway(0));
+    (6..9).for_each(|id| cluster.kill(Process::Server(id)));
+    let after = plan(&cluster);
+    assert_eq!(verdicts(&after), ["whole", "whole", "lost"]);
+    fails_saying(cluster.run_recover(&apply(&before)), "not applied");
+    assert!(succeeds(cluster.run_recover(&apply(&after))).contains("Done: generation 1"));
+    assert!(succeeds(cluster.run_recover(&apply(&after))).contains("has been applied"));
+
+    cluster.restart(Process::Gateway(0)).unwrap();
+    wait_until("the gateway is ready", || cluster.is_ready(Process::Gateway(0)));
     wait_until("the recovery is over", || {
         let status = cluster.status();
         status["recovery"].is_null() && status["lost_cells"][0] == 2
     });
-    assert!(eventually("the order is taken again", write_off).contains("Make sure"));
+}
+
+#[test]
+fn each_of_the_three_former_commands_names_its_successor() {
+    for words in [
+        "admin rebuild-coordinator",
+        "admin write-off 1 --accept-data-loss",
+        "server --id 0 --dir /nonexistent --trust-own-disk",
+    ] {
+        fails_saying(huddle(words), "huddle recover");
+    }
 }

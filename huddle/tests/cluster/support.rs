@@ -113,6 +113,26 @@ impl TestCluster {
         serde_json::from_str(&succeeds(self.command("status --json"))).unwrap()
     }
 
+    /// Runs `huddle recover WORDS` with every server as a seed.
+    pub fn run_recover(&self, words: &str) -> Output {
+        let seeds = Vec::from_iter(self.manifest.servers.iter().map(|it| it.peer_address.as_str()));
+        huddle(&format!("recover --seeds {} {words}", seeds.join(",")))
+    }
+
+    /// Applies a plan in which these servers take part, once there is one, and returns it.
+    pub fn recover(&self, answering: impl IntoIterator<Item = u32>) -> Value {
+        let answering = Value::from_iter(answering);
+        let run = |words: &str| -> Value {
+            serde_json::from_slice(&self.run_recover(&format!("--json {words}")).stdout).unwrap()
+        };
+        eventually("a plan is applied", || {
+            let plan = Some(run("")).filter(|plan| plan["answering"] == answering)?;
+            let word = if plan["needs_others_off"] == true { "--others-are-off" } else { "" };
+            let done = run(&format!("--apply {} {word}", plan["hash"].as_str()?));
+            (done["applied"] == true).then_some(plan)
+        })
+    }
+
     /// The server that leads a cell, once one does.
     pub fn leader(&self, cell: u16) -> Process {
         eventually("the cell has a leader", || {
@@ -179,6 +199,11 @@ impl Drop for Up {
             self.stop(Signal::TERM);
         }
     }
+}
+
+/// What a plan of `huddle recover` says of each cell.
+pub fn verdicts(plan: &Value) -> Vec<&str> {
+    plan["cells"].as_array().unwrap().iter().map(|cell| cell["verdict"].as_str().unwrap()).collect()
 }
 
 pub fn redis(address: &str) -> Connection {

@@ -4,10 +4,9 @@
 //! by page. A page that fails is asked for again from the same cursor, at no risk of a gap.
 //!
 //! Invariant: the file is marked complete only if every range was read to its end, from one cluster,
-//! and no cell was written off or overridden meanwhile. It is not a snapshot: each key is read at its
+//! and no recovery happened meanwhile. It is not a snapshot: each key is read at its
 //! own instant.
 
-use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::ops::Range;
@@ -68,12 +67,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
     let (started, cluster) = (Instant::now(), Cluster::find(options)?);
     let draft = Draft::create(to)?;
-    let Losses { lost_cells, overrides, histories, .. } = named_losses(&mut cluster.link())?;
+    let Losses { lost_cells, generation, .. } = cluster.link().status()?;
     let origin = Origin {
         cluster_id: cluster.id.clone(),
         lost_cells,
-        overrides,
-        histories,
+        generation: Some(generation),
         started_unix_millis: clock::wall_clock().at(clock::now()).0,
     };
     let job = Job {
@@ -99,47 +97,24 @@ fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
 /// A part of the status.
 #[derive(serde::Deserialize)]
 struct Losses {
+    generation: String,
     lost_cells: Vec<u16>,
-    #[serde(default)]
-    overrides: u64,
-    #[serde(default)]
     may_miss_losses: bool,
-    #[serde(default)]
-    histories: BTreeMap<String, Option<String>>,
-}
-
-/// The status, once it names the history of each overridden cell.
-fn named_losses(link: &mut Link) -> anyhow::Result<Losses> {
-    let started = Instant::now();
-    loop {
-        let losses: Losses = link.status()?;
-        if losses.histories.values().all(Option::is_some) {
-            return Ok(losses);
-        }
-        link.pause(started, anyhow!("a cell that was overridden doesn't serve"))?;
-    }
 }
 
 /// It needs every cell, as the reading did, but not the coordinator.
 fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
-        let Losses { lost_cells, overrides, may_miss_losses, histories, .. } = named_losses(link)?;
+        let Losses { generation, may_miss_losses, .. } = link.status()?;
         ensure!(
-            lost_cells.iter().all(|cell| origin.lost_cells.contains(cell)),
-            "a cell was written off meanwhile, so some of its items would be missing"
+            Some(generation) == origin.generation,
+            "the cluster was recovered meanwhile, so some items could be missing or old"
         );
         if !may_miss_losses {
-            let is_renamed = |(cell, name): (&String, &Option<String>)| {
-                origin.histories.get(cell).is_some_and(|it| it.is_some() && it != name)
-            };
-            ensure!(
-                overrides == origin.overrides && !histories.iter().any(is_renamed),
-                "a cell may have been overridden meanwhile, so some items could be missing or old"
-            );
             return Ok(());
         }
-        link.pause(started, anyhow!("a cell is out of reach, and may have been written off"))?;
+        link.pause(started, anyhow!("a cell is out of reach, and may have been given up"))?;
     }
 }
 
@@ -208,8 +183,7 @@ impl Display for Report {
             write!(
                 output,
                 "\nthe earlier backup is kept as {kept}: it has many keys that this one lacks, \
-                 or it is of another cluster, from before a \
-                 cell was written off or overridden, or unreadable"
+                 or it is of another cluster, from before a recovery, or unreadable"
             )?;
         }
         Ok(())

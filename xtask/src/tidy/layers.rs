@@ -13,7 +13,7 @@ const LAYERS: &[&[&str]] = &[
     &["crates/item", "crates/store"],
     &["crates/commands", "crates/placement"],
     &["crates/copies", "crates/replica"],
-    &["crates/cell", "crates/coordinator"],
+    &["crates/cell", "crates/coordinator", "crates/recover"],
     &["crates/router"],
     &["crates/node"],
     &["crates/net"],

@@ -121,7 +121,6 @@ impl World {
         if self.has_revival() {
             return Ok(None);
         }
-        self.note_write_offs(server);
         let is_foreign = self.is_foreign(server);
         let (host, checks) = (&self.servers[server], &mut self.checks);
         let Some(node) = &host.node else { return Ok(None) };

@@ -67,18 +67,6 @@ impl Ownership {
         self.last_seen.insert(server, position) != Some(position)
     }
 
-    /// Forgets a cell, and returns the keys that it had, was moving, or could create.
-    pub fn write_off(&mut self, cell: CellId) -> Vec<usize> {
-        let keys = self.latest.remove(&cell).unwrap_or_default().keys;
-        self.has_lost_cell = true;
-        let may_be_lost = |at: &Inspection| {
-            at.owned.is_some()
-                || !(at.staged_by.is_empty() && at.released_by.is_empty())
-                || (at.is_home && at.pointer.is_none())
-        };
-        (0..keys.len()).filter(|&key| may_be_lost(&keys[key])).collect()
-    }
-
     pub fn note(
         &mut self,
         cell: &Cell,

@@ -47,13 +47,6 @@ impl World {
             }),
             Act::EmptyBoth(roles) => self.empty_both(&self.players(roles)),
             Act::RestoreBoth(roles) => self.restore_both(&self.players(roles)),
-            Act::Override(kept, emptied) => {
-                let emptied = self.players(emptied);
-                self.inject_at(kept, |world, it| world.override_beside_lost_disks(it, &emptied));
-            }
-            Act::LoseCoordinator => self.lose_coordinator(),
-            Act::WriteOff => return self.write_off(),
-            Act::Rebuild => return self.rebuild_coordinator(),
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);
                 self.add_filter(others, some, Kind::Any, Effect::Lose);

@@ -6,17 +6,13 @@
 use huddle_base::probe;
 use huddle_wire::Group;
 
-use crate::checks::survival::{groups, holders};
-use crate::world::{MILLISECOND, World};
+use crate::checks::survival::groups;
+use crate::world::World;
 
 impl World {
     /// Whether some group is in such a wait, and every other has a leader or waits because of it.
     pub fn is_in_lasting_wait(&self) -> bool {
         let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return false };
-        // The override ends every wait.
-        if self.servers.iter().any(|it| it.trusts_own_disk) {
-            return false;
-        }
         let waits = groups(&map)
             .map(|it| it.0)
             .filter(|&it| !self.has_led(it))
@@ -24,31 +20,6 @@ impl World {
         let Some(waits) = waits.collect::<Option<Vec<_>>>() else { return false };
         waits.iter().for_each(|name| probe::hit(name));
         !waits.is_empty()
-    }
-
-    /// Where a group waits because a successor's disk was lost after its claim, the operator gives the
-    /// override to a disk that has everything. That wait is then no longer excused.
-    pub fn override_beside_lost_claim(&mut self) -> bool {
-        let Some(map) = self.newest_map().filter(|_| self.wide.is_some()) else { return false };
-        let waiting = Vec::from_iter(groups(&map).filter(|&(group, _)| !self.has_led(group)));
-        let due = waiting
-            .iter()
-            .filter(|it| self.has_lost_claim(it.0) && self.lasting_wait(it.0).is_some());
-        let is_sound = |&server: &usize| {
-            let mut own = waiting.iter().filter(|it| holders(it.1).contains(&server));
-            own.all(|&(group, _)| {
-                !self.went_bad(server, group) && self.has_last_command(server, group)
-            })
-        };
-        let kept = due.filter_map(|&(group, seats)| {
-            Some((group, holders(seats).into_iter().find(is_sound)?))
-        });
-        let Some((group, server)) = Vec::from_iter(kept).pop() else { return false };
-        probe::hit("sim: the override ends the wait for a successor's lost disk");
-        self.wide_mut().bad_disks.lost_claims.retain(|it| it.1 != group);
-        self.crash_server(server, MILLISECOND);
-        self.servers[server].trusts_own_disk = true;
-        true
     }
 
     /// Whether a successor that has yet to catch up has lost a disk with which it claimed its seat.

@@ -10,13 +10,10 @@ mod bad_disks;
 mod filters;
 mod lasting_waits;
 mod plots;
-mod repairs;
 mod revivals;
 mod stand_in;
 mod two_bad_disks;
-mod write_offs;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::probe;
@@ -27,10 +24,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::bad_disks::BadDisks;
 use self::filters::Filters;
-use self::plots::{A, Act, B, C, N, REST, Roles, STAND_IN};
+use self::plots::{A, B, C, N, REST, Roles, STAND_IN};
 use self::revivals::Revivals;
 use self::stand_in::StandIn;
-use crate::Options;
 use crate::checks::Checked;
 use crate::checks::entries::Entries;
 use crate::checks::survival::groups;
@@ -47,16 +43,6 @@ pub(crate) struct Wide {
     pub entries: Entries,
     /// The names of the plots so far.
     pub played: Vec<&'static str>,
-    /// Whether its plots end in the override, or a rebuild of the coordinator.
-    has_repairs: bool,
-    /// Whether they end in a write-off instead.
-    has_write_offs: bool,
-    /// Whether the coordinator was lost or a rebuild begun, and no rebuilt one has led since.
-    owes_rebuild: bool,
-    /// The server that was last given the override in each group.
-    overridden: BTreeMap<Group, usize>,
-    /// How many cells any map had when the coordinator was last rebuilt or overridden.
-    cells_at_repair: usize,
     bad_disks: BadDisks,
     filters: Filters,
     revivals: Revivals,
@@ -77,8 +63,8 @@ struct Cast {
 
 impl Wide {
     /// Changes a scenario into a wide one: smaller, so that faults meet, and with spares.
-    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, options: Options) -> Self {
-        let cells = pick(random, if options.write_offs { &[2, 3, 3, 4] } else { &[1, 2, 2, 2, 3] });
+    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng) -> Self {
+        let cells = pick(random, &[1, 2, 2, 2, 3]);
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
             scenario.hosts = [0, 1, 2];
@@ -104,11 +90,7 @@ impl Wide {
             (scenario.faults, scenario.move_crash_odds) = (Vec::new(), 0.0);
             (scenario.replaces, scenario.reshapes) = (false, false);
         }
-        Self {
-            has_repairs: options.repairs || options.write_offs,
-            has_write_offs: options.write_offs,
-            ..Self::default()
-        }
+        Self { ..Self::default() }
     }
 }
 
@@ -129,15 +111,9 @@ impl World {
     pub fn play_plots(&mut self) -> Checked {
         self.run_for(2 * SECOND)?;
         for _ in 0..pick(&mut self.random, &[1, 1, 2]) {
-            let &Wide { has_repairs, has_write_offs, .. } = self.wide();
-            // The usual plots also follow a repair, and come before one.
-            let repair = (has_repairs && self.random.random_bool(0.75))
-                .then(|| plots::choose_repair(&mut self.random, has_write_offs));
-            let rebuilds = !has_write_offs
-                && repair.iter().flat_map(|it| &it.1).any(|it| matches!(it, Act::Rebuild));
-            let Some(cast) = self.choose_cast(rebuilds)? else { continue };
+            let Some(cast) = self.choose_cast(false)? else { continue };
             self.wide_mut().cast = Some(cast);
-            let (name, acts) = repair.unwrap_or_else(|| plots::choose(&mut self.random));
+            let (name, acts) = plots::choose(&mut self.random);
             probe::hit(name);
             self.wide_mut().played.push(name);
             self.note(format_args!("{name}, with {cast:?}"));

@@ -40,15 +40,6 @@ pub(super) enum Act {
     EmptyBoth(Roles),
     /// Restores two holders, if the third has every command that was applied.
     RestoreBoth(Roles),
-    /// Stops the group. The first server gets the override, if it has every command that was applied,
-    /// and the others are emptied.
-    Override(Roles, Roles),
-    /// All three of the coordinator's disks are lost.
-    LoseCoordinator,
-    /// Until a rebuilt coordinator has a leader.
-    Rebuild,
-    /// Orders that for the group, if it is a cell, until it is accepted.
-    WriteOff,
     /// Nothing passes between the first servers and the second.
     Cut(Roles, Roles),
     /// Some messages from the first to the second are lost.
@@ -176,68 +167,6 @@ const STORIES: [(&str, &[Act]); 19] = [
     ]),
 ];
 
-/// Those of `--repairs`.
-#[rustfmt::skip]
-const REPAIRS: [(&str, &[Act]); 9] = [
-    ("plot: the override beside two empty disks", &[
-        BackUp(ALL), Write, Override(A, B | C), AwaitWhole, Write, Cut(C, ALL), Write, Kill(A),
-        Restore(A), Heal, Start(A), Wait(3000),
-    ]),
-    ("plot: the override, and the missing server returns", &[
-        BackUp(ALL), Write, Kill(C), Write, Override(A, B), AwaitJoin(A | B), Write, Write, Kill(A),
-        Start(C), Wait(2000), Start(A), Wait(3000),
-    ]),
-    ("plot: the override, and the missing server is replaced", &[
-        BackUp(ALL), Kill(C), Override(B, A), AwaitJoin(A | B), Write, Replace(C), AwaitWhole, Write,
-        Kill(ALL), Restore(A), RestartRouters, Start(A | C), Wait(7000), Start(ALL), Wait(2000),
-    ]),
-    ("plot: the override beside an exclusion", &[
-        Cut(C, ALL), AwaitStage(Excluded), BackUp(ALL), Write, Kill(B), Heal, Override(A, C),
-        AwaitJoin(A | C), Write, Write, Cut(A, ALL), Start(B), Wait(3000), Heal, AwaitWhole, Restore(C),
-        Wait(2000),
-    ]),
-    ("plot: the override twice, during a drain", &[
-        Drain, Wait(700), Override(A, B | C), AwaitWhole, Write, Override(B, A | C), AwaitWhole, Write,
-    ]),
-    ("plot: a rebuild, and an old host is restored", &[
-        BackUp(ALL), Write, LoseCoordinator, Rebuild, Write, AwaitWhole, Kill(ALL), Restore(A),
-        RestartRouters, Start(A | B | C), Wait(4000), Start(ALL), Wait(2000),
-    ]),
-    ("plot: a rebuild, and the old hosts return", &[
-        Write, Kill(A | B | C), Rebuild, Write, Cut(A | B | C, REST), Start(ALL), Wait(5000), Heal,
-        Wait(2000),
-    ]),
-    ("plot: a rebuild after a seat has moved", &[
-        Lose(ALL, REST, Maps), Replace(B), Write, Kill(A | C | N), Heal, Rebuild, Write, Start(ALL),
-        Wait(3000),
-    ]),
-    ("plot: a rebuild during a drain", &[
-        Drain, Wait(700), Kill(A | B), Rebuild, Write, Start(ALL), Wait(3000),
-    ]),
-];
-
-/// Those of `--write-offs`.
-#[rustfmt::skip]
-const WRITE_OFFS: [(&str, &[Act]); 5] = [
-    ("plot: a written-off cell returns at once", &[
-        Write, Kill(A | B | C), WriteOff, Start(ALL), Wait(6000),
-    ]),
-    ("plot: a written-off cell boots first, and others have backups", &[
-        BackUp(ALL), Write, Kill(A | B | C), WriteOff, Wait(9000), Kill(ALL), Restore(REST),
-        RestartRouters, Lose(REST, A | B | C, Maps), Start(A | B | C), Wait(1000), Start(ALL), Wait(6000),
-    ]),
-    ("plot: a cell that is only cut off is written off", &[
-        Write, Cut(A | B | C, REST), WriteOff, Wait(9000), Heal, Wait(3000),
-    ]),
-    ("plot: a cell is lost during a drain", &[
-        Drain, Wait(500), Kill(A | B | C), WriteOff, Wait(2000), Kill(REST), Start(REST), Wait(6000),
-    ]),
-    ("plot: a cell is lost with the coordinator", &[
-        Write, Kill(A | B | C), Rebuild, WriteOff, Wait(9000), Cut(A | B | C, REST), Start(ALL),
-        Wait(6000), Heal, Wait(2000),
-    ]),
-];
-
 /// A plot's name, and its acts.
 pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
     if random.random_bool(0.15) {
@@ -245,11 +174,6 @@ pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
         return ("plot: random acts", [BackUp(ALL)].into_iter().chain(acts).collect());
     }
     let (name, story) = pick(random, &STORIES);
-    (name, retold(story, random))
-}
-
-pub(super) fn choose_repair(random: &mut SmallRng, writes_off: bool) -> (&'static str, Vec<Act>) {
-    let (name, story) = pick(random, if writes_off { &WRITE_OFFS } else { &REPAIRS });
     (name, retold(story, random))
 }
 

@@ -66,10 +66,9 @@ impl World {
     /// Whether the server's disk has every command that the group has applied.
     pub(super) fn has_everything(&self, server: usize, group: Group) -> bool {
         let applied = self.checks.durability.applied(group);
-        // Only cells count what followers apply. Without repairs, that leaves the coordinator out.
+        // Only cells count what followers apply. That leaves the coordinator out.
         self.has_last_command(server, group)
-            && (self.entry_on_disk(server, group, applied).is_some()
-                || (applied == 0 && self.wide().has_repairs))
+            && (self.entry_on_disk(server, group, applied).is_some())
     }
 
     pub(super) fn has_last_command(&self, server: usize, group: Group) -> bool {

@@ -11,7 +11,6 @@ use huddle_base::planted::{self, Bug};
 use huddle_wire::CellStage;
 use huddle_wire::coordination::Report;
 use huddle_wire::moves::Decision;
-use huddle_wire::recovery::{Progress, RecoveryStep};
 
 use super::Leader;
 use crate::context::Context;
@@ -131,18 +130,9 @@ impl Leader {
         let totals = &context.state.totals;
         let lacking = self.permits_needed(now, context).saturating_sub(self.free_permits(context));
         let mut demand = self.demand(now, context);
-        // Whatever it is granted before the coordinator's answer will count as spent.
+        // Whatever it is granted before its mend has begun will count as spent.
         let lacking = if context.is_marked() { 0 } else { lacking };
         demand.permits = if context.is_marked() { 0 } else { demand.permits };
-        // A rebuilt coordinator must not give a later recovery the serial of one that it forgot.
-        let serial = totals.recovery.serial;
-        let is_forgotten = context.map.is_rebuilt() && serial > context.map.losses.serial();
-        let forgotten = is_forgotten.then_some(Progress { serial, finished: RecoveryStep::Stop });
-        // Nor wait for the first step of one that has ended. No progress would mean "not begun yet".
-        let map = &context.map;
-        let is_asked_again = map.is_rebuilt()
-            && (map.losses.serial(), map.losses.step) == (serial, Some(RecoveryStep::Stop));
-        let ended = is_asked_again.then_some(Progress { serial, finished: RecoveryStep::Rebuild });
         Report {
             cell: context.state.id,
             applied: context.replica.applied(),
@@ -152,12 +142,13 @@ impl Leader {
             capacity_serial: totals.capacity_serial,
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
+            granted_total: self.granted_total.max(totals.permits.granted_total),
             moved_total: totals.permits.moved_total,
             returned_total: totals.permits.returned_total,
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,
             slots: context.state.slots.held().collect(),
-            recovery: totals.recovery.progress.or(forgotten).or(ended),
+            recovery: totals.recovery.progress,
         }
     }
 }

@@ -24,7 +24,6 @@ use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Directive, Report};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::policy::ClusterPrices;
-use huddle_wire::recovery::Reconciliation;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
 
 use crate::context::Context;
@@ -121,14 +120,6 @@ impl Leader {
         self.ledger.set_prices(self.prices.clone());
     }
 
-    pub fn reconcile(&mut self, answer: Reconciliation) {
-        self.recovering.answer = Some(answer);
-    }
-
-    pub fn clear(&mut self, mark: u64) {
-        self.recovering.cleared = Some(mark);
-    }
-
     pub fn explain(&self, id: RequestId, key: &[u8]) -> Notice {
         let Explanation { rents, expected_gain, price, move_price } =
             self.ledger.explain(KeyHash::of(key));
@@ -162,7 +153,7 @@ impl Leader {
             MoveMessage::Staged { request, contents } if request.id.target == from => {
                 self.decide(context, request, contents)
             }
-            MoveMessage::Staged { .. } | MoveMessage::History { .. } | MoveMessage::Share(_) => {}
+            MoveMessage::Staged { .. } | MoveMessage::Share(_) => {}
             MoveMessage::Settle { number, decision } => {
                 self.arrivals.settle(now, context, from, number, decision)
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_wire::keyspace::is_within_limit;
 use huddle_wire::moves::MoveMessage;
-use huddle_wire::recovery::{Progress, Reconciliation, RecoveryMessage, RecoveryStep};
+use huddle_wire::recovery::{Progress, RecoveryMessage, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, Slot, SlotRange};
 
 use super::reconciling;
@@ -50,10 +50,6 @@ pub(super) struct Recovering {
     /// Nothing is repeated before this.
     repeat_at: Option<Time>,
     announcing: Announcing,
-    /// The coordinator's latest answer to an override.
-    pub answer: Option<Reconciliation>,
-    /// The override that the coordinator has last cleared.
-    pub cleared: Option<u64>,
     /// Items that their home says have a later owner, or none.
     outdone: Vec<(Bytes, u64)>,
 }
@@ -149,7 +145,7 @@ impl Recovering {
     }
 
     fn next_command(&mut self, now: Time, context: &mut Context) -> Option<RecoveryCommand> {
-        if let Some(command) = reconciling::opening(context, self.answer, self.cleared) {
+        if let Some(command) = reconciling::opening(context) {
             return Some(RecoveryCommand::Reconcile(command));
         }
         if context.state.is_sweeping() {

@@ -1,17 +1,19 @@
-//! A cell's entries after the operator's override has trusted a disk that may be old.
+//! A cell's entries after a recovery has salvaged it from a disk that may be old.
 //!
 //! Such a cell may have forgotten moves: it holds items and slots that it had given away, lacks
-//! some that it was given, and would use numbers of moves and permits again. So it *marks* itself,
-//! takes no part in moves, and has the coordinator begin a recovery. That one, and every later one,
-//! also takes slots from a second home and items from a second owner.
+//! some that it was given, and would use numbers of moves and permits again. So it skips those
+//! numbers, and serves nothing until the mend has ended. That mend, and every later one, also takes
+//! slots from a second home and items from a second owner.
 //!
 //! Invariant: of two owners the one with the higher epoch stays, and a home that has forgotten
 //! nothing knows whether the key exists at all.
 
 use bytes::Bytes;
 use huddle_base::probe;
+use huddle_wire::generation::Generation;
 use huddle_wire::moves::Decision;
 use huddle_wire::recovery::{Losses, Reconciliation};
+use huddle_wire::seeding::SEED_TERM_GAP;
 use huddle_wire::{CellId, SlotRange};
 use serde::{Deserialize, Serialize};
 
@@ -19,18 +21,18 @@ use super::layout::{self, Header, ItemKey, Record, Section};
 use super::recovery::EPOCH_BITS_PER_RECOVERY;
 use super::{Applier, SlotRole, State, settled_pointer};
 
-/// After an override, numbers of moves start at a multiple of 2 to this power. Derived: at 10,000
+/// After a salvage, numbers of moves start at a multiple of 2 to this power. Derived: at 10,000
 /// moves a second, a cell needs three years to count so far.
 const MOVE_BITS_PER_RECOVERY: u32 = 40;
 
-/// How far the cell has got since its last override. It is stored only after the first.
+/// How far the cell has got since it was last salvaged. Only format 7 set any field but `serial`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Reconciling {
     /// How many overrides its term showed when it last marked itself.
     pub override_count: u64,
     /// Names that override, until the coordinator has begun a recovery for it.
     pub mark: Option<u64>,
-    /// That recovery's serial, until it or a later one has ended.
+    /// The serial of its mend, until it or a later one has ended.
     pub serial: Option<u32>,
     /// Whether the coordinator has shown that it holds nothing that it had given away, or the
     /// override was an earlier release's.
@@ -43,9 +45,16 @@ impl Reconciling {
     pub fn is_under_way(&self) -> bool {
         self.mark.is_some() || self.serial.is_some()
     }
+
+    /// Whether the cell went on from an old disk before format 8, and no mend was begun for that. In the
+    /// first generation nothing else raises a `term` so far.
+    pub fn is_unmended(&self, generation: Generation, term: u64) -> bool {
+        self.mark.is_some()
+            || (generation == Generation::FIRST && term / SEED_TERM_GAP > self.override_count)
+    }
 }
 
-/// A log entry.
+/// A log entry. `Mark`, `Begin`, `Clear` and `Name` are only replayed, from logs of format 7.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ReconcileCommand {
     /// Begins what follows an override.
@@ -60,6 +69,8 @@ pub(crate) enum ReconcileCommand {
     Clear { mark: u64 },
     /// Tells this history from any other that has had as many overrides. It needs no coordinator.
     Name { override_count: u64, name: u64 },
+    /// Waits for the mend with this serial. Moves from the cells that are `gone` ended long ago.
+    Salvage { serial: u32, gone: Vec<CellId> },
 }
 
 impl State {
@@ -83,7 +94,6 @@ impl Applier<'_> {
             ReconcileCommand::Mark { override_count, mark, is_cleared }
                 if override_count > before.override_count =>
             {
-                probe::hit("cell: marked itself as overridden");
                 self.cancel_handovers_in_parts();
                 self.set_reconciling(Reconciling {
                     override_count,
@@ -97,16 +107,12 @@ impl Applier<'_> {
                 self.set_reconciling(Reconciling { history: (override_count, name), ..before });
             }
             ReconcileCommand::Begin { answer, gone } if before.mark == Some(answer.mark) => {
-                self.set_reconciling(Reconciling {
-                    mark: None,
-                    serial: Some(answer.serial),
-                    ..before
-                });
-                self.skip_forgotten_numbers(answer);
-                let stale = self.state.incoming.iter().filter(|(_, it)| gone.contains(&it.source));
-                for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
-                    self.settle(number, Decision::CANCELLED);
-                }
+                self.await_mend(answer, &gone);
+            }
+            ReconcileCommand::Salvage { serial, gone } => {
+                probe::hit("cell: it was salvaged");
+                self.cancel_handovers_in_parts();
+                self.await_mend(Reconciliation { serial, ..Reconciliation::default() }, &gone);
             }
             ReconcileCommand::Clear { mark } if before.mark == Some(mark) => {
                 self.set_reconciling(Reconciling { is_cleared: true, ..before });
@@ -122,6 +128,16 @@ impl Applier<'_> {
             ReconcileCommand::Drop { keys } => {
                 keys.iter().for_each(|(key, epoch)| self.drop_outdone(ItemKey::new(key), *epoch));
             }
+        }
+    }
+
+    fn await_mend(&mut self, answer: Reconciliation, gone: &[CellId]) {
+        let serial = Some(answer.serial);
+        self.set_reconciling(Reconciling { mark: None, serial, ..self.state.reconciling });
+        self.skip_forgotten_numbers(answer);
+        let stale = self.state.incoming.iter().filter(|(_, it)| gone.contains(&it.source));
+        for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
+            self.settle(number, Decision::CANCELLED);
         }
     }
 

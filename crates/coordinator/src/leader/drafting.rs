@@ -8,10 +8,8 @@ use huddle_wire::{ServerEntry, ServerId};
 
 use super::{Context, Leader};
 use crate::layout::{self, Draft, Layout};
-use crate::memory::Memory;
 use crate::orders::Observations;
-use crate::overrides::Overrides;
-use crate::{SILENCE, draining, limits, rebuilding, upgrading};
+use crate::{SILENCE, draining, limits, upgrading};
 
 /// Every server must be sent each new map. So changes of slots' homes, which can wait, are batched
 /// for this long times the number of servers. Guessed, and measured only with
@@ -53,20 +51,7 @@ impl Leader {
         committed: &'a Layout,
     ) -> Draft<'a> {
         let mut draft = Cow::Borrowed(committed);
-        if let Some(earlier) = self.earlier_map.take_if(|it| committed.map.has_strayed_from(it)) {
-            // What it has heard so far came from servers that had been given up.
-            self.overrides = Overrides::default();
-            return Cow::Owned(rebuilding::begin_again(committed, &earlier));
-        }
-        if context.memory == Memory::Unmarked {
-            draft.to_mut().map_mut().doubt_added_cells();
-        }
-        self.overrides.begin_recovery(&mut draft, &self.bids);
-        self.overrides.watch_handovers(context.now, committed, &self.bids);
-        let earlier = self.earlier_map.take();
         let is_spread = self.spread.check(context.now, &committed.map, &self.liveness);
-        rebuilding::update_inherited_settings(&mut draft, earlier.as_deref(), is_spread);
-        let seated_twice = earlier.as_ref().and_then(|it| rebuilding::recall_cells(&mut draft, it));
         for server in self.liveness.take_unlisted() {
             draft.to_mut().register(server);
         }
@@ -94,8 +79,6 @@ impl Leader {
             bids,
             permits_taken,
             has_permits_out: permits.unaccounted(&committed.map) || permits.outstanding() > 0,
-            spread: is_spread.then_some(&*committed.map),
-            memory: context.memory,
         };
         self.pending_orders.confirm_settings(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
@@ -105,9 +88,6 @@ impl Leader {
         observations.promise_move_budget(&mut draft);
 
         observations.advance_recovery(&mut draft);
-        if let Some((server, earlier)) = seated_twice.zip(earlier) {
-            observations.free_for_recall(&mut draft, server, &earlier);
-        }
         if let Some(span) = context.config.replace_after {
             observations.replace_silent(&mut draft, span.max(SILENCE));
         }
@@ -117,7 +97,6 @@ impl Leader {
         let wait = is_due.then(|| observations.move_leaving_host(&mut draft)).flatten();
         let since = self.drain_wait.take().map_or(now, |(since, _)| since);
         self.drain_wait = wait.map(|it| (since, it));
-        limits::count_changes(&mut draft, &committed.map);
         upgrading::raise_version(&mut draft, now, &self.liveness);
         if draft.map.losses.step.is_some() {
             self.schedule_cycle_soon();

@@ -6,7 +6,6 @@
 
 mod drafting;
 
-use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,21 +14,14 @@ use huddle_base::{Time, probe};
 use huddle_replica::Position;
 use huddle_wire::control::Notice;
 use huddle_wire::coordination::{Heartbeat, HeartbeatReply, Order, Overview, Report};
-use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::recovery::Override;
-use huddle_wire::{
-    CellId, CellStage, ConnectionId, Group, Map, RequestId, Seats, ServerEntry, ServerId,
-};
+use huddle_wire::peer::{Output, PeerMessage};
+use huddle_wire::{CellStage, ConnectionId, Map, RequestId, Seats, ServerEntry, ServerId};
 
 use crate::bids::{self, Bids};
 use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
-use crate::memory::Memory;
-use crate::overrides::Overrides;
 use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
-use crate::recovery::SILENCE_MIN;
-use crate::revival::Revival;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
@@ -51,7 +43,6 @@ pub(crate) struct Context<'a> {
     /// Whether the replica holds its lease. No later leader exists then, unless its clock stood still.
     pub leased: bool,
     pub seats: Seats,
-    pub memory: Memory,
     /// The index that the next proposal gets.
     pub next_index: u64,
     /// The hosts that are running and hold the whole log.
@@ -76,16 +67,6 @@ pub(crate) struct Leader {
     bids: Bids,
     pending_orders: PendingOrders,
     spread: Spread,
-    overrides: Overrides,
-    revival: Revival,
-    /// Whether a server has shown a cell that this map lacks, though its version is higher.
-    has_forked: bool,
-    /// That cell and its servers, if this map has given its number to another.
-    twin: Option<(CellId, [ServerId; 3])>,
-    /// A running cell of this map, for which the forgotten one has no place.
-    unknown_cell: Option<CellId>,
-    /// A map from before a rebuild, for the next cycle to learn from.
-    earlier_map: Option<Arc<Map>>,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
     drain_wait: Option<(Time, String)>,
     /// The index of the cycle in flight.
@@ -122,12 +103,6 @@ impl Leader {
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
             spread: Spread::default(),
-            overrides: Overrides::default(),
-            revival: Revival::default(),
-            has_forked: false,
-            twin: None,
-            unknown_cell: None,
-            earlier_map: None,
             drain_wait: None,
             in_flight: None,
             last_cycle: now,
@@ -149,53 +124,11 @@ impl Leader {
     }
 
     /// Whether a server has a later map than the one committed here. A leader that holds its lease
-    /// has every map that left its group, unless the operator's override trusted an old disk. Its
+    /// has every map that left its group, unless the group went on from old disks. Its
     /// next maps would then undo what it has forgotten, so it decides nothing and counts as down.
     pub fn is_outdated(&self, now: Time, state: &State) -> bool {
         let is_behind = self.later_map.is_some_and(|(_, it)| it > state.map_version());
-        self.has_forked || (now < self.outdated_until && is_behind)
-    }
-
-    /// Why it decides nothing after an override.
-    pub fn revival_wait(&self) -> Option<String> {
-        if let Some((cell, [first, second, third])) = self.twin {
-            return Some(format!(
-                "servers {first}, {second} and {third} hold another cell {cell}, which an override \
-                 forgot, and the two can't be joined: stop the servers of the one whose items are \
-                 to be given up, move their folders aside, and run rebuild-coordinator"
-            ));
-        }
-        if let Some(cell) = self.unknown_cell {
-            return Some(format!(
-                "servers hold a map that an override forgot, which has no place for this map's cell \
-                 {cell}: stop the servers of that cell to give its items up, or else those that \
-                 this map lacks or shows as spares, move their folders aside, and run \
-                 rebuild-coordinator"
-            ));
-        }
-        if self.has_forked {
-            return Some(
-                "the coordinator was overridden on a disk that lacks a cell: run \
-                 rebuild-coordinator"
-                    .into(),
-            );
-        }
-        self.revival.wait()
-    }
-
-    /// Whether a server has another map of the same version, with a cell that `map` lacks.
-    fn has_namesake(&self, now: Time, map: &Map) -> bool {
-        let is_unknown = |group| matches!(group, Group::Cell(cell) if map.cell(cell).is_none());
-        self.liveness.heartbeats().any(|it| {
-            it.map_version == map.version
-                && it.ready.iter().any(|&(group, _)| is_unknown(group))
-                && self.liveness.alive(now, it.server.id).is_some()
-        })
-    }
-
-    /// Whether nothing in the log shows that the cells have answered since an override.
-    fn is_just_revived(&self, memory: Memory, state: &State) -> bool {
-        memory == Memory::Unmarked && state.has_unmarked_override(self.term)
+        now < self.outdated_until && is_behind
     }
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
@@ -255,13 +188,7 @@ impl Leader {
         is_news
     }
 
-    pub fn handle_report(
-        &mut self,
-        context: &mut Context<'_>,
-        from: ServerId,
-        mut report: Report,
-        granted_total: Option<u64>,
-    ) {
+    pub fn handle_report(&mut self, context: &mut Context<'_>, from: ServerId, mut report: Report) {
         let (cell, state) = (report.cell, context.state);
         if self.is_outdated(context.now, state) {
             return;
@@ -281,75 +208,8 @@ impl Leader {
             self.schedule_cycle_soon();
         }
         report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
-        self.bids.record(context.now, from, report, granted_total);
+        self.bids.record(context.now, from, report);
         context.outputs.extend(self.bids.answer(context.now, cell, state));
-    }
-
-    pub fn handle_overridden(
-        &mut self,
-        context: &mut Context<'_>,
-        from: ServerId,
-        (cell, news): (CellId, &Override),
-    ) {
-        let seats = context.state.map().and_then(|map| map.seats(Group::Cell(cell)));
-        if seats.is_none_or(|it| !it.servers.contains(&from))
-            || self.is_outdated(context.now, context.state)
-        {
-            return;
-        }
-        let answer = self.overrides.handle(context.now, cell, news, context.state);
-        if context.memory == Memory::Whole
-            && self.overrides.may_clear(context.now, cell, news, context.state)
-        {
-            let message = CellMessage::Clear { mark: news.mark };
-            context.send(from, PeerMessage::Cell { cell, message });
-        }
-        match answer {
-            Some(answer) => context
-                .send(from, PeerMessage::Cell { cell, message: CellMessage::Reconcile(answer) }),
-            None => self.schedule_cycle_soon(),
-        }
-    }
-
-    pub fn handle_map(&mut self, context: &Context<'_>, earlier: Arc<Map>) {
-        let is_news = |map: &Arc<Map>| {
-            map.has_strayed_from(&earlier)
-                || map.lacks_settings_of(&earlier)
-                || map.forgotten_cells(&earlier).next().is_some()
-        };
-        let Some(map) = context.state.map().filter(|it| is_news(it)) else { return };
-        // To begin again would give up this map's cell of that number, which only the operator may.
-        let may_have_forked = context.memory != Memory::Whole && map.has_strayed_from(&earlier);
-        for cell in map.twins_in(&earlier).filter(|_| may_have_forked) {
-            let seats = [map, &earlier].map(|it| it.seats(Group::Cell(cell)));
-            let [Some(own), Some(other)] = seats else { continue };
-            if own.servers.iter().any(|&it| self.liveness.alive(context.now, it).is_some()) {
-                (self.has_forked, self.twin) = (true, Some((cell, other.servers)));
-            }
-            let silent = self.liveness.silent(context.now, map, SILENCE_MIN);
-            if !own.servers.iter().all(|it| silent.contains(it)) {
-                return;
-            }
-        }
-        for cell in map.cells_unknown_to(&earlier).filter(|_| may_have_forked) {
-            let group = Group::Cell(cell);
-            let silent = self.liveness.silent(context.now, map, SILENCE_MIN);
-            let has_disk =
-                |id| self.liveness.alive(context.now, id).map(|it| it.disks.contains(&group));
-            let Some(servers) = map.seats(group).map(|it| it.servers) else { continue };
-            if servers.iter().any(|&it| has_disk(it) == Some(true)) {
-                (self.has_forked, self.unknown_cell) = (true, Some(cell));
-            }
-            if !servers.iter().all(|&it| silent.contains(&it) || has_disk(it) == Some(false)) {
-                return;
-            }
-        }
-        // Only a rebuilt coordinator can begin again from another map.
-        self.has_forked |= !map.is_rebuilt() && context.memory != Memory::Whole;
-        if map.is_rebuilt() {
-            self.earlier_map = Some(earlier);
-            self.schedule_cycle_soon();
-        }
     }
 
     pub fn handle_order(
@@ -365,21 +225,8 @@ impl Leader {
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
         if self.is_outdated(context.now, context.state) {
-            let reason = "the coordinator is older than the servers' map: run \
-                          rebuild-coordinator";
+            let reason = "the coordinator is older than the servers' map: run huddle recover";
             let notice = Notice::Ordered { id, result: Err(reason.into()) };
-            return context.outputs.push_back(Output::Notice(connection, notice));
-        }
-        if let Some(map) = context.state.map()
-            && self.is_just_revived(context.memory, context.state)
-        {
-            if let Order::WriteOffCell(cell) = order {
-                self.revival.give_up(context.now, map, &self.liveness, cell);
-            }
-            self.revival.note_answers(context.now, map, &self.liveness);
-        }
-        if let Some(reason) = self.revival_wait() {
-            let notice = Notice::Ordered { id, result: Err(reason) };
             return context.outputs.push_back(Output::Notice(connection, notice));
         }
         context.outputs.extend(self.pending_orders.add(context.now, connection, id, order));
@@ -408,27 +255,8 @@ impl Leader {
         };
         self.cycle_gap = CYCLE_GAP_MIN.max(CYCLE_GAP_PER_CELL * self.bids.reports().count() as u32);
         self.greet_silent(context, &committed.map);
-        if self.is_just_revived(context.memory, state) {
-            self.revival.note_answers(now, &committed.map, &self.liveness);
-            if self.revival.wait().is_some() {
-                return None;
-            }
-        }
-        if context.memory == Memory::Unmarked && state.is_first_since_override(self.term) {
-            // This entry counts the budget as spent, before any order or grant can rely on it.
-            let update = PermitUpdate { clock: self.clock(now), ..PermitUpdate::default() };
-            let mut draft = Cow::Borrowed(committed);
-            draft.to_mut().map_mut().doubt_added_cells();
-            let entry = Position { term: self.term, index: context.next_index };
-            return Some(Decisions { update, layout: layout::finish(draft, committed, entry) });
-        }
-        let mut draft = self.update_layout(context, committed);
-        // Maps of one version are never compared. A later one is refused, which shows the fork.
-        if context.memory != Memory::Whole && self.has_namesake(now, &committed.map) {
-            draft.to_mut().map_mut().version += 1;
-        }
+        let draft = self.update_layout(context, committed);
         let clock = self.clock(now);
-        self.bids.may_lack_grants = context.memory != Memory::Whole;
         let update = self.bids.allocate_permits(now, clock, &draft.map, &state.permits);
         let logged = state.permits.clock();
         let clock_is_due =
@@ -438,8 +266,7 @@ impl Leader {
             committed,
             Position { term: self.term, index: context.next_index },
         );
-        let mark_is_due = context.memory == Memory::Unmarked;
-        if layout.is_none() && update.accounts.is_empty() && !clock_is_due && !mark_is_due {
+        if layout.is_none() && update.accounts.is_empty() && !clock_is_due {
             self.finish_cycle(context);
             return None;
         }
@@ -489,13 +316,10 @@ impl Leader {
             return;
         }
         let map = context.state.map();
-        if map.is_some_and(|map| context.memory.withholds_reply(map, heartbeat)) {
-            return;
-        }
         let discard = map.map(|map| self.liveness.unneeded_disks(context.now, heartbeat, map));
         let mut discard = discard.unwrap_or_default();
         if let Some(layout) = &context.state.layout {
-            discard.retain(|&group| layout.knows_disk(heartbeat.server.id, group, context.memory));
+            discard.retain(|&group| layout.knows_disk(heartbeat.server.id, group));
         }
         let reply = HeartbeatReply {
             incarnation: heartbeat.incarnation,
@@ -509,7 +333,7 @@ impl Leader {
     }
 
     /// The server with the later map gets no reply, and turns to other hosts. If this leader then
-    /// counted as up, its replies would keep a rebuild refused.
+    /// counted as up, nobody would know why it decides nothing.
     fn recall_later_map(&self, context: &mut Context<'_>) {
         if let Some((server, _)) = self.later_map
             && context.now < self.outdated_until

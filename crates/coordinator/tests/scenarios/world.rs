@@ -281,6 +281,7 @@ impl World {
             }
             fake_cell.applied += 1;
             let report = Report {
+                granted_total: 0,
                 cell,
                 applied: fake_cell.applied,
                 founded: entry.stage != CellStage::New,

@@ -1,6 +1,7 @@
 //! Huddle's own commands for operators.
 
-use huddle_client::{CellId, Order, ServerId};
+use huddle_admin::Order;
+use huddle_client::{CellId, ServerId};
 use huddle_wire::dump::IfExists;
 use huddle_wire::keyspace::Cursor;
 
@@ -68,16 +69,19 @@ pub fn order(arguments: Words) -> Result<Task, Refusal> {
         [verb] if is(verb, "add-cell") => Order::AddCell,
         [verb, cell] if is(verb, "drain") => Order::DrainCell(CellId(number(cell)?)),
         [verb, cell] if is(verb, "cancel-drain") => Order::CancelDrain(CellId(number(cell)?)),
-        [verb, cell, consent] if is(verb, "write-off") && is(consent, "accept-data-loss") => {
-            Order::WriteOffCell(CellId(number(cell)?))
+        [verb, ..] if is(verb, "write-off") || is(verb, "rebuild-coordinator") => {
+            return Err(
+                "ERR `huddle recover --seeds HOST:PEER_PORT` has taken this order's place. \
+                It prints a plan, and changes nothing until that is confirmed"
+                    .into(),
+            );
         }
-        [verb] if is(verb, "rebuild-coordinator") => Order::RebuildCoordinator,
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
-                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell, \
-                REPLACE server, WRITE-OFF cell ACCEPT-DATA-LOSS or REBUILD-COORDINATOR"
+                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell \
+                or REPLACE server"
                     .into(),
             );
         }

@@ -4,9 +4,8 @@
 
 #![allow(missing_docs, reason = "a field has a comment only where its name doesn't say it all")]
 
-use std::collections::BTreeMap;
-
-use huddle_client::{CellId, ClusterStatus, ServerId, ServerState};
+use huddle_admin::{ClusterStatus, ServerState};
+use huddle_client::{CellId, ServerId};
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::usage::{MeasuredCosts, Visits};
@@ -53,17 +52,13 @@ pub struct Status {
     /// During an upgrade, the servers that are down or still on the older release.
     pub upgrade_awaits: Vec<ServerId>,
     pub coordinator: Coordinator,
-    /// The cells that were written off.
+    /// Changes with every recovery.
+    pub generation: String,
+    /// The cells that recoveries have given up as lost.
     pub lost_cells: Vec<CellId>,
-    /// The step that the recovery from the last of those, or from an override, has reached; none once it is over.
+    /// The step that the mend after the last recovery has reached; none once it is over.
     pub recovery: Option<RecoveryStep>,
-    /// Rises whenever `--trust-own-disk` decides a cell's history.
-    #[serde(default)]
-    pub overrides: u64,
-    /// A name for the history of each cell that was overridden; none while it isn't known.
-    #[serde(default)]
-    pub histories: BTreeMap<String, Option<String>>,
-    /// Whether `lost_cells` or `overrides` may be out of date, since a cell or a map is out of reach.
+    /// Whether `generation` or `lost_cells` may be out of date, since a cell or a map is out of reach.
     #[serde(default)]
     pub may_miss_losses: bool,
     pub cells: Vec<Cell>,
@@ -164,10 +159,7 @@ impl Status {
             coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
-            overrides: cluster.overrides(),
-            histories: (cluster.histories())
-                .map(|(cell, name)| (cell.to_string(), name.map(|it| format!("{it:016x}"))))
-                .collect(),
+            generation: map.generation().to_string(),
             may_miss_losses: !cluster.shows_all_losses(),
             cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),
@@ -234,7 +226,7 @@ impl Server {
             staged_bytes: replica.staged_bytes,
             open_moves: replica.open_moves,
             clock_skew_ms: replica.clock_skew_millis,
-            waits: state.waits.clone(),
+            waits: state.waits.iter().map(ToString::to_string).collect(),
         })
     }
 }

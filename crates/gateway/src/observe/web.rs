@@ -75,7 +75,7 @@ impl Site {
     async fn follow_coordinator(&self) {
         let client = self.gateway.clients[0].wait().await;
         loop {
-            let overview = client.overview().await;
+            let overview = huddle_admin::overview(client).await;
             self.seen().overview = overview;
             sleep(UNWATCHED_INTERVAL).await;
         }
@@ -120,7 +120,7 @@ impl Site {
         };
         let mut status = self.status.lock().await;
         if status.as_ref().is_none_or(|(came, _)| came.elapsed() >= REFRESH_INTERVAL) {
-            let cluster = client.status().await;
+            let cluster = huddle_admin::status(client, &self.gateway.move_counts).await;
             self.seen().overview.clone_from(&cluster.overview);
             *status = Some((Instant::now(), Status::new(cluster)));
         }

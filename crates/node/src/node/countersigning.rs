@@ -19,7 +19,6 @@ use huddle_base::Time;
 use huddle_wire::data::{Outcome, Reply, ReplyBody};
 use huddle_wire::item::Value;
 use huddle_wire::peer::{Output, PeerMessage};
-use huddle_wire::recovery::PASS_SPAN;
 use huddle_wire::{CellId, ConnectionId, Group, ServerId};
 
 use super::Node;
@@ -128,15 +127,6 @@ impl Node {
         }
     }
 
-    /// Whether it has long been unable to answer, though it has a pass. A peer that runs 0.4 renews
-    /// that for ever.
-    pub(super) fn lacks_countersigns(&self, now: Time) -> bool {
-        let state = &self.countersigning;
-        let is_wanted = self.cell().is_some_and(|it| it.countersigns().is_wanted());
-        is_wanted
-            && state.timed.is_some_and(|(_, at)| now - at.max(state.lacked_pass_at) > PASS_SPAN)
-    }
-
     pub(super) fn advance_countersigning(&mut self, now: Time) {
         if !self.roll_call.has_pass(now) {
             self.countersigning.lacked_pass_at = now;
@@ -163,7 +153,8 @@ impl Node {
         let Some((seat, map)) = self.replicas.seat.as_mut().zip(self.membership.map()) else {
             return;
         };
-        let (cell, overrides) = (seat.id, seat.cell.replica().override_count());
+        let (cell, overrides) =
+            (seat.id, seat.cell.replica().term() / huddle_wire::seeding::SEED_TERM_GAP);
         let (rounds, state) = (seat.cell.countersigns_mut(), &mut self.countersigning);
         if let Some((_, asked_at)) = state.timed.take_if(|(round, _)| !rounds.awaits(*round)) {
             state.last_wait = now - asked_at;
@@ -177,10 +168,6 @@ impl Node {
         }
         let round = rounds.begin();
         state.note_asked(now, round);
-        if self.roll_call.stand_in.is_acting() {
-            rounds.sign(round);
-            return self.advance_cell(now);
-        }
         // Peers that asked each other on each other's behalf would never stop.
         let asks_peers = rounds.is_wanted_here() && (is_retry || state.needs_peers);
         let peers =

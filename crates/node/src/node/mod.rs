@@ -2,19 +2,21 @@
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
 //! `mirroring`, `relaying`, `vouching` and `collecting` connect the mirror, the relay, the roll call and
-//! the collector, and `status` only looks. `countersigning` gets another cell's word for each answer.
+//! the collector, and `status` and `waits` only look.
+//! `generations` has the server's part in a recovery. `countersigning` gets another cell's word for each answer.
 //! A message that the server addresses to itself never leaves it.
 
 mod collecting;
+mod confirming;
 mod countersigning;
+mod generations;
 mod mirroring;
-mod override_starts;
 mod peers;
 mod relaying;
 mod requests;
 mod status;
 mod vouching;
-mod waiting;
+mod waits;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,13 +30,13 @@ use huddle_wire::coordination::Report;
 use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{Group, Map, RouterId, ServerId};
+use huddle_wire::{CellId, Group, Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::countersigning::Countersigning;
+use self::generations::Generations;
 use self::mirroring::Holders;
-use self::override_starts::OverrideStarts;
 use self::vouching::UnansweredCalls;
 use crate::agreed_time::AgreedTime;
 use crate::collector::Collector;
@@ -68,9 +70,9 @@ pub struct Node {
     witnesses: Witnesses,
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
-    /// The grants that the last directive named. An overridden coordinator may know of too few.
-    granted_as_told: u64,
-    override_starts: OverrideStarts,
+    generations: Generations,
+    /// When it last refused a later map, which had forgotten something.
+    refused_map_at: Option<Time>,
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
@@ -86,18 +88,26 @@ pub struct Node {
 
 impl Node {
     /// Starts an incarnation of the server, from whatever `storage` holds.
-    pub fn new(mut config: Config, mut storage: Box<dyn Storage>, now: Time) -> Self {
+    pub fn new(config: Config, storage: Box<dyn Storage>, now: Time) -> Self {
+        Self::with_replica(config, storage, None, now)
+    }
+
+    /// The same, with the `halted` replica that it goes on from in a new generation.
+    fn with_replica(
+        mut config: Config,
+        mut storage: Box<dyn Storage>,
+        halted: Option<(CellId, Replica)>,
+        now: Time,
+    ) -> Self {
+        generations::resume_entering(config.server.id, &mut *storage);
         let mut random = SmallRng::seed_from_u64(config.seed);
         let (identity, map) = (Identity::new(&config, &mut *storage, now), storage.load_map());
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
-        let roll_call = RollCall::new(config.trust_own_disk);
-        let mut override_starts = OverrideStarts::load(&*storage);
-        if config.trust_own_disk {
-            override_starts.begin(now, config.server.id, membership.incarnation(), &mut *storage);
-        }
+        let roll_call = RollCall::default();
         let duplicates = Duplicates::default();
         let mut replicas = Replicas::new(config, storage);
+        replicas.halted = halted;
         replicas.follow_map(now, &membership);
         let mut node = Self {
             membership,
@@ -111,8 +121,8 @@ impl Node {
             countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
-            granted_as_told: u64::MAX,
-            override_starts,
+            generations: Generations::default(),
+            refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
@@ -171,6 +181,11 @@ impl Node {
     pub fn advance(&mut self, now: Time) {
         self.note_any_pause(now);
         self.advanced_at = now;
+        self.answer_surveys(now);
+        if self.replicas.are_stopped() {
+            self.stopping.iter_mut().for_each(|it| it.note_resigned(now));
+            return self.search_for_charter(now);
+        }
         for _ in 0..PASSES_MAX {
             while let Some(message) = self.to_self.pop_front() {
                 self.handle_peer(now, self.as_sender(), message);
@@ -178,7 +193,6 @@ impl Node {
             self.replicas.advance_former_holders(now);
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
-            self.tell_override_start(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
             self.advance_roll_call(now);
@@ -191,6 +205,7 @@ impl Node {
                 break;
             }
         }
+        self.replicas.note_seeded();
         self.replicas.note_caught_up();
         let is_done = || self.replicas.have_resigned() && !self.countersigning.holds_replies();
         if let Some(stopping) = self.stopping.as_mut().filter(|_| is_done()) {
@@ -206,6 +221,12 @@ impl Node {
     /// When [`Node::advance`] is next due.
     pub fn poll_timeout(&self) -> Time {
         let exit = self.stopping.as_ref().map(Stopping::exit_at);
+        if self.replicas.are_stopped() {
+            let next = self.membership.next_heartbeat();
+            return exit
+                .filter(|&exit| exit > self.advanced_at)
+                .map_or(next, |exit| exit.min(next));
+        }
         let timeouts = [
             (!self.to_self.is_empty()).then_some(self.advanced_at),
             exit.filter(|&exit| exit > self.advanced_at),
@@ -266,6 +287,14 @@ impl Node {
         if map.format_version > self.membership.identity.versions().supported.newest {
             return self.replicas.close_as_outdated(map.format_version);
         }
+        let is_later = map.version > self.membership.map_version();
+        if map.generation() != self.generation() || !is_later {
+            return;
+        }
+        if self.map().is_some_and(|held| !map.continues(held)) {
+            self.refused_map_at = Some(now);
+            return;
+        }
         let sync = self.membership.sync_needed(map);
         let (is_first, held_version) = (self.map().is_none(), self.membership.map_version());
         if !self.membership.adopt(map) {
@@ -307,11 +336,7 @@ impl Node {
         let has_begun_to_lead = coordinator.leads() && !led_before;
         let later = coordinator.map().filter(|map| map.version > self.membership.map_version());
         if let Some(map) = later.cloned() {
-            // An old host that refused the rebuild may have been caught up by the other two.
-            match self.membership.map().filter(|held| map.lacks_settings_of(held)) {
-                Some(held) => coordinator.handle_map(now, Arc::clone(held)),
-                None => self.adopt(now, &map),
-            }
+            self.adopt(now, &map);
         }
         // Until now it has heard little from the servers outside its groups.
         if let Some(map) = self.map().filter(|_| has_begun_to_lead).cloned() {
@@ -376,16 +401,9 @@ impl Node {
         if seat.cell.is_left_behind() {
             return;
         }
-        let (term, granted_total) = (seat.cell.replica().term(), seat.cell.granted_total());
+        let term = seat.cell.replica().term();
         self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
-        let wants_grants = map.is_rebuilt() || self.granted_as_told < granted_total;
-        if let Some(news) = seat.cell.override_news(&report) {
-            self.send_to_coordinator(PeerMessage::Overridden { cell: report.cell, news });
-        }
-        self.send_to_coordinator(match wants_grants {
-            true => PeerMessage::ReportWithGrants { report, granted_total },
-            false => PeerMessage::Report(report),
-        });
+        self.send_to_coordinator(PeerMessage::Report(report));
     }
 
     fn send_heartbeat(&mut self, now: Time) {

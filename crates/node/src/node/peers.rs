@@ -1,8 +1,6 @@
 //! Messages from other servers. Only those from a member of the same cluster reach a replica: an
 //! empty server takes part only in its invitation, and any other sender is ignored.
 
-use std::sync::Arc;
-
 use super::Node;
 use super::vouching::Question;
 use crate::collector::Word;
@@ -14,7 +12,7 @@ use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
 use huddle_wire::peer::{CellMessage, PeerMessage, Voucher};
 use huddle_wire::replica::ReplicaMessage;
-use huddle_wire::{CellId, Group, Map, ServerEntry, ServerId};
+use huddle_wire::{CellId, Group, ServerEntry, ServerId};
 
 impl Node {
     /// Takes a message from another server.
@@ -25,10 +23,14 @@ impl Node {
         let relation = identity.classify_sender(now, sender, &mut *self.replicas.storage);
         match relation {
             Relation::Foreign => self.handle_refused_peer(sender),
-            _ if !self.duplicates.admit(now, sender) => {}
+            Relation::OtherGeneration => self.handle_outsider(now, sender, message),
+            Relation::SameCluster if self.replicas.are_stopped() => {
+                self.handle_outsider(now, sender, message)
+            }
+            _ if self.replicas.are_stopped() || !self.duplicates.admit(now, sender) => {}
             Relation::SameCluster => self.handle_member(now, sender, message),
             Relation::SenderIsEmpty => self.handle_empty_server(now, from, message),
-            Relation::ReceiverIsEmpty(id) => self.consider_joining(now, from, id, message),
+            Relation::ReceiverIsEmpty(id) => self.consider_joining(now, sender, id, message),
         }
     }
 
@@ -74,12 +76,13 @@ impl Node {
 
     /// An empty server greets any member that calls it. The answer is an invitation, and the
     /// answer to its next greeting is the map.
-    fn consider_joining(&mut self, now: Time, from: ServerId, id: ClusterId, message: PeerMessage) {
+    fn consider_joining(&mut self, now: Time, sender: Sender, id: ClusterId, message: PeerMessage) {
+        let from = sender.server;
         let identity = &mut self.membership.identity;
         let member = message.introduction().filter(|it| it.id == from);
         let Some(member) = member.filter(|it| identity.may_join(now, it)) else { return };
         if matches!(message, PeerMessage::Invitation { .. }) {
-            identity.join(from, id, &mut *self.replicas.storage);
+            identity.join(from, id, sender.generation, &mut *self.replicas.storage);
             self.replicas.follow_map(now, &self.membership);
             self.membership.schedule_heartbeat_soon();
         }
@@ -90,8 +93,6 @@ impl Node {
     fn handle_member(&mut self, now: Time, sender: Sender, message: PeerMessage) {
         let from = sender.server;
         match message {
-            PeerMessage::Cell { .. } | PeerMessage::CoordinatorReplica(_)
-                if self.override_starts.awaits_witnesses(now) => {}
             PeerMessage::Cell { cell, message } => {
                 self.handle_cell_message(now, from, cell, message)
             }
@@ -115,16 +116,6 @@ impl Node {
                     coordinator.handle_report(now, from, report);
                 }
             }
-            PeerMessage::ReportWithGrants { report, granted_total } => {
-                if let Some(coordinator) = &mut self.replicas.coordinator {
-                    coordinator.handle_report_with_grants(now, from, report, granted_total);
-                }
-            }
-            PeerMessage::Overridden { cell, news } => {
-                if let Some(coordinator) = &mut self.replicas.coordinator {
-                    coordinator.handle_overridden(now, from, cell, &news);
-                }
-            }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
                 if let Some(coordinator) = &mut self.replicas.coordinator {
@@ -133,7 +124,6 @@ impl Node {
             }
             PeerMessage::Greeting { server, map_version } if server.id == from => {
                 self.compare_maps(&server, map_version);
-                self.remind_of_override_start(from);
                 if let Some(news) = self.membership.news_of_hosts(from) {
                     self.send(from, news);
                 }
@@ -178,8 +168,8 @@ impl Node {
                 self.countersign(now, from, (cell, overrides), round);
             }
             PeerMessage::Countersign { cell, round } => self.handle_countersign(from, cell, round),
-            PeerMessage::SharedPass { cell, nonce, left, stands_in } => {
-                self.handle_shared_pass(now, (cell, nonce), left, stands_in);
+            PeerMessage::SharedPass { cell, nonce, left } => {
+                self.handle_shared_pass(now, (cell, nonce), left);
             }
             PeerMessage::Heartbeat(_)
             | PeerMessage::RollCall { .. }
@@ -190,8 +180,6 @@ impl Node {
             | PeerMessage::Invitation { .. } => {}
             PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
-            PeerMessage::TellOverrideStart(start) => self.witness_override_start(from, start),
-            PeerMessage::KnownOverrideStart(start) => self.handle_known_override_start(from, start),
             PeerMessage::AskTimeOfDay { asked_at } => {
                 self.send(from, self.time_of_day.answer(now, asked_at))
             }
@@ -202,24 +190,10 @@ impl Node {
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
             PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
-            PeerMessage::Map(map) => self.handle_map(now, from, map),
-        }
-    }
-
-    /// The coordinator's leader greets every silent server, and so offers its map again and again.
-    fn handle_map(&mut self, now: Time, from: ServerId, map: Arc<Map>) {
-        // The rebuild may begin again from this server's map, so its peers must have updated that.
-        let is_current = self.cell().is_some_and(|it| it.replica().joined());
-        let may_tell = |held: &Map| is_current || !map.has_strayed_from(held);
-        match self.membership.map_that_knows_better(&map).cloned() {
-            Some(held) if map.coordinator.servers.contains(&from) && may_tell(&held) => {
-                self.send(from, PeerMessage::Map(held));
+            PeerMessage::Map(map) => self.adopt(now, &map),
+            PeerMessage::Generation { map, charter } => {
+                self.meet_generation(now, from, map, charter)
             }
-            Some(_) => {}
-            None => self.adopt(now, &map),
-        }
-        if let Some(coordinator) = &mut self.replicas.coordinator {
-            coordinator.handle_map(now, map);
         }
     }
 
@@ -250,11 +224,6 @@ impl Node {
         message: CellMessage,
     ) {
         if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
-            if let CellMessage::Directive(directive)
-            | CellMessage::DirectiveWithShare { directive, .. } = &message
-            {
-                self.granted_as_told = directive.granted_total;
-            }
             seat.cell.handle_message(now, from, message);
             if seat.cell.replica().was_welcomed() {
                 self.membership.identity.note_answer(from);

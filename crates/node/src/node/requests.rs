@@ -2,18 +2,15 @@
 //! map, passes the rest to a replica, and refuses if it has no such replica.
 
 use super::Node;
-use crate::rebuilding;
 use crate::replicas::Seat;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_cell::{Cell, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Effect;
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, Map, RequestId, ServerEntry};
-use std::sync::Arc;
+use huddle_wire::{ConnectionId, RequestId, ServerEntry};
 
 impl Node {
     /// Takes a request from the data port.
@@ -44,7 +41,9 @@ impl Node {
             return self.collect_outputs();
         }
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
-        let is_elsewhere = knows_cell && (self.cell().is_none() || self.may_serve(now));
+        let is_elsewhere = knows_cell
+            && !self.replicas.are_stopped()
+            && (self.cell().is_none() || self.may_serve(now));
         let refusal = if is_elsewhere || (!is_ours && self.map().is_some()) {
             Refusal::WrongCell
         } else {
@@ -138,12 +137,9 @@ impl Node {
                 }
                 return self.handle_control(now, connection, Control::GetFoundingStatus);
             }
-            Control::GetStatus { id } => Some(Notice::Status { id, status: self.status(now) }),
-            Control::GetWaits { id } => Some(Notice::Waits { id, waits: self.waits(now) }),
-            Control::GetHistory { id } => {
-                Some(Notice::History { id, name: self.cell().and_then(|it| it.history_name()) })
+            Control::GetStatus { id } => {
+                Some(Notice::Status { id, status: self.status(now), waits: self.waits(now) })
             }
-            Control::GetNewcomers => Some(Notice::Newcomers(self.membership.newcomers())),
             Control::SubscribeToRelay => {
                 if self.map_for_routers().is_some() {
                     self.relay.subscribe(connection);
@@ -160,10 +156,7 @@ impl Node {
                 Some(coordinator) => return coordinator.handle_order(now, connection, id, order),
                 None => Some(self.not_coordinator(id)),
             },
-            Control::RebuildCoordinator { id, map } => {
-                let result = self.rebuild_coordinator(now, &map).map(|()| Effect::Done);
-                Some(Notice::Ordered { id, result })
-            }
+            Control::Recover(request) => return self.handle_recover(now, connection, request),
             Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
                 Some(Notice::NotLeader { id: None, leader: None })
             }
@@ -198,14 +191,8 @@ impl Node {
     pub(super) fn may_serve(&self, now: Time) -> bool {
         self.time_of_day.is_settled()
             && self.roll_call.has_pass(now)
-            && !self.awaits_reconciling()
+            && !self.cell().is_some_and(Cell::may_hold_given_keys)
             && !self.is_left_behind()
-    }
-
-    /// Whether it holds back because its cell was overridden, and may have items that it gave away.
-    pub(super) fn awaits_reconciling(&self) -> bool {
-        let can_reconcile = |map: &Arc<Map>| map.live_cells().nth(1).is_some();
-        self.cell().is_some_and(Cell::may_hold_given_keys) && self.map().is_some_and(can_reconcile)
     }
 
     pub(super) fn is_left_behind(&self) -> bool {
@@ -218,16 +205,6 @@ impl Node {
             None => self.membership.leader(),
         };
         Notice::NotLeader { id: Some(id), leader }
-    }
-
-    fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) -> Result<(), String> {
-        let is_needed = rebuilding::is_needed(now, map, &self.membership, self.coordinator());
-        if is_needed? {
-            self.membership.identity.raise_version(map.format_version, &mut *self.replicas.storage);
-            self.replicas.rebuild_coordinator(now, map);
-            self.adopt(now, map);
-        }
-        Ok(())
     }
 }
 

@@ -45,7 +45,7 @@ impl Node {
     /// Its folder's generation. When that changes, the shell must close every connection of a router or
     /// a server.
     pub fn generation(&self) -> Generation {
-        self.map().map_or(Generation::FIRST, |map| map.generation())
+        self.membership.identity.generation()
     }
 
     /// What its handshakes must say of it. This changes when it gets an id or a format version.
@@ -89,6 +89,6 @@ impl Node {
     /// The same, once another member has shown that this server's folder belongs to the cluster
     /// around it.
     pub fn map_for_routers(&self) -> Option<&Arc<Map>> {
-        self.map().filter(|_| self.membership.identity.may_invite())
+        self.map().filter(|_| self.membership.identity.may_invite() && !self.replicas.are_stopped())
     }
 }

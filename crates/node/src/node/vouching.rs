@@ -53,8 +53,6 @@ impl Node {
         }
         let me = self.id();
         let leads = self.cell().is_some_and(|it| it.replica().leads());
-        let has_joined = self.cell().is_some_and(|it| it.replica().joined());
-        self.roll_call.advance_stand_in(now, map, has_joined);
         let asked = self.roll_call.advance(now, map, leads);
         asked.collectors.into_iter().for_each(|to| self.call_collector(now, cell, to));
         for to in asked.servers.into_iter().filter(|&to| to != me) {
@@ -72,10 +70,8 @@ impl Node {
         let is_listed = self.map().is_some_and(|map| map.seats(Group::Cell(cell)).is_some());
         let Some(own) = self.cell().filter(|it| is_listed && !it.is_left_behind()) else { return };
         if own.id() == cell {
-            let (left, stands_in) =
-                (self.roll_call.pass_left(now), self.roll_call.stand_in.is_acting());
-            return self
-                .send(asker.server, PeerMessage::SharedPass { cell, nonce, left, stands_in });
+            let left = self.roll_call.pass_left(now);
+            return self.send(asker.server, PeerMessage::SharedPass { cell, nonce, left });
         }
         let caller = Caller { cell, map_version };
         let may_vouch = own.replica().may_read(now) && self.may_vouch(caller);
@@ -182,16 +178,10 @@ impl Node {
         now: Time,
         question: (CellId, u64),
         left: Duration,
-        stands_in: bool,
     ) {
         let Some(asked_at) = self.asked_at(now, question) else { return };
         let until = asked_at + left.min(PASS_SPAN);
         self.roll_call.extend_pass(until);
-        if stands_in {
-            self.roll_call.stand_in.borrow(asked_at);
-        } else if now < until {
-            self.roll_call.stand_in.end();
-        }
         self.note_peers_answer(now, asked_at);
     }
 

@@ -7,6 +7,7 @@
 //! that its successor can rely on that disk if another holder fails.
 
 mod discarding;
+mod halting;
 mod new_cells;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,8 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
-use huddle_replica::{Event, Position, Replica};
+use huddle_replica::{Event, Replica};
+use huddle_wire::control::survey::{CellDisk, Enrolment, Source};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
@@ -27,6 +29,7 @@ use huddle_wire::{CellEntry, CellId, Group, Map, Seats, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub(crate) use self::halting::change_generation;
 use crate::membership::Membership;
 use crate::{Config, Storage};
 
@@ -62,15 +65,17 @@ pub(crate) struct Replicas {
     pub storage: Box<dyn Storage>,
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
+    pub enrolment: Enrolment,
+    /// Its cell's replica, from when a recovery has stopped the server.
+    pub halted: Option<(CellId, Replica)>,
+    /// What the closed disks have told a survey.
+    surveyed: BTreeMap<(CellId, Source), Option<CellDisk>>,
     config: Config,
     /// Whether this process has followed a map before. A seat that it opens then is one that it has gained.
     had_map: bool,
     /// The seats that it gained below format 7, with their generations, until it has caught up.
     new_seats: BTreeMap<Group, u64>,
     disks: BTreeSet<Group>,
-    /// The disks that the override is for and that haven't been opened yet. It isn't for a seat
-    /// that the server gains later.
-    overridden: BTreeSet<Group>,
     /// The last cell whose drain it has seen to the end.
     sealed: Option<CellId>,
     /// Since when each disk has been kept against the coordinator's word.
@@ -83,7 +88,6 @@ pub(crate) struct Replicas {
 impl Replicas {
     pub fn new(config: Config, storage: Box<dyn Storage>) -> Self {
         let disks: BTreeSet<_> = storage.groups().into_iter().collect();
-        let overridden = if config.trust_own_disk { disks.clone() } else { BTreeSet::new() };
         let random = SmallRng::seed_from_u64(config.seed);
         Self {
             seat: None,
@@ -91,12 +95,14 @@ impl Replicas {
             former_host: None,
             former_seat: None,
             new_seats: storage.load_new_seats(),
+            enrolment: storage.load_enrolment(),
+            halted: None,
+            surveyed: BTreeMap::new(),
             storage,
             unsupported_version: None,
             config,
             had_map: false,
             disks,
-            overridden,
             sealed: None,
             kept_since: BTreeMap::new(),
             kept_for_good: BTreeSet::new(),
@@ -109,6 +115,7 @@ impl Replicas {
         // A server that belongs to no cluster stores nothing.
         if membership.identity.affiliation().cluster_id().is_none()
             || self.unsupported_version.is_some()
+            || self.are_stopped()
         {
             return;
         }
@@ -177,9 +184,18 @@ impl Replicas {
     /// Closes its replicas for good, before any can write in a format that it doesn't know.
     pub fn close_as_outdated(&mut self, version: FormatVersion) {
         probe::hit("node: its build is too old for the map");
-        (self.seat, self.coordinator, self.former_host) = (None, None, None);
-        self.former_seat = None;
+        self.close();
         self.unsupported_version = Some(version);
+    }
+
+    pub fn close(&mut self) {
+        (self.seat, self.coordinator, self.former_host) = (None, None, None);
+        (self.former_seat, self.halted) = (None, None);
+    }
+
+    /// The configuration of the server's next incarnation in this process.
+    pub fn next_config(&mut self) -> Config {
+        Config { seed: self.random.random(), ..self.config.clone() }
     }
 
     fn follow_hosts(&mut self, now: Time, membership: &Membership) {
@@ -216,20 +232,6 @@ impl Replicas {
         self.storage.has_kept_disk(group)
     }
 
-    /// Replaces this server's disk of the coordinator with one that starts from `map`.
-    pub fn rebuild_coordinator(&mut self, now: Time, map: &Arc<Map>) {
-        probe::hit("node: rebuilt the coordinator");
-        self.coordinator = None;
-        self.discard(Group::Coordinator);
-        self.disks.insert(Group::Coordinator);
-        let mut disk = self.storage.open(Group::Coordinator);
-        huddle_coordinator::write_rebuilt_state(map.clone(), &mut *disk.table);
-        let position = Position { term: map.version, index: map.version };
-        let replica =
-            Replica::from_snapshot(self.replica_config(map.coordinator), disk, position, now);
-        self.coordinator = Some(Coordinator::new(self.coordinator_config(), replica));
-    }
-
     fn coordinator_config(&self) -> huddle_coordinator::Config {
         huddle_coordinator::Config {
             me: self.config.server.id,
@@ -249,25 +251,18 @@ impl Replicas {
     }
 
     fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
-        let is_gained = self.had_map && self.is_successor(group, seats);
-        let trust_own_disk = self.overridden.remove(&group) && !is_gained;
         let is_new = self.had_map || self.new_seats.get(&group) == Some(&seats.generation);
         let config = huddle_replica::Config {
-            trust_own_disk,
             is_new_holder: is_new && self.is_successor(group, seats),
             doubts_seats: !planted::is_on(Bug::TrustEmptiedServer),
             defers_leader_syncs: group != Group::Coordinator,
             ..self.replica_config(seats)
         };
         self.disks.insert(group);
-        Replica::new(config, self.storage.open(group), now)
-    }
-
-    /// Does without the operator's override, wherever it hasn't acted yet.
-    pub fn withdraw_override(&mut self) {
-        self.overridden.clear();
-        for group in self.seated_groups().into_iter().flatten() {
-            self.seated_replica(group).into_iter().for_each(Replica::withdraw_override);
+        self.surveyed.retain(|&(cell, _), _| Group::Cell(cell) != group);
+        match self.charter_seed(group) {
+            Some(seed) => self.open_seeded(now, group, config, &seed),
+            None => Replica::new(config, self.storage.open(group), now),
         }
     }
 
@@ -363,21 +358,6 @@ impl Replicas {
     pub fn each(&self) -> impl Iterator<Item = (Group, &Replica)> {
         let cell = self.seat.iter().map(|seat| (Group::Cell(seat.id), seat.cell.replica()));
         cell.chain(self.coordinator.iter().map(|it| (Group::Coordinator, it.replica())))
-    }
-
-    /// The groups in which it has a seat.
-    pub fn seated_groups(&self) -> [Option<Group>; 2] {
-        let cell = self.seat.as_ref().map(|seat| Group::Cell(seat.id));
-        [cell, self.coordinator.as_ref().map(|_| Group::Coordinator)]
-    }
-
-    pub fn seated_replica(&mut self, group: Group) -> Option<&mut Replica> {
-        match group {
-            Group::Coordinator => self.coordinator.as_mut().map(Coordinator::replica_mut),
-            Group::Cell(cell) => {
-                self.seat.as_mut().filter(|it| it.id == cell).map(|it| it.cell.replica_mut())
-            }
-        }
     }
 
     /// The other servers of its groups.

@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::{CellId, ServerId};
 
 use crate::harness::Packet;
-use crate::recovery::order;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
 use crate::write_offs::{assert_serve_nothing, cut_off, write_off};
@@ -116,29 +113,6 @@ fn eleven_cells_of_24_that_are_cut_off_with_the_collector_stop() {
     write_off(&mut shop, &Vec::from_iter(13..24));
     assert_serve_nothing(&mut shop, 39..SERVERS);
     shop.write(ITEMS);
-}
-
-#[test]
-fn a_recovery_outwaits_a_pass_that_came_through_a_collector() {
-    let mut shop = open();
-    // The collector's cell needs a leader that hears of the write-off.
-    shop.kill(COLLECTORS[0]);
-    shop.run(seconds(2));
-    shop.start(COLLECTORS[0]);
-    shop.wait_until_ready();
-    // Cell 1 hears only of its vouchers, and the collector nothing of the write-off.
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { from, to, message } => match message {
-            PeerMessage::Collect { .. } | PeerMessage::Collected { .. } => false,
-            PeerMessage::Map(_) if to.0 == COLLECTORS[0] => true,
-            _ => (from.0 / 3 == 1) != (to.0 / 3 == 1),
-        },
-        _ => false,
-    });
-    watch(&mut shop, seconds(11), |_| true);
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
-    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
-    assert_serve_nothing(&mut shop, 3..6);
 }
 
 #[test]

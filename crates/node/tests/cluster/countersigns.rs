@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_commands::changes::Change;
-use huddle_router::{Output, Want};
+use huddle_router::Output;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
-use crate::shop::{ITEMS, Shop, key};
+use crate::shop::{Shop, key};
 use crate::write_offs::cut_off;
 
 /// A network on which the signatures of other cells take 40 ms.
@@ -100,23 +100,4 @@ fn the_death_of_any_signer_delays_a_cell_only_briefly_even_beside_dead_cells() {
             }
         }
     }
-}
-
-#[test]
-fn a_server_that_keeps_its_pass_and_gets_no_signatures_says_so() {
-    let mut shop = Shop::open(9, 9);
-    let says_so = |shop: &Shop| {
-        shop.nodes().flat_map(|(_, it)| it.waits(shop.now)).any(|it| it.contains("too few other"))
-    };
-    shop.loses = Box::new(|packet| {
-        matches!(packet, Packet::Peer { message: PeerMessage::Countersign { .. }, .. })
-    });
-    shop.query(ITEMS, Want::Values);
-    assert!(!says_so(&shop));
-    shop.run(seconds(10));
-    assert!(says_so(&shop), "nobody says why");
-    shop.loses = Box::new(|_| false);
-    shop.run(seconds(1));
-    assert!(!says_so(&shop));
-    shop.read(ITEMS);
 }

@@ -18,9 +18,10 @@ use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
 use crate::harness::{Cluster, Packet};
 use crate::moves::carries;
-use crate::recovery::{lose, order, rebuild_coordinator};
+use crate::recovery::{lose, order};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::tool::try_recover;
 use crate::write_offs::write_off;
 
 const TWINS: u32 = 36_000;
@@ -179,14 +180,6 @@ fn twins_owned_by(shop: &mut Shop, server: u32) -> Vec<u32> {
     (0..TWINS).filter(|&number| cell.inspect(&twin(number)).owned.is_some()).collect()
 }
 
-/// A drain takes the coordinator to the other cells, so it may have been lost or set back with one.
-fn revive_coordinator(shop: &mut Shop, hosts: [u32; 3]) {
-    shop.run(seconds(15));
-    if shop.overview().is_none() {
-        rebuild_coordinator(shop, hosts).unwrap();
-    }
-}
-
 #[test]
 fn deletes_between_two_parts_hold_and_emptied_servers_get_the_parts_in_their_copies() {
     let (mut shop, home, other) = open(6);
@@ -208,7 +201,7 @@ fn deletes_between_two_parts_hold_and_emptied_servers_get_the_parts_in_their_cop
 }
 
 #[test]
-fn no_key_is_lost_if_either_cell_is_overridden_between_two_parts() {
+fn no_key_is_lost_if_either_cell_is_salvaged_between_two_parts() {
     for is_source in [true, false] {
         let (mut shop, home, other) = open(6);
         let first_lost = drain_up_to_part(&mut shop, home, 3);
@@ -228,10 +221,9 @@ fn no_key_is_lost_if_either_cell_is_overridden_between_two_parts() {
         kept.sort_unstable();
         kept.dedup();
         assert!(kept.len() > TWINS as usize / 2);
-        shop.servers[servers[0] as usize].trusts_own_disk = true;
         servers.into_iter().for_each(|server| shop.start(server));
         first_lost.set(u32::MAX);
-        revive_coordinator(&mut shop, servers_of_other);
+        try_recover(&mut shop, &[]).unwrap();
         shop.wait_until_ready();
         shop.wait_until("the slot has gone", |it| it.map().home(KeyHash::of(&twin(0))) == other);
         shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 1);
@@ -250,9 +242,6 @@ fn a_crowded_directory_is_rebuilt_if_its_target_is_lost_between_two_parts() {
     let target = (0..3).map(CellId).find(has_staged).unwrap();
     lose(&mut shop, target);
     first_lost.set(u32::MAX);
-    let third = (0..3).map(CellId).find(|cell| ![home, target].contains(cell)).unwrap();
-    let hosts = servers_of(&shop, third);
-    revive_coordinator(&mut shop, hosts);
     write_off(&mut shop, &[target.0]);
     shop.wait_until("the cell is gone", |cluster| cluster.map().live_cells().count() == 1);
     let is_twin = |key: &Bytes| KeyHash::of(key) == KeyHash::of(&twin(0));
@@ -325,8 +314,8 @@ fn a_recovery_announces_and_drops_a_crowd_a_part_at_a_time() {
         })
     });
     servers[1..].iter().for_each(|&server| shop.wipe(server));
-    shop.servers[servers[0] as usize].trusts_own_disk = true;
     servers.into_iter().for_each(|server| shop.start(server));
+    try_recover(&mut shop, &[]).unwrap();
     let held = |cluster: &Cluster| {
         let (_, node) = cluster.nodes().find(|it| it.0 == servers[0]).unwrap();
         node.cell().unwrap().status(cluster.now).items

@@ -211,11 +211,9 @@ fn both_survivors_of_three_machines_restart_and_one_has_an_empty_folder() {
     assert_eq!(shop.query(0..1, Want::Values).found, [Found::Unreachable]);
     let now = shop.now;
     let waits = shop.node(0).waits(now);
-    assert!(waits.iter().any(|it| it.contains("server 1 has an empty folder")), "{waits:?}");
+    assert!(waits.iter().any(|it| it.cause.contains("invite server 1")), "{waits:?}");
 
-    shop.kill(0);
-    shop.servers[0].trusts_own_disk = true;
-    shop.start(0);
+    crate::tool::recover(&mut shop, &[0], &[]);
     shop.wait_until_ready();
     shop.restart_router(Options::default());
     shop.read(ITEMS);

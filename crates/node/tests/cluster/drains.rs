@@ -331,7 +331,9 @@ fn a_drain_that_waits_for_disk_space_says_so_and_ends_once_there_is_some() {
     let mut shop = Shop::open(6, 6);
     shop.run(seconds(2));
     let says_so = |shop: &Shop| {
-        shop.nodes().flat_map(|(_, it)| it.waits(shop.now)).any(|it| it.contains("short of space"))
+        shop.nodes()
+            .flat_map(|(_, it)| it.waits(shop.now))
+            .any(|it| it.cause.contains("short of space"))
     };
     set_short_of_space(&shop, CellId(0), true);
     assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));

@@ -184,16 +184,13 @@ fn a_new_cell_needs_no_word_from_its_former_holders() {
 }
 
 #[test]
-fn a_rebuilt_coordinators_host_that_had_the_map_before_its_order_waits_for_a_former_holder() {
+fn a_host_of_a_new_generations_coordinator_waits_for_a_former_holder() {
     let mut shop = Shop::open(9, 9);
     shop.run(seconds(2));
     (0..3).for_each(|server| shop.kill(server));
     shop.run(seconds(11));
-    let map = std::sync::Arc::new(shop.map().with_new_coordinator([3, 4, 5].map(ServerId), 7));
-    for host in 3..6 {
-        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
-        shop.run(seconds(1));
-    }
+    crate::tool::recover(&mut shop, &[], &[0]);
+    let map = shop.map();
     shop.wait_until_ready();
 
     // Server 4 learns from its peer, and not from a map, that server 5's seat has moved.

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use huddle_router::{Options, Reads};
 use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::coordination::Order;
 use huddle_wire::data::{
     Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
     RequestBody,
@@ -242,9 +241,14 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     assert_eq!(value(Some(reply)), "write 1");
 
     (0..110).for_each(|_| renew(&mut shop));
-    let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::WriteOffCell(source) });
-    (0..100).for_each(|_| renew(&mut shop));
+    crate::tool::recover(&mut shop, &[], &[source.0]);
+    crate::tool::wait_until_mended(&mut shop);
+    let leader = shop.leader_of(CELL).unwrap();
+    let renew = |shop: &mut Shop| {
+        let (asked_at, history) = (shop.now, shop.map().history());
+        shop.tell(leader, Control::RenewCopies { history, router: READER, asked_at });
+        shop.run(MOMENT);
+    };
     let write = begin_write(&mut shop, item);
     (0..20).for_each(|_| renew(&mut shop));
     let written = shop.end_write(write);

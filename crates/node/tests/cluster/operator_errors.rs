@@ -1,4 +1,4 @@
-//! An operator's likely errors: an override that is left on, a server that returns when it
+//! An operator's likely errors: a server that returns when it
 //! shouldn't, one id on two machines, and a folder from elsewhere.
 
 use std::rc::Rc;
@@ -9,9 +9,9 @@ use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, CellStage, ServerId};
 
 use crate::harness::{Cluster, Packet};
-use crate::recovery::{order, rebuild_coordinator};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
+use crate::tool::recover;
 
 /// Loses every message between these servers and the others.
 fn separate(shop: &mut Shop, side: &[u32]) {
@@ -36,10 +36,11 @@ fn has_joined_cell(shop: &mut Shop, server: u32) -> bool {
 }
 
 #[test]
-fn an_override_that_is_left_on_does_not_let_another_server_lose_writes() {
+fn a_recovery_does_not_let_its_disk_be_trusted_again_later() {
     let mut shop = Shop::open(3, 3);
-    shop.servers[0].trusts_own_disk = true;
-    restart(&mut shop, 0);
+    (1..3).for_each(|server| shop.wipe(server));
+    (1..3).for_each(|server| shop.start(server));
+    recover(&mut shop, &[0], &[]);
     shop.wait_until_ready();
 
     // Only servers 1 and 2 get these writes. Then one loses its disk while the other is down.
@@ -59,7 +60,7 @@ fn an_override_that_is_left_on_does_not_let_another_server_lose_writes() {
 }
 
 #[test]
-fn a_server_that_missed_the_override_returns_with_its_folder_and_undoes_no_later_write() {
+fn a_server_that_missed_a_recovery_returns_with_its_folder_and_undoes_no_later_write() {
     for elections in 0..4 {
         let mut shop = Shop::open(3, 3);
         shop.kill(0);
@@ -72,14 +73,17 @@ fn a_server_that_missed_the_override_returns_with_its_folder_and_undoes_no_later
         shop.kill(2);
         shop.wipe(1);
 
-        shop.servers[0].trusts_own_disk = true;
         (0..2).for_each(|server| shop.start(server));
+        recover(&mut shop, &[0], &[]);
         shop.wait_until("the cell serves", |it| it.nodes().all(|(_, node)| node.is_ready(it.now)));
         shop.restart_router(Options::default());
         shop.write(ITEMS);
 
         shop.start(2);
-        // It can take the cell's table only once the cell's log is longer than its own was.
+        shop.trade_for(seconds(5));
+        assert!(!has_joined_cell(&mut shop, 2));
+        shop.wipe(2);
+        shop.start(2);
         shop.trade_until("it has caught up", |shop| has_joined_cell(shop, 2));
         shop.trade_for(seconds(2));
         for server in 0..3 {
@@ -91,7 +95,7 @@ fn a_server_that_missed_the_override_returns_with_its_folder_and_undoes_no_later
 }
 
 #[test]
-fn a_coordinator_that_an_override_took_back_in_time_decides_nothing_until_it_is_rebuilt() {
+fn an_old_disk_of_the_coordinator_takes_no_cell_away() {
     let mut shop = Shop::open(12, 6);
     shop.kill(0);
     shop.run(seconds(2));
@@ -102,22 +106,17 @@ fn a_coordinator_that_an_override_took_back_in_time_decides_nothing_until_it_is_
     let added = shop.map().cells[2].clone();
     assert_eq!(added.stage, CellStage::Active);
 
-    // The hosts' cell is sound, but the override of its server covers the coordinator too.
+    // The hosts' cell is sound.
     for server in 1..3 {
         shop.kill(server);
         shop.servers[server as usize].folder.borrow_mut().disks.remove(&Group::Coordinator);
     }
-    shop.servers[0].trusts_own_disk = true;
     (0..3).for_each(|server| shop.start(server));
     shop.run(seconds(5));
-    for budget in 0..20 {
-        _ = order(&mut shop, Order::SetMoveBudget(70_000 + budget));
-        shop.run(seconds(1));
-        assert_eq!(shop.map().cells.get(2), Some(&added), "the map has forgotten a cell");
-    }
     assert!(shop.overview().is_none());
 
-    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    recover(&mut shop, &[], &[]);
+    assert_eq!(shop.map().cells[2].seats.servers, added.seats.servers);
     shop.run(seconds(3));
     shop.order(Order::SetMoveBudget(80_000)).unwrap();
     shop.trade_for(seconds(2));

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_commands::changes::{Change, Written};
@@ -11,13 +10,14 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::{Effect, Order};
 use huddle_wire::data::Request;
 use huddle_wire::recovery::RecoveryStep;
-use huddle_wire::{CellId, CellStage, Group, KeyHash, Map, RequestId, ServerId, Settings};
+use huddle_wire::{CellId, CellStage, Group, KeyHash, RequestId, Settings};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::harness::{Cluster, Packet, write_request};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::tool::{recover, try_plan};
 
 const ID: RequestId = RequestId(1);
 
@@ -38,13 +38,6 @@ pub fn ask(shop: &mut Shop, server: u32, control: Control) -> Result<Effect, Str
         Some(Notice::Ordered { result, .. }) => result,
         _ => unreachable!(),
     }
-}
-
-pub fn rebuild_coordinator(shop: &mut Shop, hosts: [u32; 3]) -> Result<(), String> {
-    let maps = Vec::from_iter(shop.nodes().filter_map(|(_, node)| node.map().cloned()));
-    let map = Arc::new(Map::newest_of(&maps).unwrap().with_new_coordinator(hosts.map(ServerId), 7));
-    let order = Control::RebuildCoordinator { id: ID, map };
-    hosts.into_iter().try_for_each(|host| ask(shop, host, order.clone()).map(drop))
 }
 
 pub fn lose(shop: &mut Shop, cell: CellId) {
@@ -82,6 +75,8 @@ fn recover_and_refill(shop: &mut Shop) -> BTreeSet<u32> {
         cluster.map().live_cells().all(|(_, entry)| entry.stage == CellStage::Active)
     });
     shop.settle();
+    // No permit is granted in a generation's first minute.
+    shop.run(seconds(62));
     let kept = surviving(shop);
     assert!(called_absent.is_disjoint(&kept), "an item that survived was called absent");
     shop.forget(ITEMS.filter(|item| !kept.contains(item)));
@@ -107,14 +102,13 @@ fn a_lost_cell_is_written_off_and_only_the_items_that_it_owned_are_gone() {
     shop.gather(50..100, CellId(2));
     shop.settle();
     let owners = shop.locate(ITEMS);
-    let reason = order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap_err();
-    assert!(reason.contains("server 3"), "{reason}");
+    assert!(try_plan(&mut shop, &[]).unwrap().is_needless);
 
     lose(&mut shop, CellId(1));
     shop.run(seconds(60));
     assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
 
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     let kept = recover_and_refill(&mut shop);
     assert!(ITEMS.zip(owners).all(|(item, owner)| kept.contains(&item) == (owner != CellId(1))));
 }
@@ -139,7 +133,7 @@ fn a_large_directory_is_rebuilt_in_parts_once_its_new_home_has_room() {
         assert!(written.contains(&Written::Full));
     }
 
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     shop.run(seconds(30));
     assert_eq!(shop.map().losses.step, Some(RecoveryStep::Rebuild));
 
@@ -157,12 +151,12 @@ fn a_second_cell_is_lost_during_the_recovery_from_the_first() {
         shop.gather(100..150, CellId(2));
         lose(&mut shop, CellId(1));
         shop.run(seconds(11));
-        order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+        recover(&mut shop, &[], &[1]);
         shop.run(Duration::from_millis(delay_ms));
 
         lose(&mut shop, CellId(2));
         shop.run(seconds(11));
-        order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+        recover(&mut shop, &[], &[2]);
         assert!(recover_and_refill(&mut shop).is_superset(&(0..100).collect()));
     }
 }
@@ -197,10 +191,10 @@ fn a_cell_is_lost_at_a_random_moment_among_moves_handovers_and_lost_messages() {
         shop.run(seconds(11));
         let owned_elsewhere = surviving(&shop);
         assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
-        if order(&mut shop, Order::WriteOffCell(lost)).is_err() {
-            assert!(shop.is_removed(lost));
+        if shop.is_removed(lost) {
             continue;
         }
+        recover(&mut shop, &[], &[lost.0]);
         shop.run(Duration::from_millis(random.random_range(0..5000)));
         let cell = shop.map().live_cells().map(|(cell, _)| cell).last().unwrap();
         if let Some(leader) = shop.leader_of(cell) {
@@ -235,7 +229,7 @@ fn the_disks_of_a_written_off_cell_are_kept_and_serve_nothing() {
     let mut shop = Shop::open(9, 9);
     (3..6).for_each(|server| shop.kill(server));
     shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     recover_and_refill(&mut shop);
 
     (3..6).for_each(|server| shop.start(server));
@@ -251,7 +245,6 @@ fn the_disks_of_a_written_off_cell_are_kept_and_serve_nothing() {
 fn a_lost_coordinator_is_rebuilt_from_the_map_and_keeps_the_budget() {
     let mut shop = Shop::open_with(9, 6, Settings { move_budget: 150.into(), ..hashed() });
     let moved = shop.gather(ITEMS, CellId(1));
-    assert!(rebuild_coordinator(&mut shop, [3, 4, 5]).is_err(), "the coordinator is up");
 
     // One of its three disks is left, and its cell loses nothing.
     for server in 0..2 {
@@ -262,7 +255,8 @@ fn a_lost_coordinator_is_rebuilt_from_the_map_and_keeps_the_budget() {
     shop.run(seconds(11));
     assert_eq!(shop.coordinator_leader(), None);
 
-    rebuild_coordinator(&mut shop, [2, 4, 5]).unwrap();
+    recover(&mut shop, &[], &[]);
+    shop.wait_until_ready();
     shop.order(Order::AddCell).unwrap();
     shop.trade_for(seconds(40));
     assert_eq!(shop.overview().unwrap().moved_total, u64::from(moved));
@@ -277,17 +271,17 @@ fn a_lost_coordinator_is_rebuilt_from_the_map_and_keeps_the_budget() {
 }
 
 #[test]
-fn old_hosts_that_return_after_a_rebuild_give_way() {
+fn an_old_host_that_returns_after_a_recovery_gives_way() {
     let mut shop = Shop::open(9, 9);
-    (0..3).for_each(|server| shop.kill(server));
-    shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    shop.kill(0);
+    recover(&mut shop, &[], &[]);
+    shop.wait_until_ready();
     order(&mut shop, Order::SetMoveBudget(70_000)).unwrap();
 
-    (0..3).for_each(|server| shop.start(server));
+    shop.start(0);
     shop.wait_until_ready();
     shop.trade_for(seconds(5));
-    assert!((0..3).all(|server| shop.node(server).coordinator().is_none()));
+    assert!(shop.node(0).coordinator().is_none());
     assert_eq!(shop.map().asked_move_budget(), 70_000);
     shop.order(Order::DrainCell(CellId(1))).unwrap();
     shop.trade_until("the cell is gone", |shop| shop.is_removed(CellId(1)));
@@ -300,13 +294,10 @@ fn the_cell_that_hosted_the_coordinator_is_lost_with_it() {
     shop.settle();
     lose(&mut shop, CellId(0));
     shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [3, 4, 6]).unwrap();
     shop.run(seconds(13));
     assert_eq!(absent(&mut shop), [].into(), "nobody has accepted the loss");
 
-    order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap();
-    // No permit is granted in the new coordinator's first minute.
-    shop.run(seconds(60));
+    recover(&mut shop, &[], &[0]);
     assert!(recover_and_refill(&mut shop).is_superset(&(0..100).collect()));
 }
 
@@ -315,7 +306,7 @@ fn a_coordinator_that_is_rebuilt_after_a_power_cut_remembers_a_write_off() {
     let mut shop = Shop::open(9, 9);
     lose(&mut shop, CellId(1));
     shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     recover_and_refill(&mut shop);
 
     let survivors = [0, 1, 2, 6, 7, 8];
@@ -327,11 +318,9 @@ fn a_coordinator_that_is_rebuilt_after_a_power_cut_remembers_a_write_off() {
     }
     survivors.into_iter().for_each(|server| shop.start(server));
     shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [6, 7, 8]).unwrap();
-    shop.run(seconds(13));
-    // Cells take part in a recovery only once, so a second one from the same loss would never end.
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
-    shop.wait_until("no recovery is under way", |cluster| cluster.map().losses.step.is_none());
+    assert!(!recover(&mut shop, &[], &[]).needs_mend);
+    shop.wait_until_ready();
+    assert!(shop.is_removed(CellId(1)));
     shop.write(ITEMS);
     shop.read(ITEMS);
 }
@@ -342,9 +331,7 @@ fn written_off_servers_that_boot_first_serve_nothing() {
     let item = shop.native_of(CellId(0));
     (0..3).for_each(|server| shop.kill(server));
     shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
-    shop.run(seconds(13));
-    order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap();
+    recover(&mut shop, &[], &[0]);
     shop.wait_until("the recovery is over", |cluster| cluster.map().losses.step.is_none());
     shop.write(ITEMS);
 
@@ -357,7 +344,8 @@ fn written_off_servers_that_boot_first_serve_nothing() {
     assert_eq!(written, [Written::NotApplied]);
 
     (3..6).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
+    shop.run(seconds(5));
+    shop.restart_router(Options::default());
     shop.read(ITEMS);
 }
 
@@ -367,9 +355,7 @@ fn two_written_off_cells_of_four_do_not_vouch_for_each_other() {
     let item = shop.native_of(CellId(2));
     (6..12).for_each(|server| shop.kill(server));
     shop.run(seconds(11));
-    for cell in [2, 3] {
-        order(&mut shop, Order::WriteOffCell(CellId(cell))).unwrap();
-    }
+    recover(&mut shop, &[], &[2, 3]);
     recover_and_refill(&mut shop);
 
     (0..6).for_each(|server| shop.kill(server));
@@ -388,7 +374,7 @@ fn a_cell_serves_after_a_cold_start_once_the_missing_cell_is_written_off() {
     (0..3).for_each(|server| shop.start(server));
     shop.run(seconds(13));
 
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     shop.wait_until_ready();
     shop.read(item..item + 1);
 }
@@ -435,13 +421,8 @@ fn servers_that_were_started_empty_before_a_write_off_become_spares() {
     lose(&mut shop, CellId(1));
     (3..6).for_each(|server| shop.start(server));
     shop.run(seconds(5));
-    (3..6).for_each(|server| shop.kill(server));
-    shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(CellId(1))).unwrap();
+    recover(&mut shop, &[], &[1]);
     recover_and_refill(&mut shop);
-
-    (3..6).for_each(|server| shop.start(server));
-    shop.run(seconds(2));
     order(&mut shop, Order::AddCell).unwrap();
 }
 
@@ -455,7 +436,7 @@ fn a_draining_cell_keeps_what_a_recovery_gives_it_though_the_coordinator_is_rebu
     shop.trade_for(seconds(3));
     lose(&mut shop, lost);
     shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(lost)).unwrap();
+    recover(&mut shop, &[], &[lost.0]);
     shop.wait_until("homes are given", |it| it.map().losses.step == Some(RecoveryStep::Announce));
     order(&mut shop, Order::DrainCell(added)).unwrap();
     (0..3).for_each(|server| shop.kill(server));
@@ -464,7 +445,7 @@ fn a_draining_cell_keeps_what_a_recovery_gives_it_though_the_coordinator_is_rebu
         shop.start(server);
     }
     shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+    recover(&mut shop, &[], &[]);
     shop.wait_until("it has recovered", |it| it.map().losses.step.is_none());
     shop.write(ITEMS);
 

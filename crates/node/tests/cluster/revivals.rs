@@ -15,12 +15,14 @@ use huddle_wire::{CellId, ServerId};
 use crate::harness::{Cluster, Packet};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::tool::{try_plan, try_recover};
 
 pub fn back_up(shop: &Cluster, server: u32) -> Folder {
     let folder = shop.servers[server as usize].folder.borrow();
     let mut backup = Folder::default();
     (backup.affiliation, backup.format_version) = (folder.affiliation, folder.format_version);
     (backup.map, backup.synced_map) = (folder.map.clone(), folder.map.clone());
+    (backup.generation, backup.enrolment) = (folder.generation, folder.enrolment.clone());
     for (&group, disk) in &folder.disks {
         backup.disks.entry(group).or_insert_with(MemoryDisk::instant).restore(disk.image());
     }
@@ -196,11 +198,11 @@ fn empty_a_cell_under_an_old_coordinator(meanwhile: impl FnOnce(&mut Shop)) {
     let has_joined = shop.node(3).cell().unwrap().replica().joined();
     assert!(!(has_started && has_joined), "the old group's disk takes part");
 
-    // Two of the coordinator's three present disks are the old group's, so all wait for the override.
+    // Two of the coordinator's three present disks are the old group's, so all wait for a recovery.
     [0, 3].into_iter().for_each(|server| shop.wipe(server));
     [1, 6].into_iter().for_each(|server| shop.kill(server));
-    shop.servers[6].trusts_own_disk = true;
     [0, 3, 6].into_iter().for_each(|server| shop.start(server));
+    try_recover(&mut shop, &[6, 9]).unwrap();
     shop.wait_until_ready();
     shop.restart_router(Options::default());
     shop.read(ITEMS);
@@ -351,27 +353,17 @@ fn with_two_seats_moved() -> Shop {
     shop
 }
 
-/// As the guide says, under "A disk that is kept".
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
-fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
-    for (chosen, has_run) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+fn a_recovery_goes_back_to_a_kept_disk_after_a_second_seat_has_moved() {
+    for waits in [0, 20] {
         let mut shop = with_two_seats_moved();
-        if has_run {
-            shop.start(5);
-            shop.run(seconds(20));
-        }
-
-        let mut take_disk = |server: u32| {
-            shop.kill(server);
-            shop.servers[server as usize].folder.borrow_mut().disks.pop_last().unwrap()
-        };
-        let [(cell, kept), ..] = [5, 3, 6, 7].map(&mut take_disk);
-        shop.servers[chosen].folder.borrow_mut().disks.insert(cell, kept);
-        shop.servers[chosen].trusts_own_disk = true;
-        [3, 5, 6, 7].into_iter().for_each(|server| shop.start(server));
-        shop.run(seconds(40));
-        assert!(shop.leader_of(CellId(1)).is_some(), "the kept disk isn't used on {chosen}");
+        shop.start(5);
+        shop.run(seconds(waits));
+        let plan = try_plan(&mut shop, &[]).unwrap();
+        assert_eq!(plan.set_aside, [(ServerId(5), CellId(1))], "it doesn't name the kept disk");
+        try_recover(&mut shop, &[5]).unwrap();
+        shop.wait_until_ready();
         shop.restart_router(Options::default());
         shop.read(ITEMS);
     }
@@ -380,7 +372,7 @@ fn a_kept_disk_can_be_put_back_on_any_holder_after_a_second_seat_has_moved() {
 /// Bug 173.
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
-fn a_kept_disk_outlasts_a_start_without_the_override() {
+fn a_kept_disk_that_was_moved_outlasts_a_start_before_the_recovery() {
     for (chosen, is_alone) in [3, 6, 7].into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut shop = with_two_seats_moved();
         let mut take_disk = |server: u32| {
@@ -392,11 +384,11 @@ fn a_kept_disk_outlasts_a_start_without_the_override() {
         let early = if is_alone { vec![chosen] } else { vec![3, 6, 7] };
         early.iter().for_each(|&server| shop.start(server));
         shop.run(seconds(3));
-        assert_eq!(shop.leader_of(CellId(1)), None, "it serves without the override");
+        assert_eq!(shop.leader_of(CellId(1)), None, "it serves without a recovery");
         early.iter().for_each(|&server| shop.kill(server));
 
-        shop.servers[chosen as usize].trusts_own_disk = true;
         [3, 5, 6, 7].into_iter().for_each(|server| shop.start(server));
+        try_recover(&mut shop, &[]).unwrap();
         shop.run(seconds(40));
         assert!(shop.leader_of(CellId(1)).is_some(), "the kept disk isn't used on {chosen}");
         shop.restart_router(Options::default());
@@ -409,7 +401,7 @@ fn assert_the_pair_waits(shop: &mut Shop) {
     shop.run(seconds(40));
     assert_eq!(shop.leader_of(CellId(1)), None, "two old disks serve");
     let now = shop.now;
-    assert!(shop.node(3).waits(now)[0].contains("until server 5 answers"));
+    assert!(shop.node(3).waits(now)[0].cause.contains("until server 5 answers"));
 }
 
 #[test]
@@ -499,7 +491,7 @@ fn the_last_sound_disk_is_kept_though_two_old_ones_were_drained() {
     let disks = [3, 4, 5].map(|server| shop.servers[server].folder.borrow().disks.len());
     assert_eq!(disks, [0, 0, 1], "only the sound disk must be kept");
     let now = shop.now;
-    assert!(shop.node(5).waits(now)[0].contains("keeps its disk"));
+    assert!(shop.node(5).waits(now)[0].cause.contains("keeps a disk"));
 }
 
 #[test]

@@ -8,9 +8,9 @@ use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, Group, RequestId, ServerId};
 
 use crate::harness::Packet;
-use crate::recovery::rebuild_coordinator;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
+use crate::tool::recover;
 
 /// Servers 0 to 2 host the coordinator and cell 0. Server 6 is a spare.
 fn open() -> Shop {
@@ -144,7 +144,8 @@ fn the_coordinator_waits_and_cells_serve_if_the_former_holder_loses_its_disk_as_
         shop.read(ITEMS);
         shop.write(ITEMS);
 
-        rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
+        recover(&mut shop, &[], &[]);
+        shop.wait_until_ready();
         assert_the_coordinator_takes_an_order(&mut shop);
         shop.read(ITEMS);
     }

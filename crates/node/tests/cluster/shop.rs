@@ -8,6 +8,7 @@ use std::ops::{Deref, DerefMut, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::Time;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Output, Ticket, Want};
 use huddle_wire::control::{CellStatus, Control, Notice};
@@ -30,6 +31,10 @@ pub fn hashed() -> Settings {
 pub struct Shop {
     cluster: Cluster,
     stock: BTreeMap<u32, Bytes>,
+    /// What each item became, and when that was confirmed.
+    history: Vec<(Time, u32, Option<Bytes>)>,
+    /// When each item was last asked to move.
+    pub moved_at: BTreeMap<u32, Time>,
     writes: u32,
 }
 
@@ -58,7 +63,13 @@ impl Shop {
     }
 
     pub fn empty(cluster: Cluster) -> Self {
-        Self { cluster, stock: BTreeMap::new(), writes: 0 }
+        Self {
+            cluster,
+            stock: BTreeMap::new(),
+            history: Vec::new(),
+            moved_at: BTreeMap::new(),
+            writes: 0,
+        }
     }
 
     /// Writes every item to a cluster that serves.
@@ -72,12 +83,32 @@ impl Shop {
         self.writes += 1;
         let value = Bytes::from(format!("write {}", self.writes));
         self.stock.extend(items.clone().map(|item| (item, value.clone())));
-        self.change(items.map(|item| Change::set(key(item), value.clone())).collect());
+        self.change(items.clone().map(|item| Change::set(key(item), value.clone())).collect());
+        self.history.extend(items.map(|item| (self.cluster.now, item, Some(value.clone()))));
     }
 
     pub fn delete(&mut self, items: Range<u32>) {
         self.stock.retain(|item, _| !items.contains(item));
-        self.change(items.map(|item| Change::delete(key(item))).collect());
+        self.change(items.clone().map(|item| Change::delete(key(item))).collect());
+        self.history.extend(items.map(|item| (self.cluster.now, item, None)));
+    }
+
+    pub fn expected(&self, item: u32) -> Option<Bytes> {
+        self.stock.get(&item).cloned()
+    }
+
+    /// Expects this from now on, though it didn't write it.
+    pub fn expect(&mut self, item: u32, value: Option<Bytes>) {
+        self.stock.remove(&item);
+        self.stock.extend(value.map(|it| (item, it)));
+    }
+
+    /// What the item was at that time, and has been since.
+    pub fn values_since(&self, item: u32, micros: u64) -> Vec<Option<Bytes>> {
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            self.history.iter().filter(|it| it.1 == item).partition(|it| it.0.micros < micros);
+        let first = earlier.last().and_then(|it| it.2.clone());
+        later.into_iter().map(|it| it.2.clone()).chain([first]).collect()
     }
 
     /// Expects these items to be absent from now on, though it didn't delete them.
@@ -212,7 +243,9 @@ impl Shop {
                 other => panic!("the move got {other:?}"),
             }
         };
-        sources.map(move_from).sum()
+        let moved = sources.map(move_from).sum();
+        self.moved_at.extend(items.map(|item| (item, self.cluster.now)));
+        moved
     }
 
     /// Stops trading, and waits until no move is open and every permit is accounted for.

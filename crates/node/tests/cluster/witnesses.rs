@@ -3,8 +3,10 @@
 use huddle_wire::coordination::Order;
 use huddle_wire::{CellId, ServerId};
 
+use crate::revivals::back_up;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
+use crate::tool::recover;
 
 #[track_caller]
 fn assert_both_groups_lead(shop: &mut Shop) {
@@ -12,6 +14,29 @@ fn assert_both_groups_lead(shop: &mut Shop) {
     let leaders = [shop.coordinator_leader(), shop.leader_of(CellId(0))];
     let now = shop.now;
     assert!(!leaders.contains(&None), "{:?}", shop.node(0).waits(now));
+}
+
+#[test]
+fn one_pair_of_backups_can_be_restored_and_recovered_again_and_again() {
+    let mut shop = Shop::open(3, 3);
+    shop.kill(2);
+    shop.run(seconds(10));
+    let backups = [(); 3].map(|()| [0, 1].map(|server| back_up(&shop, server)));
+    for backups in backups {
+        (0..2).for_each(|server| shop.kill(server));
+        for (server, backup) in (0..).zip(backups) {
+            shop.servers[server as usize].folder.replace(backup);
+            shop.start(server);
+        }
+        for _ in 0..2 {
+            recover(&mut shop, &[0], &[]);
+            assert_both_groups_lead(&mut shop);
+            shop.restart_router(Default::default());
+            shop.read(ITEMS);
+            (0..2).for_each(|server| shop.kill(server));
+            (0..2).for_each(|server| shop.start(server));
+        }
+    }
 }
 
 #[test]
@@ -71,16 +96,15 @@ fn an_empty_disk_catches_up_after_a_power_cut_without_a_retired_server() {
 }
 
 #[test]
-fn the_retired_server_or_the_override_ends_that_wait() {
-    for uses_override in [false, true] {
+fn the_retired_server_or_a_recovery_ends_that_wait() {
+    for recovers in [false, true] {
         let mut shop = lose_a_disk_in_a_power_cut_after_a_retirement();
         let now = shop.now;
-        assert!(shop.node(1).waits(now).iter().any(|it| it.contains("start the other servers")));
-        if uses_override {
-            shop.kill(0);
-            shop.servers[0].trusts_own_disk = true;
+        assert!(shop.node(1).waits(now).iter().any(|it| it.cause.contains("confirmed its seat")));
+        match recovers {
+            true => _ = recover(&mut shop, &[], &[]),
+            false => shop.start(2),
         }
-        shop.start(if uses_override { 0 } else { 2 });
         assert_both_groups_lead(&mut shop);
         shop.restart_router(Default::default());
         shop.read(ITEMS);

@@ -5,17 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::version::FormatVersion;
-use huddle_wire::{CellId, CellStage, RequestId, ServerId};
+use huddle_wire::{CellId, CellStage, ServerId};
 
-use crate::harness::{Packet, REPLACE_AFTER};
-use crate::recovery::{lose, order, rebuild_coordinator};
+use crate::harness::Packet;
+use crate::recovery::{lose, order};
 use crate::seconds;
 use crate::shop::{ITEMS, Shop};
+use crate::tool::{recover, try_plan};
 
 /// Loses everything between these servers and all others.
 pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
@@ -25,10 +25,18 @@ pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
     });
 }
 
+/// Recovers without reaching the servers of `cells`, and waits for the mend.
 pub fn write_off(shop: &mut Shop, cells: &[u16]) {
-    shop.run(seconds(11));
-    cells.iter().for_each(|&cell| _ = order(shop, Order::WriteOffCell(CellId(cell))).unwrap());
+    begin_write_off(shop, cells);
     shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+}
+
+pub fn begin_write_off(shop: &mut Shop, cells: &[u16]) {
+    let (first, last) = (u32::from(cells[0]), u32::from(cells[cells.len() - 1]));
+    shop.run(seconds(11));
+    shop.cut_from_operator = 3 * first..3 * last + 3;
+    recover(shop, &[], cells);
+    shop.cut_from_operator = 0..0;
 }
 
 /// Checks for a while that none of these servers would let a router's request through.
@@ -70,7 +78,7 @@ fn most_cells_are_written_off_and_boot_first() {
     assert_serve_nothing(&mut shop, 3..9);
 
     (0..3).for_each(|server| shop.start(server));
-    shop.wait_until_ready();
+    shop.run(seconds(5));
     shop.read(ITEMS);
 }
 
@@ -86,8 +94,6 @@ fn a_server_whose_map_lacks_the_cell_that_is_left_gets_no_pass_for_its_own() {
         shop.run(seconds(1));
         (0..founders).for_each(|server| shop.kill(server));
         shop.run(seconds(11));
-        rebuild_coordinator(&mut shop, [0, 1, 2].map(|seat| founders + seat)).unwrap();
-        shop.run(seconds(2));
         write_off(&mut shop, lost);
 
         (founders..founders + 3).for_each(|server| shop.kill(server));
@@ -113,22 +119,6 @@ fn a_written_off_cell_that_stopped_in_the_format_of_0_3_boots_first() {
     (0..3).for_each(|server| shop.kill(server));
     (3..6).for_each(|server| shop.start(server));
     assert_serve_nothing(&mut shop, 3..6);
-}
-
-#[test]
-fn a_cell_that_is_only_cut_off_has_stopped_before_its_keys_become_absent() {
-    let mut shop = Shop::open(9, 9);
-    // The coordinator hears nothing of it, while the other cells vouch for it to the last.
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { from, to, message } => {
-            (from.0 >= 6 && to.0 < 3) || (to.0 >= 6 && matches!(message, PeerMessage::Map(_)))
-        }
-        _ => false,
-    });
-    shop.run(seconds(11));
-    order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
-    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
-    assert_serve_nothing(&mut shop, 6..9);
 }
 
 #[test]
@@ -177,15 +167,9 @@ fn a_cell_that_the_old_coordinator_adds_does_not_vouch_for_a_written_off_one() {
     let mut shop = Shop::open(12, 9);
     cut_off(&mut shop, 3..9);
     order(&mut shop, Order::AddCell).unwrap();
-    shop.run(seconds(11));
-    let map =
-        Arc::new(shop.node(3).map().unwrap().with_new_coordinator([3, 4, 5].map(ServerId), 7));
-    for host in 3..6 {
-        shop.tell(host, Control::RebuildCoordinator { id: RequestId(1), map: map.clone() });
-    }
-    shop.run(seconds(13));
-    let write_off = Control::Order { id: RequestId(1), order: Order::WriteOffCell(CellId(0)) };
-    (3..6).for_each(|host| shop.tell(host, write_off.clone()));
+    let paused = [9, 10, 11].map(|server| shop.servers[server].node.take());
+    begin_write_off(&mut shop, &[0]);
+    (9..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
     shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
     assert_serve_nothing(&mut shop, 0..3);
 
@@ -271,58 +255,23 @@ fn a_large_cluster_serves_soon_after_a_cold_start() {
 }
 
 #[test]
-fn the_override_lets_the_cells_that_are_left_serve_without_a_write_off() {
-    let mut shop = Shop::open(9, 9);
-    let items = [0, 1].map(|cell| shop.native_of(CellId(cell)));
-    (0..9).for_each(|server| shop.kill(server));
-    shop.servers[0].trusts_own_disk = true;
-    (0..6).for_each(|server| shop.start(server));
-    shop.run(seconds(30));
-    items.into_iter().for_each(|item| _ = shop.read(item..item + 1));
-
-    // It stands in for other cells only until they have answered.
-    cut_off(&mut shop, 0..3);
-    shop.run(seconds(9));
-    assert_serve_nothing(&mut shop, 0..3);
-}
-
-#[test]
-fn a_new_cell_takes_the_place_of_the_last_active_one() {
+fn a_draining_cell_takes_the_place_of_the_last_active_one() {
     let mut shop = Shop::open(9, 6);
     shop.order(Order::PauseMoves(true)).unwrap();
     shop.order(Order::DrainCell(CellId(1))).unwrap();
     lose(&mut shop, CellId(0));
-    shop.run(seconds(11));
-    rebuild_coordinator(&mut shop, [3, 4, 5]).unwrap();
-    shop.run(seconds(13));
-    let reason = order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap_err();
-    assert!(reason.contains("add a cell"), "{reason}");
-
-    order(&mut shop, Order::AddCell).unwrap();
     write_off(&mut shop, &[0]);
-    assert_eq!(shop.map().cells[2].stage, CellStage::Active);
+    assert_eq!(shop.map().cells[1].stage, CellStage::Active);
     shop.write(ITEMS);
     shop.read(ITEMS);
 }
 
 #[test]
-fn the_only_cell_is_not_written_off_for_one_that_it_never_heard_of() {
-    let mut shop = Shop::open(9, 6);
-    (3..9).for_each(|server| shop.kill(server));
-    write_off(&mut shop, &[1]);
-    // These can take the coordinator's seats, but not the cell's.
-    (3..6).for_each(|server| shop.start(server));
-    for server in 0..3 {
-        shop.kill(server);
-        shop.run(REPLACE_AFTER + seconds(10));
-    }
-    (6..9).for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    order(&mut shop, Order::AddCell).unwrap();
-    shop.run(seconds(5));
-    // At its next boot it would have nobody to ask, and so would serve.
-    let reason = order(&mut shop, Order::WriteOffCell(CellId(0))).unwrap_err();
-    assert!(reason.contains("found a new cluster"), "{reason}");
+fn the_only_cell_is_not_written_off() {
+    let mut shop = Shop::open(6, 3);
+    shop.run(seconds(3));
+    (0..3).for_each(|server| shop.kill(server));
+    assert_eq!(try_plan(&mut shop, &[]), Err(huddle_recover::Obstacle::NothingLeft));
 }
 
 // Expected to fail: bug 29. It can't tell this from the other cell's death, in which it must go on.

@@ -299,7 +299,7 @@ fn a_leader_that_an_override_has_left_behind_confirms_no_copy() {
     let (mut cluster, key) = awaiting_a_refill();
     assert_eq!(cluster.router.counters().copies, 1);
     cluster.map.version += 1;
-    cluster.map.losses.begin_after_override(0, &[(CELL, 1, 0)]);
+    cluster.map.losses.cells.push(huddle_wire::recovery::Losses::history_of(CELL));
     cluster.notify(CELL, Notice::Map(cluster.map.clone().into()));
     assert_eq!(cluster.router.counters().copies, 0);
 

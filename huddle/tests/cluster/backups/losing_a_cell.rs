@@ -1,4 +1,4 @@
-//! "Losing a whole cell" in `docs/operating.md`, step by step, with a nightly backup running on.
+//! The loss of a cell as in `docs/recovery.md`, step by step, with a nightly backup running on.
 
 use huddle_launch::Process;
 
@@ -30,13 +30,11 @@ fn a_lost_cell_is_written_off_and_refilled_and_no_newer_value_is_overwritten() {
     }
     let spanning = begin(cluster.address(), "backup --retry-for 600 --to", &path);
     wait_until_under_way(&path);
-    wait_until("the cell is written off", || {
-        cluster.command("admin write-off 2 --accept-data-loss").status.success()
-    });
+    assert_eq!(verdicts(&cluster.recover(0..6)), ["whole", "whole", "lost"]);
     // A backup during the recovery has all that survived, and must not replace the good one.
     let during = cluster.scratch.path().join("during");
     report(&cluster, "backup --to", &during);
-    fails_saying(spanning.wait_with_output().unwrap(), "written off meanwhile");
+    fails_saying(spanning.wait_with_output().unwrap(), "recovered meanwhile");
     let nightly = report(&cluster, "backup --to", &path);
     let good = PathBuf::from(nightly["earlier_backup_kept_as"].as_str().unwrap());
     wait_until("the recovery is over", || cluster.status()["recovery"].is_null());

@@ -41,8 +41,8 @@ fn back_up_around(address: &str, words: &str, path: &Path, meanwhile: impl FnOnc
     backup.wait_with_output().unwrap()
 }
 
-/// Server 0 alone keeps its disk of the cell. The coordinator is lost, so no map tells of this.
-fn override_the_only_cell(cluster: &mut TestCluster) {
+/// Server 0 alone keeps its disk of the cell. The coordinator is lost too.
+fn salvage_the_only_cell(cluster: &mut TestCluster) {
     (0..3).for_each(|id| cluster.kill(Process::Server(id)));
     for (id, server) in cluster.manifest.servers.iter().enumerate() {
         fs::remove_dir_all(server.dir.join("coordinator")).unwrap();
@@ -50,15 +50,14 @@ fn override_the_only_cell(cluster: &mut TestCluster) {
             fs::remove_dir_all(server.dir.join("cell-0")).unwrap();
         }
     }
-    cluster.manifest.servers[0].command.push("--trust-own-disk".into());
     (0..3).for_each(|id| cluster.restart(Process::Server(id)).unwrap());
-    cluster.manifest.servers[0].command.pop();
+    assert_eq!(verdicts(&cluster.recover(0..3)), ["salvaged"]);
     wait_until("all have joined", || cluster.status()["cells"][0]["health"] == "healthy");
     wait_until("it serves", || cluster.redis().exists::<_, bool>("k").is_ok());
 }
 
 #[test]
-fn a_backup_from_before_an_override_is_kept() {
+fn a_backup_from_before_a_recovery_is_kept() {
     let mut cluster = TestCluster::start(3);
     let path = cluster.scratch.path().join("shop");
     cluster.kill(Process::Server(0));
@@ -67,18 +66,18 @@ fn a_backup_from_before_an_override_is_kept() {
 
     let address = cluster.address().to_owned();
     let spanning = back_up_around(&address, "backup --retry-for 600 --to", &path, || {
-        override_the_only_cell(&mut cluster)
+        salvage_the_only_cell(&mut cluster)
     });
     let nightly = report(&cluster, "backup --to", &path);
     assert_eq!(nightly["items"], 0);
     let kept = nightly["earlier_backup_kept_as"].as_str().expect("the only copy is gone");
     assert_eq!(entries_of(Path::new(kept)).len(), 1);
-    fails_saying(spanning, "overridden meanwhile");
+    fails_saying(spanning, "recovered meanwhile");
     assert!(report(&cluster, "backup --to", &path)["earlier_backup_kept_as"].is_null());
 }
 
 #[test]
-fn so_is_one_from_between_two_overrides_that_have_one_number() {
+fn so_is_one_from_between_two_recoveries_that_have_one_number() {
     let mut cluster = TestCluster::start(3);
     (0..3).for_each(|id| cluster.kill(Process::Server(id)));
     let copy = |from: &Path, to: &Path| {
@@ -87,17 +86,16 @@ fn so_is_one_from_between_two_overrides_that_have_one_number() {
     let dirs: Vec<_> = cluster.manifest.servers.iter().map(|it| it.dir.clone()).collect();
     dirs.iter().for_each(|dir| copy(dir, &dir.with_extension("old")));
 
-    // One order may count twice, so it can take three to get the same number again.
     for round in 0..5 {
-        // Every folder goes back, so no server knows of an earlier override.
+        // Every folder goes back, so no server knows of an earlier recovery.
         (0..3).for_each(|id| cluster.kill(Process::Server(id)));
         for dir in &dirs {
             fs::remove_dir_all(dir).unwrap();
             copy(&dir.with_extension("old"), dir);
         }
-        override_the_only_cell(&mut cluster);
+        salvage_the_only_cell(&mut cluster);
         wait_until("it is saved", || cluster.redis().set::<_, _, ()>(round, "v").is_ok());
-        let path = cluster.scratch.path().join(format!("shop-{}", cluster.status()["overrides"]));
+        let path = cluster.scratch.path().join("shop");
         let has_earlier = path.exists();
         let nightly = report(&cluster, "backup --to", &path);
         assert_eq!(nightly["items"], 1);
@@ -116,9 +114,7 @@ fn a_backup_fails_if_its_gateway_cant_learn_of_a_write_off() {
     let output = back_up_around(&address, "backup --retry-for 10 --to", &path, || {
         cluster.signal(Process::Gateway(1), Signal::STOP);
         lost.iter().for_each(|&server| cluster.kill(server));
-        wait_until("the cell is written off", || {
-            cluster.command("admin write-off 1 --accept-data-loss").status.success()
-        });
+        assert_eq!(verdicts(&cluster.recover(0..3)), ["whole", "lost"]);
         survivors.iter().for_each(|&server| cluster.kill(server));
         cluster.signal(Process::Gateway(1), Signal::CONT);
     });

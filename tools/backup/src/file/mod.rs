@@ -9,7 +9,6 @@ mod sample;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -33,14 +32,11 @@ const LAST_FRAME: u8 = b'Z';
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub cluster_id: String,
-    /// The cells that had been written off.
+    /// The cells that had been given up as lost.
     pub lost_cells: Vec<u16>,
-    /// How many overrides its cells had had. Files from before 0.5 don't say.
+    /// The cluster's generation, which every recovery changes. Files of format 7 and below don't say.
     #[serde(default)]
-    pub overrides: u64,
-    /// The name of each overridden cell's history, which has none during an upgrade to 0.5.
-    #[serde(default)]
-    pub histories: BTreeMap<String, Option<String>>,
+    pub generation: Option<String>,
     pub started_unix_millis: i64,
 }
 

@@ -53,7 +53,7 @@ impl Draft {
         Ok(kept)
     }
 
-    /// A backup of another cluster, or from before a write-off or override, may be the only copy of
+    /// A backup of another cluster, or from before a recovery, may be the only copy of
     /// some items. A nightly job must not replace it with what is left, so it gets a second name.
     /// So does one with much that the new one lacks, and a file that can't be read.
     fn keep_if_irreplaceable(&self, new: &Origin) -> anyhow::Result<Option<PathBuf>> {
@@ -61,14 +61,9 @@ impl Draft {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let has_same_losses = |old: &Origin| {
-            (&old.lost_cells, old.overrides, &old.histories) == (&new.lost_cells, new.overrides, &new.histories)
-            // Two histories without names may be different ones.
-            && new.histories.values().all(Option::is_some)
-        };
         let started = match Reader::new(BufReader::new(&earlier)) {
             Ok((entries, old)) => {
-                let is_alike = old.cluster_id == new.cluster_id && has_same_losses(&old);
+                let is_alike = old.cluster_id == new.cluster_id && old.generation == new.generation;
                 if is_alike && self.supersedes(entries, new)? {
                     return Ok(None);
                 }

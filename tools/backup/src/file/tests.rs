@@ -10,14 +10,9 @@ use huddle_wire::keyspace::Database;
 use super::*;
 
 fn origin(cluster_id: &str, lost_cells: &[u16], started_unix_millis: i64) -> Origin {
+    let lost_count = lost_cells.len();
     let (cluster_id, lost_cells) = (cluster_id.into(), lost_cells.into());
-    Origin {
-        cluster_id,
-        lost_cells,
-        overrides: 0,
-        histories: Default::default(),
-        started_unix_millis,
-    }
+    Origin { cluster_id, lost_cells, generation: Some(lost_count.to_string()), started_unix_millis }
 }
 
 fn sample() -> Vec<Entry> {

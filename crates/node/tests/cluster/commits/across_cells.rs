@@ -135,7 +135,7 @@ fn shares_wait_for_their_deciding_cell_and_are_dropped_if_it_is_lost() {
 
     crate::recovery::lose(&mut shop, CellId(2));
     shop.run(seconds(60));
-    crate::recovery::order(&mut shop, Order::WriteOffCell(CellId(2))).unwrap();
+    crate::tool::recover(&mut shop, &[], &[2]);
     shop.wait_until("it has recovered", |shop| shop.map().losses.step.is_none());
     shop.wait_until("it is resolved", |shop| !shop.resolved.is_empty());
     assert_eq!(shop.resolved[&ticket], Resolution::Forgotten);
@@ -193,7 +193,7 @@ fn commits_go_on_while_a_cell_is_added_and_others_are_drained() {
     let mut commit_until = |shop: &mut Shop, is_over: &dyn Fn(&Shop) -> bool| {
         while !is_over(shop) {
             count += 1;
-            assert!(count < 20_000, "it never ended");
+            assert!(count < 20_000, "it never ended: {}", shop.describe());
             // Each round also makes keys, and deletes those of the last.
             let fresh = |round: i64| (0..8).map(move |it| format!("fresh:{round}:{it}").into());
             let mut commit = on_all("incr", &counters, &[]);

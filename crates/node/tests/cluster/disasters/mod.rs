@@ -7,7 +7,6 @@ mod client;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
@@ -22,8 +21,8 @@ use rand::{Rng, SeedableRng};
 
 use self::client::Client;
 use crate::harness::Packet;
-use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
+use crate::{seconds, tool};
 
 const SERVERS: u32 = 15;
 const ID: RequestId = RequestId(1);
@@ -195,7 +194,7 @@ impl Run {
         self.give_any_order();
     }
 
-    /// Only while every server has the latest map, since a rebuild assumes that one survives.
+    /// Only while every server has the latest map, since a recovery assumes that one survives.
     fn lose_a_cell(&mut self) {
         let (cell, map) = (self.any_cell(), self.shop.map());
         let survives = |id| id != cell && !self.lost_cells.contains(&id);
@@ -229,36 +228,25 @@ impl Run {
         }
     }
 
-    /// What the guide tells an operator to do. Each order is refused until it is due.
+    /// What the guide tells an operator to do: start all servers, and recover if that isn't enough.
     fn repair(&mut self) {
-        let map = self.shop.map();
-        if self.shop.overview().is_none() {
-            self.rebuild_the_coordinator();
-        }
-        self.unrepaired().into_iter().for_each(|cell| self.give(Order::WriteOffCell(cell)));
         let running = self.running();
         for server in 0..SERVERS {
+            let map = self.shop.map();
             if map.cell_of(ServerId(server)).is_some_and(|cell| self.lost_cells.contains(&cell)) {
                 // It may have been given its seat just as the cell was lost.
                 self.shop.wipe(server);
+                self.shop.start(server);
             } else if !running.contains(&server) {
                 self.shop.start(server);
             }
         }
-    }
-
-    fn rebuild_the_coordinator(&mut self) {
-        let with_maps = self.shop.nodes().filter(|(_, node)| node.map().is_some());
-        let hosts = with_maps.map(|(server, _)| server).choose_multiple(&mut self.random, 3);
-        let Ok(hosts) = <[u32; 3]>::try_from(hosts) else { return };
-        let map = Arc::new(self.shop.map().with_new_coordinator(hosts.map(ServerId), 7));
-        self.log(("rebuild", hosts));
-        for host in hosts {
-            self.shop.tell(host, Control::RebuildCoordinator { id: ID, map: map.clone() });
-            if self.shop.node(host).map() != Some(&map) {
-                return;
-            }
+        if self.shop.overview().is_some() && self.unrepaired().is_empty() {
+            return;
         }
+        // The client accepts no loss but that of the cells which were wiped.
+        let plan = tool::try_recover(&mut self.shop, &[]).unwrap();
+        self.log(("recover", plan.to_string()));
     }
 
     fn unrepaired(&self) -> Vec<CellId> {
@@ -283,11 +271,6 @@ impl Run {
             let map = self.shop.map();
             assert!(self.shop.now < deadline, "no rest: {map:?}{}", self.shop.describe());
             self.repair();
-            // A write-off needs an active cell to take the lost one's place.
-            if !self.unrepaired().is_empty() {
-                map.live_cells().for_each(|(cell, _)| self.give(Order::CancelDrain(cell)));
-                self.give(Order::AddCell);
-            }
             self.give(Order::PauseMoves(false));
             self.give(Order::SetMoveBudget(60_000));
             self.give(Order::SetCapacity(AMPLE_BYTES));

@@ -96,7 +96,11 @@ impl FakeCluster {
             }
             Control::GetStatus { id } => {
                 let cell = Some(CellStatus { id: cell, leads, term, ..CellStatus::default() });
-                Notice::Status { id, status: ServerStatus { id: server, map_version, cell } }
+                Notice::Status {
+                    waits: Vec::new(),
+                    id,
+                    status: ServerStatus { id: server, map_version, cell },
+                }
             }
             Control::Subscribe { after } => {
                 let after = after.unwrap_or(0);

@@ -2,12 +2,15 @@
 //!
 //! Nothing here is sent on behalf of one query, so nothing here counts toward fan-out.
 
+pub mod survey;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::survey::{RecoverRequest, Survey};
 use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
 use crate::feed::News;
@@ -15,7 +18,8 @@ use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
-use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerEntry, ServerId};
+use crate::waits::Wait;
+use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId};
 use huddle_base::Time;
 
 /// From a router or an operator to a server.
@@ -57,9 +61,8 @@ pub enum Control {
     GetOverview { id: RequestId },
     /// Asks the coordinator's leader to change the cluster.
     Order { id: RequestId, order: Order },
-    /// Tells a host that `map` names to start a new coordinator from that map, in place of one that
-    /// is lost. The answer is [`Notice::Ordered`].
-    RebuildCoordinator { id: RequestId, map: Arc<Map> },
+    /// Asks any server for a [`Notice::Survey`], and may first lock it or make it enter a generation.
+    Recover(RecoverRequest),
     /// Asks a leader for the [`Notice::CopyHolders`] of an item.
     GetCopyHolders { id: RequestId, item: KeyHash },
     /// Asks a leader for a [`Notice::Refilled`] of each key, once the change that revoked its copy
@@ -71,14 +74,8 @@ pub enum Control {
     SubscribeToRelay,
     /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same.
     UsesRelay,
-    /// Asks any server for [`Notice::Newcomers`].
-    GetNewcomers,
-    /// Asks any server for its [`Notice::Waits`].
-    GetWaits { id: RequestId },
     /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost.
     LeaderLosesPackets { leader: ServerId },
-    /// Asks any server for its [`Notice::History`].
-    GetHistory { id: RequestId },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -127,8 +124,10 @@ pub enum Notice {
     },
     /// How many keys of each database the cell owns.
     KeyCounts { id: RequestId, counts: Box<[KeyCount; DATABASES]> },
-    /// The server's own state.
-    Status { id: RequestId, status: ServerStatus },
+    /// The server's own state, and what holds it up.
+    Status { id: RequestId, status: ServerStatus, waits: Vec<Wait> },
+    /// What `huddle recover` needs to know of the server.
+    Survey(Box<Survey>),
     /// The coordinator's view.
     Overview { id: RequestId, overview: Overview },
     /// An order was committed, or refused for the reason given.
@@ -144,12 +143,6 @@ pub enum Notice {
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
     /// one comes every second.
     Relayed(Arc<[News]>),
-    /// Servers that have called this one, and that its map lacks. Only a coordinator adds them.
-    Newcomers(Vec<ServerEntry>),
-    /// Why the server's replicas take no part, a sentence for each.
-    Waits { id: RequestId, waits: Vec<String> },
-    /// The random name of the history that its cell's last override began, if it knows one.
-    History { id: RequestId, name: Option<u64> },
 }
 
 /// What a server says of itself.

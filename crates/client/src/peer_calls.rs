@@ -1,4 +1,5 @@
-//! The connections for operators' questions and orders, and the search for a group's leader.
+//! Single questions and orders to servers, and the search for a group's leader. The crate
+//! `huddle-admin` builds on them, and applications have no need of them.
 //!
 //! They go to peer ports, apart from the router's connections, and each carries one request at a
 //! time. A request that changes something is never sent again once a server may have acted on it.
@@ -8,19 +9,21 @@ use std::sync::Mutex;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use huddle_net::{Connection, Port};
+use huddle_router::{Found, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::{Map, RequestId, Seats, ServerEntry, ServerId};
+use huddle_wire::{CellId, Map, RequestId, Seats, ServerEntry, ServerId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dialer::Dialer;
-use crate::lock;
+use crate::{Client, Error, lock};
 
 /// A connection carries one question at a time, so one id serves for all.
-pub(crate) const REQUEST_ID: RequestId = RequestId(0);
+pub const REQUEST_ID: RequestId = RequestId(0);
 /// How long a server may take to accept a connection, or to answer a question that changes nothing.
 /// Guessed.
-pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause after no seat of a group turned out to lead. Guessed.
 const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 /// A move of scattered keys asks many servers, so many moves at once need many connections to
@@ -32,11 +35,64 @@ const RESPONSIVE_FOR: Duration = Duration::from_millis(20);
 
 /// Why there is no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Unanswered {
+pub enum Unanswered {
     /// Nothing was done.
     NotAsked,
     /// It may have been done.
     NoAnswer,
+}
+
+/// Where a key is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located {
+    /// The key, with its database, as cells know it.
+    pub key: Bytes,
+    /// The cell that owns it, or would if it were set now.
+    pub cell: CellId,
+    /// Whether it exists.
+    pub exists: bool,
+}
+
+#[doc(hidden)]
+impl Client {
+    /// Asks one server a question that changes nothing.
+    pub async fn ask_server(
+        &self,
+        server: &ServerEntry,
+        control: &Control,
+    ) -> Result<Notice, Unanswered> {
+        self.inner.admin.ask(server, control, ANSWER_TIMEOUT).await
+    }
+
+    /// Asks the leader of `group`, which may take `wait_max` to answer. The search for it lasts until the
+    /// client's deadline, unless the question is for an overview.
+    pub async fn ask_leader(
+        &self,
+        group: huddle_wire::Group,
+        control: &Control,
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
+        let (map, is_brief) = (self.map(), matches!(control, Control::GetOverview { .. }));
+        let seats = map.seats(group).ok_or(Unanswered::NotAsked)?;
+        let deadline = Instant::now() + if is_brief { Duration::ZERO } else { self.inner.deadline };
+        self.inner.admin.ask_leader(&map, seats, control, wait_max, deadline).await
+    }
+
+    /// Why `server` has refused this client's calls, if it has since then.
+    pub fn refusal(&self, server: ServerId, since: Instant) -> Option<String> {
+        self.inner.admin.dialer.refusal(server, since)
+    }
+
+    /// Where each key is, confirmed by that cell.
+    pub async fn find(&self, keys: Vec<Bytes>) -> Result<Vec<Located>, Error> {
+        let answered = self.read(keys, Want::Presence).await?;
+        let locate = |(key, found)| Located {
+            key,
+            cell: crate::answering_cell(&found),
+            exists: matches!(found, Found::Present(_)),
+        };
+        Ok(answered.keys.into_iter().zip(answered.found).map(locate).collect())
+    }
 }
 
 pub(crate) struct AdminConnections {

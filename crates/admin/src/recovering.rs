@@ -1,0 +1,117 @@
+//! Sockets around [`huddle_recover`], which makes the decisions of `huddle recover`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_net::{Error, Hello, Port, Security};
+use huddle_recover::{Obstacle, Options, Outcome, Recovery, Step};
+use huddle_wire::codec::Malformed;
+use huddle_wire::control::survey::{RecoverRequest, Survey};
+use huddle_wire::control::{Control, Notice};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// How long a server may take to greet. One that is paused takes the connection, and says nothing. Guessed.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one that has greeted may take to answer. Guessed: it may have to check a large table first.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Servers that have just been stopped still count as heard for three seconds. So a survey that finds
+/// one is repeated this often, a second apart.
+const SURVEYS_MAX: u32 = 5;
+
+/// Calls the servers of one cluster.
+pub struct Recoverer {
+    hello: Hello,
+    security: Security,
+    /// Why each address that was called gave no answer, the last time.
+    pub failures: BTreeMap<String, String>,
+}
+
+impl Recoverer {
+    /// For the cluster called `name`, or else for that of the first server that answers.
+    pub fn new(name: Option<String>, security: Security) -> Self {
+        let hello = Hello { cluster: name, ..Hello::from_router(Port::Peer) };
+        Self { hello, security, failures: BTreeMap::new() }
+    }
+
+    /// Runs the tool to its end. `seeds` are peer addresses, and `random` must differ in every run.
+    pub async fn run(&mut self, seeds: &[String], options: &Options, random: u64) -> Outcome {
+        let mut surveys = 1;
+        loop {
+            let outcome = self.run_once(Recovery::new(seeds.into(), options.clone(), random)).await;
+            let is_heard = matches!(outcome, Outcome::Refused(Obstacle::StillRunning { .. }));
+            if !is_heard || surveys == SURVEYS_MAX {
+                return outcome;
+            }
+            surveys += 1;
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn run_once(&mut self, mut recovery: Recovery) -> Outcome {
+        let mut answers = Vec::new();
+        loop {
+            match recovery.step(answers) {
+                Step::Ask(questions) => answers = self.ask_all(questions).await,
+                Step::Done(outcome) => return outcome,
+            }
+        }
+    }
+
+    async fn ask_all(&mut self, questions: Vec<(String, Control)>) -> Vec<(String, Survey)> {
+        let servers = questions.len();
+        match questions.first() {
+            Some((_, Control::Recover(RecoverRequest::Lock { .. }))) => {
+                tracing::info!(servers, "locking")
+            }
+            Some((_, Control::Recover(RecoverRequest::Commit { .. }))) => {
+                tracing::info!(servers, "committing")
+            }
+            _ => {}
+        }
+        let mut calls = JoinSet::new();
+        for (address, question) in questions {
+            let (security, hello) = (self.security.clone(), self.hello.clone());
+            calls.spawn(async move {
+                let answer = ask(&address, &security, &hello, &question).await;
+                (address, answer)
+            });
+        }
+        let mut all = calls.join_all().await;
+        // A server with an empty folder may have been started under the wrong name.
+        all.sort_by_key(|(_, it)| it.as_ref().is_ok_and(|(_, survey)| survey.cluster_id.is_none()));
+        let mut answers = Vec::new();
+        for (address, answer) in all {
+            let failure = match answer {
+                Ok((name, survey)) if *self.hello.cluster.get_or_insert(name.clone()) == name => {
+                    self.failures.remove(&address);
+                    answers.push((address, survey));
+                    continue;
+                }
+                Ok((name, _)) => format!("it belongs to another cluster, {name:?}"),
+                Err(error) => error.to_string(),
+            };
+            self.failures.insert(address, failure);
+        }
+        answers
+    }
+}
+
+/// Returns the name of the server's cluster, and its answer.
+async fn ask(
+    address: &str,
+    security: &Security,
+    hello: &Hello,
+    question: &Control,
+) -> Result<(String, Survey), Error> {
+    let greeting = timeout(GREETING_TIMEOUT, huddle_net::connect(address, security, hello));
+    let (mut connection, welcome) = greeting.await.map_err(|_| Error::TimedOut)??;
+    let exchange = async {
+        connection.writer.send(question).await?;
+        connection.reader.receive().await
+    };
+    match timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?? {
+        Notice::Survey(survey) => Ok((welcome.cluster, *survey)),
+        _ => Err(Malformed.into()),
+    }
+}

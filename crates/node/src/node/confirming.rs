@@ -1,0 +1,89 @@
+//! Confirms the seats of replicas whose disks are empty.
+
+use huddle_base::Time;
+use huddle_wire::ServerId;
+use huddle_wire::founding::Affiliation;
+use huddle_wire::peer::PeerMessage;
+
+use super::Node;
+use crate::witnesses::{self, Witnesses};
+
+impl Node {
+    /// The coordinator's leader has just said that this server's map is the latest.
+    pub(super) fn confirm_seats(&mut self) {
+        if let Some(cell) = self.cell_mut() {
+            cell.replica_mut().confirm_seats();
+        }
+        if let Some(coordinator) = &mut self.replicas.coordinator {
+            coordinator.replica_mut().confirm_seats();
+        }
+    }
+
+    /// A cell's replica asks the coordinator, and the coordinator's asks all other servers.
+    pub(super) fn seek_confirmation(&mut self, now: Time) {
+        let is_needed = self.cell().is_some_and(|cell| cell.replica().needs_confirmation());
+        self.membership.want_reply(is_needed);
+        // Before the founding no seat has ever changed hands.
+        let is_founding = matches!(self.affiliation(), Affiliation::Founding(_));
+        let coordinator = self.replicas.coordinator.as_mut().map(|it| it.replica_mut());
+        let Some(replica) = coordinator.filter(|it| it.needs_confirmation()) else {
+            self.witnesses = Witnesses::default();
+            return;
+        };
+        let (me, map) = (self.membership.me().id, self.membership.map());
+        let mut servers = witnesses::servers_to_ask(me, replica.seats(), map.map(|map| &**map));
+        let peers = Vec::from_iter(replica.peers_heard().filter(|it| !servers.contains(it)));
+        if is_founding || (self.witnesses.confirm(&servers) && self.witnesses.confirm(&peers)) {
+            replica.confirm_seats();
+            self.witnesses = Witnesses::default();
+            return;
+        }
+        servers.extend(peers);
+        let unanswered = self.witnesses.advance(now, servers);
+        self.ask_for_later_maps(now, unanswered);
+    }
+
+    /// A host whose two peers are empty has nobody to answer it, and may invite nobody before that.
+    /// So it asks the other servers, as an empty host does.
+    pub(super) fn seek_leave_to_invite(&mut self, now: Time) {
+        // Its replica may know of a change of seats that its map lacks.
+        let seats = self.coordinator().map(|it| it.replica().seats());
+        let (me, hosts) = (self.id(), seats.unwrap_or(self.membership.hosts()));
+        let uninvited = self.membership.identity.uninvited(now);
+        let empty_peers = uninvited.filter(|&it| it != me && hosts.servers.contains(&it)).count();
+        let Some(map) = self.membership.map().filter(|_| empty_peers == 2) else {
+            self.inviting = Witnesses::default();
+            return;
+        };
+        let servers = witnesses::servers_to_ask(me, hosts, Some(map));
+        if let Some(witness) = self.inviting.confirmed_by(&servers) {
+            self.inviting = Witnesses::default();
+            return self.membership.identity.note_answer(witness);
+        }
+        let unanswered = self.inviting.advance(now, servers);
+        self.ask_for_later_maps(now, unanswered);
+    }
+
+    /// Takes the answer to a question that was asked at `asked_at`.
+    pub(super) fn note_map_version(
+        &mut self,
+        now: Time,
+        from: ServerId,
+        map_version: u64,
+        asked_at: Time,
+    ) {
+        for asker in [&mut self.witnesses, &mut self.inviting] {
+            if asker.has_asked_at(asked_at, now) {
+                asker.handle_answer(self.membership.map_version(), from, map_version);
+            }
+        }
+    }
+
+    fn ask_for_later_maps(&mut self, now: Time, servers: Vec<ServerId>) {
+        for to in servers {
+            let server = self.membership.me().clone();
+            let (map_version, nonce) = (self.membership.map_version(), self.nonce(now));
+            self.send(to, PeerMessage::AskMapVersion { server, map_version, nonce });
+        }
+    }
+}

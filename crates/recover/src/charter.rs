@@ -1,0 +1,109 @@
+//! Turns a plan into the charter of a new generation: its first map, and each group's seed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use huddle_wire::control::survey::{Attempt, Charter, Survey};
+use huddle_wire::generation::{Ancestry, Generation};
+use huddle_wire::recovery::first_version_above;
+use huddle_wire::replica::Position;
+use huddle_wire::seeding::Seed;
+use huddle_wire::version::WIRE_VERSION;
+use huddle_wire::{CellEntry, CellStage, Group, Map, Seats};
+
+use crate::history::maps_of;
+use crate::plan::Drawn;
+use crate::verdicts::{Judged, Verdict};
+
+/// The `surveys` must be those of locked servers, from which the plan was `drawn`.
+pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Charter {
+    let versions = surveys.iter().flat_map(maps_of).map(|map| map.version);
+    let version = first_version_above(versions.max().unwrap_or(0));
+    let seeds = seeds(drawn, surveys, version);
+
+    let mut map = Map {
+        version,
+        format_version: WIRE_VERSION,
+        coordinator: seeds[&Group::Coordinator].seats,
+        // A cell may have logged a later capacity than any map has.
+        capacity_serial: version,
+        ..Map::clone(&drawn.plan.map)
+    };
+    map.settings.capacity_bytes = map.promised.capacity_bytes;
+    let entries = map.servers.iter().chain(surveys.iter().map(|it| &it.server));
+    map.servers =
+        BTreeMap::from_iter(entries.map(|it| (it.id, it.clone()))).into_values().collect();
+    seat_cells(&mut map, &drawn.cells, &seeds);
+    map.ancestry = ancestry(drawn, attempt);
+    if drawn.plan.needs_mend {
+        begin_mend(&mut map, &drawn.cells);
+    }
+    let kept = BTreeMap::from_iter(drawn.cells.iter().flat_map(|it| it.kept.clone()));
+    let members = drawn.plan.answering.iter().map(|&it| (it, kept.get(&it).copied())).collect();
+    Charter { attempt, hash: drawn.plan.hash, map: Arc::new(map), seeds, members }
+}
+
+/// The coordinator's log starts at the map's `version`, which is above all that an earlier one had.
+fn seeds(drawn: &Drawn, surveys: &[Survey], version: u64) -> BTreeMap<Group, Seed> {
+    let hosts = drawn.groups[&Group::Coordinator];
+    let coordinator = Seed {
+        seats: Seats::new(version, hosts.servers),
+        term: version,
+        floor: Position { term: version, index: version },
+        absent: hosts.absent,
+    };
+    let seed = |judged: &Judged| {
+        let group = Group::Cell(judged.cell);
+        let seating = drawn.groups.get(&group)?;
+        let disks = surveys.iter().flat_map(|it| &it.disks).filter(|it| it.cell == judged.cell);
+        let seats = Seats::new(judged.seats.generation, seating.servers);
+        Some((group, Seed::new(seats, seating.absent, judged.floor, disks.map(|it| &it.log))))
+    };
+    drawn.cells.iter().filter_map(seed).chain([(Group::Coordinator, coordinator)]).collect()
+}
+
+fn seat_cells(map: &mut Map, cells: &[Judged], seeds: &BTreeMap<Group, Seed>) {
+    let is_draining = |it: &Judged| map.cells[usize::from(it.cell.0)].stage == CellStage::Draining;
+    let are_all_leaving = cells.iter().filter(|it| it.verdict != Verdict::Lost).all(is_draining);
+    for judged in cells {
+        let entry = &mut map.cells[usize::from(judged.cell.0)];
+        let Some(seed) = seeds.get(&Group::Cell(judged.cell)) else {
+            entry.stage = CellStage::Removed;
+            continue;
+        };
+        entry.seats = seed.seats;
+        entry.founding_slots.take_if(|it| *it == CellEntry::IN_DOUBT);
+        // A cell that the map calls new has started, since it has entries.
+        if entry.stage == CellStage::New || are_all_leaving {
+            entry.stage = CellStage::Active;
+        }
+    }
+}
+
+fn ancestry(drawn: &Drawn, attempt: Attempt) -> Ancestry {
+    let Drawn { plan, cells, met, .. } = drawn;
+    let count = met.last().map_or(0, |it| it.count).saturating_add(1);
+    // Even a spare's folder may have a disk of a cell that no surveyed map knows.
+    let has_whole_cell = |server| {
+        cells.iter().any(|it| it.verdict == Verdict::Whole && it.seats.servers.contains(server))
+    };
+    let mut given_up = plan.map.ancestry.given_up.clone();
+    given_up.retain(|it, _| !plan.answering.contains(it));
+    given_up.extend(plan.silent.iter().filter(|it| !has_whole_cell(it)).map(|&it| (it, count)));
+    Ancestry {
+        generation: Generation { count, id: attempt.id },
+        ancestors: met.clone(),
+        given_up,
+        salvaged: plan.map.ancestry.salvaged.clone(),
+    }
+}
+
+fn begin_mend(map: &mut Map, cells: &[Judged]) {
+    let begun = cells.iter().map(|it| it.table.mend_serial).max().unwrap_or(0);
+    let lost = cells.iter().filter(|it| it.verdict == Verdict::Lost).map(|it| it.cell);
+    map.losses.begin_mend(begun, lost);
+    let may_be_old =
+        |it: &&Judged| matches!(it.verdict, Verdict::Salvaged { .. }) || it.table.is_unmended;
+    let serial = map.losses.serial();
+    map.ancestry.salvaged.extend(cells.iter().filter(may_be_old).map(|it| (it.cell, serial)));
+}

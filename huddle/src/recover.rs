@@ -1,0 +1,172 @@
+//! `huddle recover`: the command line, and what it prints.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{anyhow, bail};
+use huddle_admin::Recoverer;
+use huddle_net::Security;
+use huddle_recover::{CellPlan, Obstacle, Options, Outcome, Plan, Verdict};
+use huddle_wire::ServerId;
+use huddle_wire::control::survey::PlanHash;
+use serde_json::{Value, json};
+
+const EXAMPLES: &str = "\
+Without --apply it changes nothing. It needs no gateway and no coordinator, and it is safe to interrupt
+it and to run it again. Start every server that still has a disk first. The guide is docs/recovery.md.
+
+Examples:
+  huddle recover --seeds a.example:7401,d.example:7401
+  huddle recover --seeds a.example:7401,d.example:7401 --apply 3f9a0c17d2e4b856";
+
+/// The options of `huddle recover`.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The peer addresses of one or more of the servers that are left
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    seeds: Vec<String>,
+    /// Carry out the plan that has this hash; it can't be undone
+    #[arg(long, value_name = "HASH")]
+    apply: Option<PlanHash>,
+    /// Where servers have two histories, go on from that of these servers
+    #[arg(long, value_name = "SERVER,...", value_delimiter = ',')]
+    keep: Vec<u32>,
+    // Gains nothing but the recovery itself. Off because servers that are only out of reach would go on
+    // serving. Give it when the plan asks for it, and it is true. See journal/generations.md.
+    /// Confirm that the servers which don't answer are off, and will stay off
+    #[arg(long)]
+    others_are_off: bool,
+    /// The name that the servers must have [default: any]
+    #[arg(long, value_name = "NAME")]
+    cluster: Option<String>,
+    /// Use mutual TLS, with the certificates that `huddle certs` put in this folder
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// A file with the servers' password, if they have one and no certificates
+    #[arg(long, value_name = "FILE")]
+    password_file: Option<PathBuf>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Prints a plan, or carries one out.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut report = json!({ "applied": false });
+    let mut words = String::new();
+    let result = recover(&args, &mut report, &mut words);
+    if let Err(error) = &result {
+        report["error"] = format!("{error:#}").into();
+    }
+    match args.json {
+        true => writeln!(io::stdout(), "{report}")?,
+        false => write!(io::stdout(), "{words}")?,
+    }
+    result
+}
+
+fn recover(args: &Args, report: &mut Value, words: &mut String) -> anyhow::Result<()> {
+    let keep = args.keep.iter().copied().map(ServerId).collect();
+    let options = Options { apply: args.apply, keep, others_are_off: args.others_are_off };
+    let security = Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
+    let mut recoverer = Recoverer::new(args.cluster.clone(), security);
+    let random = getrandom::u64().map_err(|error| anyhow!("no randomness: {error}"))?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    match runtime.block_on(recoverer.run(&args.seeds, &options, random)) {
+        Outcome::Planned(plan) => {
+            describe(&plan, report);
+            *words = format!("{plan}\n\n{}\n", how_to_apply(&plan));
+            if let Some(named) = args.apply {
+                bail!("the plan is no longer {named}, so it was not applied. Read the new one");
+            }
+        }
+        Outcome::Unfinished(charter) => {
+            let hash = charter.hash;
+            (report["hash"], report["unfinished"]) = (hash.to_string().into(), true.into());
+            *words = format!(
+                "An earlier run was interrupted after it had committed its plan, and some servers \
+                 still wait for it.\nTo finish it, run this again with: --apply {hash}\n"
+            );
+        }
+        Outcome::Applied { charter, plan, late } => {
+            plan.iter().for_each(|plan| describe(plan, report));
+            let generation = charter.map.generation().to_string();
+            *words = match plan {
+                Some(plan) => format!("{plan}\n\nDone: generation {generation} has begun.\n"),
+                None => format!("That plan has been applied: it began generation {generation}.\n"),
+            };
+            for server in &late {
+                *words += &format!("Server {server} enters it as soon as it reaches the others.\n");
+            }
+            *words += "`huddle status` shows when every cell serves.\n";
+            (report["applied"], report["hash"]) = (true.into(), charter.hash.to_string().into());
+            (report["new_generation"], report["late"]) = (generation.into(), json!(late));
+        }
+        Outcome::Refused(obstacle @ Obstacle::NoAnswer) => {
+            let reasons = recoverer.failures.iter().map(|(seed, why)| format!("\n  {seed}: {why}"));
+            bail!("{obstacle}{}", String::from_iter(reasons));
+        }
+        Outcome::Refused(obstacle) => bail!(obstacle),
+    }
+    Ok(())
+}
+
+fn how_to_apply(plan: &Plan) -> String {
+    let state = match (plan.is_paused, plan.is_needless) {
+        (true, _) => {
+            "An earlier run has PAUSED servers. They serve nothing until a plan is applied."
+        }
+        (_, true) => "Nothing has been changed, and nothing seems to need a recovery.",
+        _ => "Nothing has been changed.",
+    };
+    let (warning, word) = match plan.needs_others_off {
+        true => (
+            "\nSo many servers are silent that they could serve old values by themselves. Make sure \
+             that they are OFF.",
+            " --others-are-off",
+        ),
+        false => ("", ""),
+    };
+    format!(
+        "{state} Applying pauses the whole cluster for some seconds.{warning}\nTo apply this plan, \
+         run this again with: --apply {}{word}",
+        plan.hash
+    )
+}
+
+fn describe(plan: &Plan, report: &mut Value) {
+    let set_aside =
+        plan.set_aside.iter().map(|(server, cell)| json!({"server": server, "cell": cell}));
+    *report = json!({
+        "applied": false,
+        "hash": plan.hash.to_string(),
+        "generation": plan.map.generation().to_string(),
+        "cells": Vec::from_iter(plan.cells.iter().map(describe_cell)),
+        "coordinator": plan.hosts,
+        "answering": plan.answering,
+        "silent": plan.silent,
+        "given_up": plan.given_up,
+        "set_aside": Vec::from_iter(set_aside),
+        "passed_over": plan.passed_over,
+        "needs_others_off": plan.needs_others_off,
+        "needless": plan.is_needless,
+        "paused": plan.is_paused,
+    });
+}
+
+fn describe_cell(plan: &CellPlan) -> Value {
+    let (from, complete_at) = match plan.verdict {
+        Verdict::Salvaged { from, complete_at, .. } => (Some(from), complete_at),
+        Verdict::Whole | Verdict::Lost => (None, None),
+    };
+    json!({
+        "cell": plan.cell,
+        "verdict": plan.verdict.word(),
+        "items": plan.items,
+        "from": from,
+        "complete_at_unix_millis": complete_at,
+        "servers": plan.servers,
+        "absent": plan.absent,
+    })
+}
