@@ -5,7 +5,8 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 3] = ["--workload strings", "--workload commands", "--workload scripts"];
+const WORKLOADS: [&str; 4] =
+    ["--workload strings", "--workload commands", "--workload scripts", "--workload transactions"];
 const MODES: [&str; 7] = [
     "",
     " --reading-threads",

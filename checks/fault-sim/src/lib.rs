@@ -38,6 +38,7 @@ mod stale_exclusion;
 mod stalls;
 mod surge;
 mod trace;
+mod transactions;
 mod wholeness;
 mod wide;
 mod world;
@@ -98,6 +99,8 @@ pub enum Workload {
     Commands,
     /// They also take locks and add to counters by scripts, and run watched transactions.
     Scripts,
+    /// They commit on keys of any cells, and each query must be a snapshot.
+    Transactions,
 }
 
 /// How to run seeds.

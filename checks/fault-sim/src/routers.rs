@@ -60,6 +60,7 @@ impl World {
             self.send_to_server(link, ToServer::Close);
         }
         self.abandon_operations(router);
+        self.transactions.iter_mut().for_each(|it| it.abandon(router));
         self.schedule_within(500 * MILLISECOND, Event::Start(Process::Router(router)));
     }
 
@@ -149,6 +150,11 @@ impl World {
             Output::Control(server, control) => {
                 let link = *links.get(&(server, Port::Peer)).expect("controls go on open links");
                 self.send_to_server(link, ToServer::Control(control));
+            }
+            Output::Answered(..) | Output::Committed(..) | Output::Resolved(..)
+                if self.transactions.is_some() =>
+            {
+                self.transaction_ended(router, output)?;
             }
             Output::Answered(ticket, answered) if self.surge.is_some() => {
                 self.end_surge_query(router, ticket, Some(answered))?;

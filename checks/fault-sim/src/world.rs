@@ -27,6 +27,7 @@ use crate::servers::Server;
 use crate::stale_exclusion::StaleExclusion;
 use crate::stalls::Stalls;
 use crate::surge::{SEEDS_PER_SURGE, Surge};
+use crate::transactions::Transactions;
 use crate::wide::Wide;
 use crate::{Options, Tally, Workload};
 
@@ -123,6 +124,8 @@ pub(crate) struct World {
     pub clients: Clients,
     /// The clients of the workload of commands. They use only the keys of `clients`.
     pub commands: Option<Commands>,
+    /// Those of the workload of transactions, likewise.
+    pub transactions: Option<Transactions>,
     pub checks: Checks,
     pub tally: Tally,
     pub is_fault_phase: bool,
@@ -160,8 +163,10 @@ impl World {
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
+        let transactions =
+            (workload == Workload::Transactions).then(|| Transactions::plan(&mut scenario));
         let mut clients = Clients::new(seed, scenario.keys);
-        let commands = (workload != Workload::Strings).then(|| {
+        let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
         });
         Self {
@@ -177,6 +182,7 @@ impl World {
             network: Network::default(),
             clients,
             commands,
+            transactions,
             checks: Checks::new(&scenario),
             tally: Tally::default(),
             is_fault_phase: true,
@@ -236,6 +242,9 @@ impl World {
         if self.commands.is_some() {
             return self.conclude_commands();
         }
+        if self.transactions.is_some() {
+            return self.conclude_transactions();
+        }
         self.read_everything()?;
         if self.scenario.empties_first_hosts {
             self.empty_first_hosts()?;
@@ -246,6 +255,10 @@ impl World {
     }
 
     fn check_answers_so_far(&mut self) -> Checked {
+        // Their order is known only from the lists' last states.
+        if self.transactions.is_some() {
+            return Ok(());
+        }
         if self.commands.is_some() {
             return self.check_command_histories();
         }
@@ -299,9 +312,11 @@ impl World {
                 return Ok(());
             }
             _ if !self.is_fault_phase => return Ok(()),
+            Event::FollowUpRead(_) if self.transactions.is_some() => return self.transact(),
             Event::FollowUpRead(key) => return self.follow_up_read(key),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation if self.commands.is_some() => self.send_commands()?,
+            Event::Operation if self.transactions.is_some() => self.transact()?,
             Event::SeatMoveFault => {
                 if self.is_fault_phase {
                     self.inject_seat_move_fault();

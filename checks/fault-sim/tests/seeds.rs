@@ -293,6 +293,12 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreLaterLife
             | Bug::RestartedPairGoesOn => &[Promise::ComingBack, Promise::Durable, Promise::Latest],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
+            // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
+            Bug::MixOwnersAnswers
+            | Bug::MixCopies
+            | Bug::MixMirrorsCopies
+            | Bug::ForgetDelete
+            | Bug::IgnoreHold => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

@@ -123,11 +123,26 @@ pub enum Bug {
     ServeWithoutHalf,
     /// A server answers routers of any generation.
     AnswerAnyHistory,
+    /// A router takes cells' answers to go together, however new they are.
+    MixOwnersAnswers,
+    /// A router takes its own copies to be no newer than the query.
+    MixCopies,
+    /// It takes a mirror's copies to be.
+    MixMirrorsCopies,
+    /// A cell dates an absent key as if it had always been absent.
+    ForgetDelete,
+    /// A leader doesn't hold keys still for a query that asks it to.
+    IgnoreHold,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 57] = [
+    pub const ALL: [Self; 62] = [
+        Self::MixOwnersAnswers,
+        Self::MixCopies,
+        Self::MixMirrorsCopies,
+        Self::ForgetDelete,
+        Self::IgnoreHold,
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,
         Self::HoldWithoutPending,

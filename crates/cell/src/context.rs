@@ -20,6 +20,7 @@ use crate::countersigns::Countersigns;
 use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
+use crate::read_holds::ReadHolds;
 use crate::round::{Pace, Round};
 use crate::space::Space;
 use crate::state::{Command, SlotRole, State, Step};
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     outputs: VecDeque<Output>,
     pub fetching: Fetching,
     pub space: Space,
+    pub read_holds: ReadHolds,
     pub countersigns: Countersigns,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
@@ -63,6 +65,7 @@ impl Context {
             outputs: VecDeque::new(),
             fetching: Fetching::default(),
             space: Space::default(),
+            read_holds: ReadHolds::default(),
             countersigns: Countersigns::new(config.seed),
             proposals: VecDeque::new(),
             has_proposed: false,

@@ -133,7 +133,7 @@ impl Expiry {
             let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
             let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
             (self.is_behind, self.unproposed) = (keys.len() == count_max, keys.into());
-            self.unproposed.retain(|key| !is_frozen(key));
+            self.unproposed.retain(|key| !is_frozen(key) && !context.read_holds.has(key));
         }
         while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
             let keys = self.unproposed.range(..count).map(|key| (key.clone(), None)).collect();

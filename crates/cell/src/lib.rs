@@ -107,6 +107,7 @@ mod overtaking;
 mod pending;
 mod proposal;
 mod reachability;
+mod read_holds;
 mod reading;
 mod round;
 mod space;
@@ -293,6 +294,7 @@ impl Cell {
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
             .min(self.locked_out.poll_timeout())
+            .min(self.context.read_holds.poll_timeout())
             .min(self.copies.poll_timeout())
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())

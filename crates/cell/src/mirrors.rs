@@ -14,7 +14,7 @@ impl Cell {
     pub fn reply_for_mirror(&mut self, connection: ConnectionId, id: RequestId, body: ReplyBody) {
         if let ReplyBody::Mirror(reply) = &body {
             let sizes = reply.answers.iter().filter_map(|answer| match answer {
-                MirrorAnswer::Value(value) => Some(value.len() as u64),
+                MirrorAnswer::Value(value, _) => Some(value.len() as u64),
                 MirrorAnswer::Missing | MirrorAnswer::Declined => None,
             });
             self.traffic.meter.count_reads(1, sizes.clone().count() as u64, sizes.sum(), false);

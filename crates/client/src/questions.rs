@@ -37,6 +37,8 @@ pub struct Replies {
     pub too_large: bool,
     /// The memory that its own values take, or had taken when it was given up.
     pub value_bytes: usize,
+    /// As in [`Answered`]. If not, a query that began later may have seen an earlier state.
+    pub held_at_start: bool,
     /// What it waited for.
     pub waits: Waits,
 }
@@ -70,7 +72,9 @@ impl Client {
             }
         };
         let answered = self.ask(QueryRequest { value_bytes_max, ..request }).await?;
-        let Answered { found, servers, mut too_large, mut value_bytes, waits, .. } = answered;
+        let Answered {
+            found, servers, mut too_large, mut value_bytes, held_at_start, waits, ..
+        } = answered;
         let (mut values, mut misses) = (Vec::with_capacity(found.len()), 0);
         for found in found.into_iter().take(if too_large { 0 } else { usize::MAX }) {
             misses += usize::from(found.is_absent());
@@ -88,7 +92,7 @@ impl Client {
             });
         }
         excuse_other_types(&lenient, &mut values);
-        Ok(Replies { values, misses, servers, too_large, value_bytes, waits })
+        Ok(Replies { values, misses, servers, too_large, value_bytes, held_at_start, waits })
     }
 
     /// Each qualified key's whole record, from its cell's leader. Placement learns nothing from it.

@@ -29,6 +29,7 @@ use rustc_hash::FxHashMap;
 use crate::cluster::Leadership;
 use crate::doubts::Doubts;
 use crate::overload::Starvation;
+use crate::progress::Progress;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
@@ -40,6 +41,7 @@ pub struct Common {
     pub(crate) options: Options,
     pub(crate) hints: Lock<Hints>,
     pub(crate) proofs: Lock<Proofs>,
+    pub(crate) progress: Progress,
     pub(crate) doubts: Lock<Doubts>,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
@@ -90,6 +92,7 @@ impl Common {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             proofs: Lock::default(),
+            progress: Progress::default(),
             doubts: Lock::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),

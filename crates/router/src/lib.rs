@@ -102,6 +102,7 @@ mod operation;
 mod options;
 mod outages;
 mod overload;
+mod progress;
 mod proofs;
 mod relay;
 mod router;

@@ -17,6 +17,7 @@ use crate::in_flight::InFlight;
 use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
 use crate::overload::Budget;
+use crate::progress::{Heard, Lagging};
 use crate::router::{Fencing, Guard};
 use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
@@ -32,6 +33,8 @@ pub(crate) struct Shared {
     pub in_flight: InFlight,
     pub guard: Guard,
     pub outages: Outages,
+    /// Only kept up if clocks are trusted.
+    pub lagging: Lagging,
     pub write_windows: WriteWindows,
     /// The cells in which writes are in doubt: its own, and those of siblings that have gone.
     pub fencing: BTreeMap<(Writer, CellId), Fencing>,
@@ -78,6 +81,14 @@ impl Shared {
             && copies.wants(now, cell, hash)
     }
 
+    /// What a query that begins now may count on having heard.
+    pub fn heard(&self, now: Time) -> Heard {
+        match self.options.trusts_clocks {
+            true => self.lagging.heard_before(now),
+            false => self.common.progress.heard(),
+        }
+    }
+
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
         self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))
@@ -99,6 +110,7 @@ impl Shared {
             options: common.options.clone(),
             in_flight: InFlight::new(),
             guard,
+            lagging: Lagging::default(),
             outages: Outages::new(common.options.deadline),
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             mirrors: MirrorChooser::default(),

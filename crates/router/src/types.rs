@@ -108,6 +108,9 @@ pub struct Answered {
     pub too_large: bool,
     /// The bytes of the values that servers sent it.
     pub value_bytes: usize,
+    /// Whether its answers all held when it began. Otherwise they held together at some later instant,
+    /// which may be after that of a query which began after it.
+    pub held_at_start: bool,
     /// What it waited for.
     pub waits: Waits,
 }
@@ -259,6 +262,10 @@ pub struct Counters {
     pub queries: u64,
     /// Queries that left a key unreachable.
     pub queries_failed: u64,
+    /// Queries that asked for some keys again, since a write may have come between their answers.
+    pub queries_repeated: u64,
+    /// Those of them that writes overtook so often that they had leaders hold their keys still.
+    pub queries_held: u64,
     /// Keys asked for.
     pub keys_read: u64,
     /// The sum of the queries' fan-outs.

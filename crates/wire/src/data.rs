@@ -14,6 +14,7 @@ use crate::keyspace::{List, Page};
 use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
+use crate::snapshot::{Dates, Repeat};
 use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 
 /// A router's request to one server.
@@ -70,6 +71,8 @@ pub struct Read {
     pub reply_bytes_max: u32,
     /// Evidence for the ledger. Hedges and repeats leave it out, so that a query counts once.
     pub summary: Option<Summary>,
+    /// None in a query's first round.
+    pub repeat: Option<Box<Repeat>>,
 }
 
 impl Read {
@@ -84,6 +87,7 @@ impl Read {
             asks,
             reply_bytes_max: u32::MAX,
             summary,
+            repeat: None,
         }
     }
 }
@@ -205,6 +209,8 @@ pub enum ReplyBody {
         answers: Vec<Answer>,
         /// Present if any copy was granted.
         grant: Option<CopyStamp>,
+        /// Where they stand in the log.
+        dates: Dates,
     },
     /// One outcome for each write, in order.
     Write(Vec<Outcome>),
@@ -218,6 +224,13 @@ pub enum ReplyBody {
     List(Result<Page, Redirect>),
     /// The answer to a step of a commit.
     Commit(CommitReply),
+}
+
+impl ReplyBody {
+    /// The reply to [`Read::sign_of_life`].
+    pub fn sign_of_life() -> Self {
+        Self::Read { answers: Vec::new(), grant: None, dates: Dates::default() }
+    }
 }
 
 /// Why a request was refused.
@@ -258,6 +271,8 @@ pub enum Answer {
     },
     /// This cell is the key's owner or home, and the key doesn't exist.
     Absent,
+    /// The answer that the router has, by [`Repeat::since`], still holds.
+    Unchanged,
     /// This cell can't say.
     Redirect(Redirect),
     /// The reply is full: ask again for this key.

@@ -38,6 +38,7 @@ mod redirect;
 pub mod redis_cluster;
 pub mod replica;
 pub mod seeding;
+pub mod snapshot;
 pub mod step;
 pub mod usage;
 pub mod version;

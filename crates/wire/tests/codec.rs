@@ -7,6 +7,7 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::data::*;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
+use huddle_wire::snapshot::{Dates, Entry, Repeat};
 use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
@@ -21,6 +22,7 @@ fn read_request() -> Request {
     let call = Call { command: CommandNumber(300), words: vec!["size".into()] };
     let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
     let read = Read {
+        repeat: Some(Box::new(Repeat { since: Some(300), hold: None })),
         router,
         mode: ReadMode::Checked,
         wants_values: true,
@@ -51,10 +53,12 @@ fn read_reply() -> Reply {
             exists: true,
             told: vec![Told::Reply("large".into()), Told::Reply("".into())],
         },
+        Answer::Unchanged,
         Answer::Again,
         Answer::AskLeader,
     ];
-    reply(ReplyBody::Read { answers, grant: Some(CopyStamp { term: 3, lease: 1, revocations: 8 }) })
+    let grant = Some(CopyStamp { term: 3, lease: 1, revocations: 8 });
+    reply(ReplyBody::Read { answers, grant, dates: Dates { applied: 700, changed: 9 } })
 }
 
 fn check<M: Message + Debug + PartialEq>(message: M) {
@@ -78,7 +82,8 @@ fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
         let read = MirrorRead { width: 200, trusts_clocks, keys: Vec::clone(&keys) };
         check(Request { body: RequestBody::Mirror(read), ..read_request() });
     }
-    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into());
+    let entry = Entry { cell: CellId(300), index: 1 << 40 };
+    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into(), entry);
     let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
     check(reply(ReplyBody::Mirror(MirrorReply { width_max: 300, answers })));
 }
@@ -126,7 +131,7 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
 fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let value = Bytes::from(vec![7; 5000]);
     let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
-    let message = reply(ReplyBody::Read { answers, grant: None });
+    let message = reply(ReplyBody::Read { answers, grant: None, dates: Dates::default() });
     let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);

@@ -44,6 +44,7 @@ async fn flood_without_reading(mode: ReadMode) {
     for id in (1..=READS).map(RequestId) {
         let lookups = vec![Lookup { key: "large".into(), proof: None, wants_copy: false }];
         let read = Read {
+            repeat: None,
             router: RouterId(1),
             mode,
             wants_values: true,

@@ -30,6 +30,8 @@ pub enum Promise {
     Durable,
     /// 2: a read returns the latest saved value, and drops no key.
     Latest,
+    /// Transactions are whole, queries are snapshots, and all have an order that agrees with time.
+    Serializable,
     /// 3: each item has exactly one owner.
     OneOwner,
     /// 4: no server passes its capacity.

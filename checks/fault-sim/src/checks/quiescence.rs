@@ -5,6 +5,7 @@
 use huddle_wire::CellStage;
 
 use crate::commands::Commands;
+use crate::transactions::Transactions;
 use crate::world::World;
 
 impl World {
@@ -12,8 +13,9 @@ impl World {
     fn why_cells_are_not_quiescent(&self) -> Option<String> {
         let processes_awake = self.processes().iter().all(|&it| self.paused_until(it) <= self.now);
         let routers_up = self.routers.iter().all(|host| host.router.is_some());
-        let is_idle =
-            self.clients.is_idle() && self.commands.as_ref().is_none_or(Commands::is_idle);
+        let is_idle = self.clients.is_idle()
+            && self.transactions.as_ref().is_none_or(Transactions::is_idle)
+            && self.commands.as_ref().is_none_or(Commands::is_idle);
         if !(processes_awake && routers_up && is_idle) {
             return Some("a router is down, or an operation has no answer".into());
         }

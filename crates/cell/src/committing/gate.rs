@@ -21,6 +21,7 @@ use super::holders::GRACE;
 use super::{Holders, LockRequest};
 use crate::context::Context;
 use crate::proposal::{Requester, Role, ShareWrite};
+use crate::read_holds::ReadHolds;
 use crate::state::{Sharing, State};
 
 /// After this long a waiter is refused, and its router sends it again if there is time. Derived: half
@@ -58,6 +59,19 @@ impl Wish {
             Self::Share(ShareWrite { role: Role::Prepare { sharing, .. }, .. }) => Some(*sharing),
             Self::Share(_) => None,
             Self::Lock(lock) => (!lock.hold.is_zero()).then_some(Sharing::Nobody),
+        }
+    }
+
+    /// A query may be waiting in another cell for the shares that a decision would free.
+    fn yields_to(&self, queries: &ReadHolds, key: &[u8]) -> bool {
+        match self {
+            Self::Share(ShareWrite { role: Role::Decide { prepared, .. }, .. })
+                if !prepared.is_empty() =>
+            {
+                queries.has_strictly(key)
+            }
+            Self::Share(_) => queries.has(key),
+            Self::Lock(_) => false,
         }
     }
 
@@ -106,7 +120,7 @@ impl Gate {
         holders: &Holders,
         (requester, wish): (Requester, Wish),
     ) -> Option<Wish> {
-        if !self.must_wait(&wish, holders, &context.state) {
+        if !self.must_wait(&wish, holders, context) {
             return Some(wish);
         }
         if self.waiters.len() >= WAITERS_MAX || self.bytes >= WAITING_BYTES_MAX {
@@ -128,13 +142,16 @@ impl Gate {
         None
     }
 
-    fn must_wait(&self, wish: &Wish, holders: &Holders, state: &State) -> bool {
-        if holders.is_empty() && self.wanted.is_empty() || wish.is_repeated(holders, state) {
+    fn must_wait(&self, wish: &Wish, holders: &Holders, context: &Context) -> bool {
+        let is_all_free =
+            holders.is_empty() && self.wanted.is_empty() && context.read_holds.is_empty();
+        if is_all_free || wish.is_repeated(holders, &context.state) {
             return false;
         }
         let (rank, holding) = (wish.rank(), wish.holding());
         wish.any_key(|key| {
             holders.exclude(key, rank, holding.unwrap_or(Sharing::Nobody))
+                || wish.yields_to(&context.read_holds, key)
                 || holding.is_some() && self.is_wanted(key, rank) && holders.turn_of(key).is_none()
         })
     }
@@ -164,7 +181,7 @@ impl Gate {
         self.has_changed = true;
     }
 
-    /// An attempt was cancelled, and may be waiting here.
+    /// An attempt that may be waiting here was cancelled, or a query's hold has ended.
     pub fn note_cancelled(&mut self) {
         self.has_changed = true;
     }
@@ -191,10 +208,10 @@ impl Gate {
         &mut self,
         after: &mut Option<Place>,
         holders: &Holders,
-        state: &State,
+        context: &Context,
     ) -> Option<(Requester, Wish)> {
         let mut later = self.waiters.range((after.map_or(Unbounded, Excluded), Unbounded));
-        let (&place, _) = later.find(|(_, it)| !self.must_wait(&it.wish, holders, state))?;
+        let (&place, _) = later.find(|(_, it)| !self.must_wait(&it.wish, holders, context))?;
         *after = Some(place);
         let has_changed = self.has_changed;
         let next = self.remove(place);

@@ -15,6 +15,7 @@ mod snapshots;
 mod verdicts;
 
 use huddle_base::Time;
+use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::{CommitReply, Outcome};
 use huddle_wire::data::{Refusal, ReplyBody};
 
@@ -48,6 +49,14 @@ impl Committing {
     pub fn refuse_waiting(self, context: &mut Context) {
         for requester in self.gate.into_requesters().chain(self.snapshots.into_requesters()) {
             context.refuse(requester, Refusal::NotLeader);
+        }
+    }
+
+    /// Queries' holds go before every commit, as if they were the oldest.
+    pub fn yield_to_queries(&mut self, now: Time, context: &Context, has_any_ended: bool) {
+        self.holders.wound(now, Rank::default(), |key, _| context.read_holds.has(key));
+        if has_any_ended {
+            self.gate.note_cancelled();
         }
     }
 

@@ -1,5 +1,7 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
+use std::cell::LazyCell;
+
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
@@ -12,10 +14,11 @@ use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::guard::Place;
 use huddle_wire::item::Projection;
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
+use huddle_wire::snapshot::Dates;
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use crate::state::{
-    Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
+    Changes, Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
 };
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
@@ -56,6 +59,7 @@ pub(super) struct ReadResults {
     pub served: Vec<KeyHash>,
     /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
     pub due: Vec<usize>,
+    pub dates: Dates,
 }
 
 /// The time of day by which a read sees its items.
@@ -101,18 +105,20 @@ pub(super) struct Holdings<'a> {
     pub slots: &'a Slots,
     /// The item that a move has staged here under a key.
     pub staged: &'a dyn Fn(MoveId, &[u8]) -> Option<Item<'a>>,
+    pub changes: &'a Changes,
 }
 
 /// `is_pending` says whether another replica or cell may have applied a change to an item that this hasn't.
 pub(super) fn look_up(
-    Holdings { id, versions, applied, leads, table, slots, staged }: Holdings,
+    Holdings { id, versions, applied, leads, table, slots, staged, changes }: Holdings,
     is_pending: impl Fn(ItemKey<'_>) -> bool,
     read: &Read,
     time: ReadTime,
 ) -> ReadResults {
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
-    let records = lend_all(table, Section::Records, &keys, lent_bytes_max(read), read.wants_values);
-    let mut records = records.into_iter();
+    let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
+    let mut records = lend_changed(table, &keys, read, since).into_iter();
+    let (remembered, mut changed) = (LazyCell::new(|| changes.read()), 0);
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let wants_strings = read.wants_values && read.asks.is_empty();
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
@@ -130,8 +136,12 @@ pub(super) fn look_up(
             return Answer::AskLeader;
         }
         // An item that is only staged has no version here yet. No commit finds it at index zero.
-        let owned = record.as_deref().filter(|_| !asks.is_empty()).map(Record::decode);
-        let index = owned.and_then(Record::owned).map_or(0, |item| item.version);
+        let version = record.as_deref().and_then(Record::version);
+        let index = version.unwrap_or(0);
+        let date = || version.unwrap_or_else(|| remembered.date_of(key.hash, applied));
+        if is_unchanged(version, since) {
+            return Answer::Unchanged;
+        }
         let staged = |id| staged(id, key.bytes);
         let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
         let stored = match record.map(Record::into_value).transpose() {
@@ -139,6 +149,7 @@ pub(super) fn look_up(
             Ok(Some(Some(stored))) if wants_strings && commands::is_plain_string(&stored) => {
                 reply_bytes += stored.len();
                 served.push(key.hash);
+                changed = changed.max(index);
                 return commands::answer_plain_string(stored);
             }
             Ok(Some(value)) => Ok(value),
@@ -149,12 +160,17 @@ pub(super) fn look_up(
             Ok(stored) => stored.filter(|it| !commands::is_placeholder(it)),
             Err(redirect) => return Answer::Redirect(redirect),
         };
+        let date = date();
+        if is_unchanged(Some(date), since) {
+            return Answer::Unchanged;
+        }
         let wall_time = stored.as_deref().map_or(time.now, |it| time.of(it));
         let is_due = stored.take_if(|it| Stored::parse(it).is_due(wall_time)).is_some();
         if is_due && !planted::is_on(Bug::ExpireOnOwnClock) {
             due.push(position);
             return Answer::AskLeader;
         }
+        changed = changed.max(date);
         let answer = match stored {
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
@@ -177,7 +193,34 @@ pub(super) fn look_up(
         }
         answer
     });
-    ReadResults { answers: answers.collect(), served, due }
+    ReadResults { answers: answers.collect(), served, due, dates: Dates { applied, changed } }
+}
+
+fn is_unchanged(date: Option<u64>, since: Option<u64>) -> bool {
+    date.zip(since).is_some_and(|(date, since)| date <= since)
+}
+
+/// The records of the first keys, as far as a reply has room. Those that are unchanged are only heads.
+fn lend_changed(
+    table: &dyn store::Lookup,
+    keys: &[ItemKey<'_>],
+    read: &Read,
+    since: Option<u64>,
+) -> Vec<Option<Bytes>> {
+    if since.is_none() {
+        return lend_all(table, Section::Records, keys, lent_bytes_max(read), read.wants_values);
+    }
+    let heads = lend_all(table, Section::Records, keys, HEADS_ONLY, false);
+    let has_changed =
+        |head: &Option<Bytes>| !is_unchanged(head.as_deref().and_then(Record::version), since);
+    let changed = keys.iter().zip(&heads).filter(|(_, head)| has_changed(head)).map(|it| *it.0);
+    let changed = Vec::from_iter(changed);
+    let mut whole =
+        lend_all(table, Section::Records, &changed, lent_bytes_max(read), false).into_iter();
+    heads
+        .into_iter()
+        .map_while(|head| if has_changed(&head) { whole.next() } else { Some(head) })
+        .collect()
 }
 
 fn project(stored: Option<&[u8]>, asks: &[Ask], wall_time: UnixMillis, here: Place) -> Answer {

@@ -16,6 +16,7 @@ mod reader;
 mod refilling;
 mod waiting_reads;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock};
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
@@ -123,6 +124,11 @@ impl Reading<'_> {
     /// Goes on with the reads whose wait is over, sweeps, and sends refills. `pending` must be up
     /// to date.
     pub fn advance(&mut self, now: Time) {
+        if let Some((has_any_ended, committing)) =
+            self.context.read_holds.review(now).zip(self.committing.as_deref_mut())
+        {
+            committing.yield_to_queries(now, self.context, has_any_ended);
+        }
         self.advance_locked_out(now);
         self.advance_checks(now);
         self.advance_waiting_reads(now);
@@ -139,14 +145,23 @@ impl Reading<'_> {
 
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
-        match (authority.admit(now, &read), read.mode) {
+        let admission = authority.admit(now, &read);
+        if let Some(hold) = read.repeat.as_ref().and_then(|repeat| repeat.hold)
+            && admission.is_ok()
+            && self.committing.is_some()
+            && !planted::is_on(Bug::IgnoreHold)
+        {
+            let items = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+            self.context.read_holds.set(now, requester.connection, hold, items);
+        }
+        match (admission, read.mode) {
             (Ok(()), ReadMode::Checked)
             | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
                 self.answer_after_check(now, Question::Read(requester, read))
             }
             (Err(refusal), _) => self.context.refuse(requester, refusal),
             (Ok(()), ReadMode::SignOfLife) => {
-                self.context.reply(requester, ReplyBody::Read { answers: Vec::new(), grant: None })
+                self.context.reply(requester, ReplyBody::sign_of_life())
             }
             (Ok(()), _) if authority.leads => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
@@ -217,12 +232,13 @@ impl Reading<'_> {
             table: replica.table(),
             slots: &state.slots,
             staged,
+            changes: &state.changes,
         };
         answers::look_up(holdings, is_pending, read, time)
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults { mut answers, served, .. } = results;
+        let ReadResults { mut answers, served, dates, .. } = results;
         let grant = self.offer_copies(now, read, &mut answers);
         self.traffic.meter.count_reads(
             1,
@@ -231,7 +247,7 @@ impl Reading<'_> {
             self.leader.is_some(),
         );
         self.unchecked.count_answers(&answers);
-        self.context.reply(requester, ReplyBody::Read { answers, grant });
+        self.context.reply(requester, ReplyBody::Read { answers, grant, dates });
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(
             now,
@@ -268,11 +284,14 @@ impl Reading<'_> {
         grant
     }
 
-    /// What this replica would answer for the read's one key, if it leads under a lease.
-    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<Answer> {
+    /// What this replica would answer for the read's one key, and since which entry, if it leads under
+    /// a lease.
+    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<(Answer, u64)> {
         let authority = ReadAuthority::of(&self.context.replica);
         authority.admit(now, read).ok().filter(|()| authority.leads)?;
-        self.look_up(read, ReadTime::at(self.wall_clock.at(now)), PendingKeys::Answer).answers.pop()
+        let ReadResults { mut answers, dates, .. } =
+            self.look_up(read, ReadTime::at(self.wall_clock.at(now)), PendingKeys::Answer);
+        Some((answers.pop()?, dates.changed))
     }
 
     /// Whether a write or a Release of the item is on its way.

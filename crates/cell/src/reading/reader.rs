@@ -11,7 +11,7 @@
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a copy, or finds an expired item there. So is one that needs a staged item, or must
+//! leader for a copy or a hold, or finds an expired item there. So is one that needs a staged item, or must
 //! wait: for a pending write, for a lock, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
@@ -31,7 +31,7 @@ use crate::Cell;
 use crate::leader::Leader;
 use crate::meter::value_bytes;
 use crate::pending::PendingItems;
-use crate::state::{Locks, Slots, Versions};
+use crate::state::{Changes, Locks, Slots, Versions};
 
 /// The most items that readers advise at one time. The list starts again when it is full. Guessed.
 const ADVISED_ITEMS_MAX: usize = 4096;
@@ -47,6 +47,7 @@ pub struct Reader {
     applied: u64,
     table: FrozenTable,
     slots: Slots,
+    changes: Arc<Changes>,
     /// It covers the numbers of the moves that are staged here. Only the cell has their items.
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
@@ -91,6 +92,7 @@ impl Cell {
             applied: replica.applied(),
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
+            changes: Arc::clone(&state.changes),
             staged_moves: staged.map_or(0..0, |((&first, _), (&last, _))| first..last + 1),
             pending: if replica.leads() {
                 Some(PendingItems::default())
@@ -141,11 +143,11 @@ impl Reader {
             Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
             Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),
         }
-        let reply = |answers| self.reply(id, ReplyBody::Read { answers, grant: None });
         if read.mode == ReadMode::SignOfLife {
-            return Some((reply(Vec::new()), Served::default()));
+            return Some((self.reply(id, ReplyBody::sign_of_life()), Served::default()));
         }
-        if self.authority.leads && read.lookups.iter().any(|lookup| lookup.wants_copy) {
+        let wants_hold = read.repeat.as_ref().is_some_and(|repeat| repeat.hold.is_some());
+        if self.authority.leads && (wants_hold || read.lookups.iter().any(|it| it.wants_copy)) {
             return None;
         }
         let pending = self.pending.as_ref()?;
@@ -169,8 +171,9 @@ impl Reader {
             table: &*self.table,
             slots: &self.slots,
             staged,
+            changes: &self.changes,
         };
-        let ReadResults { mut answers, served, due } =
+        let ReadResults { mut answers, served, due, dates } =
             answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
         if needs_staged.get() || leads && !due.is_empty() {
             return None;
@@ -179,7 +182,7 @@ impl Reader {
         probe::hit("cell: a reader answered");
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
         let served = Served { summary, items: served, more_items: 0, visits: 1, value_bytes };
-        Some((reply(answers), served))
+        Some((self.reply(id, ReplyBody::Read { answers, grant: None, dates }), served))
     }
 
     /// Says that nothing was done.

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::control::Notice;
+use huddle_wire::control::{Notice, Refill};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode};
 use huddle_wire::limits::COPY_BYTES_MAX;
 use huddle_wire::{KeyHash, RouterId};
@@ -36,25 +36,28 @@ impl Reading<'_> {
             asks: Vec::new(),
             reply_bytes_max: u32::MAX,
             summary: None,
+            repeat: None,
         };
         // What was just written is in memory. Nothing else is worth a wait for the disk.
         let is_in_memory = answers::missing(self.context.replica.table(), &read).is_none();
         let answer = is_in_memory.then(|| self.answer_as_leader(now, &read));
         let value = match answer.flatten() {
-            Some(Answer::Value { value, .. }) if value.len() <= COPY_BYTES_MAX => Some(value),
+            Some((Answer::Value { value, .. }, changed)) if value.len() <= COPY_BYTES_MAX => {
+                Some((value, changed))
+            }
             _ => None,
         };
         for &router in holders {
             let Some(connection) = self.copies.connection_of(router) else {
                 continue;
             };
-            let copy = value.clone().and_then(|value| {
+            let copy = value.clone().and_then(|(value, changed)| {
                 let stamp = self.grant_copy(now, router, KeyHash::of(&key), &key)?;
                 probe::hit("cell: a copy was refilled");
                 if planted::is_on(Bug::ForgetRefill) {
                     self.copies.forget_copy(router, KeyHash::of(&key));
                 }
-                Some((stamp, value))
+                Some(Refill { stamp, value, changed })
             });
             let cell = self.context.state.id;
             self.context.notify(connection, Notice::Refilled { cell, key: key.clone(), copy });

@@ -277,6 +277,7 @@ impl Applier<'_> {
 
     pub(super) fn set_role(&mut self, slots: SlotRange, role: SlotRole) {
         self.state.slots.set(slots, role);
+        self.state.changes.note_all(self.index);
         layout::save(self.table, Section::Slots, (), &self.state.slots);
     }
 }

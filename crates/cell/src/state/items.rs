@@ -133,6 +133,9 @@ impl Applier<'_> {
             totals.epoch_floor = totals.epoch_floor.max(item.epoch);
         }
         let new = new.filter(|_| dropped.is_none());
+        if at_home && new.is_none() {
+            self.state.changes.note(self.index, key.hash);
+        }
 
         let old_bytes = old.map_or(0, |header| header.charge_bytes(key.bytes));
         let new_bytes = new.map_or(0, |record| charge_bytes(key.bytes, record.value()));

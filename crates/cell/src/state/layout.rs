@@ -127,6 +127,15 @@ impl<'a> Record<'a> {
         })
     }
 
+    /// That of a stored item, or of its head. A pointer has none.
+    #[inline]
+    pub fn version(stored: &[u8]) -> Option<u64> {
+        (stored[0] != TAG_POINTER)
+            .then(|| Record::decode(stored).owned())
+            .flatten()
+            .map(|it| it.version)
+    }
+
     /// Cuts a stored item down to its value, which a tombstone lacks. A pointer is the error.
     #[inline]
     pub fn into_value(mut stored: Bytes) -> Result<Option<Bytes>, Pointer> {

@@ -10,6 +10,7 @@
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
 
+mod changes;
 mod command;
 mod commits;
 #[cfg(test)]
@@ -30,6 +31,7 @@ mod target;
 mod write;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use huddle_store::Table;
 use huddle_wire::commit::Version;
@@ -38,6 +40,7 @@ use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{CommitCommand, Locks, Setting, Sharing, distinct_keys};
 use commits::{Outcomes, Shares};
@@ -83,6 +86,7 @@ pub(crate) struct State {
     pub expiry_floor: ExpiryPlace,
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
     pub work_bytes: usize,
+    pub changes: Arc<Changes>,
 }
 
 /// The cell's running totals.
@@ -159,6 +163,7 @@ impl State {
             rebuilding: layout::load(table, Section::Rebuilding, ()),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
+            changes: Arc::default(),
         }
     }
 
@@ -171,6 +176,7 @@ impl State {
         arrived: &mut Vec<(KeyHash, PlacementTag)>,
     ) -> Applied {
         let before = self.totals.clone();
+        self.changes.begin_entry(index);
         let applied = Applier { state: self, table, index, arrived }.run(command);
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {

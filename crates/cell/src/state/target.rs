@@ -13,7 +13,7 @@ use huddle_base::probe;
 use huddle_wire::moves::{
     Decision, Handover, OfferId, OfferedItem, Payload, Request, StagedContents,
 };
-use huddle_wire::{CellId, MoveId};
+use huddle_wire::{CellId, KeyHash, MoveId};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{self, Item, ItemKey, Record, Section, charge_bytes};
@@ -111,6 +111,9 @@ impl Applier<'_> {
             self.state.totals.moves_staged += 1;
             let number = self.state.totals.moves_staged;
             let incoming = Incoming { source, offer, staged };
+            for offered in incoming.offered_items() {
+                self.state.changes.note(self.index, KeyHash::of(&offered.key));
+            }
             layout::save(self.table, Section::Incoming, number, &incoming);
             self.state.incoming.insert(number, incoming);
             number

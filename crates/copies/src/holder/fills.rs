@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
-use huddle_wire::data::CopyStamp;
+use huddle_wire::control;
 use huddle_wire::limits::REFILL_KEYS_MAX;
+use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
@@ -104,23 +105,17 @@ impl Copies {
     }
 
     /// Takes the answer to a request for a refill.
-    pub fn refilled(
-        &mut self,
-        now: Time,
-        cell: CellId,
-        key: &[u8],
-        copy: Option<(CopyStamp, Bytes)>,
-    ) {
+    pub fn refilled(&mut self, now: Time, cell: CellId, key: &[u8], copy: Option<control::Refill>) {
         let hash = KeyHash::of(key);
         let was_asked = self.leases.get_mut(&cell).and_then(|lease| lease.refilling.remove(&hash));
         if copy.is_none() {
             self.chooser.refused(hash);
         }
-        if let Some((stamp, value)) = copy
+        if let Some(control::Refill { stamp, value, changed }) = copy
             && was_asked.is_some()
             && self.accepts(now, cell, stamp)
         {
-            self.keep(cell, hash, key, &value);
+            self.keep(Entry { cell, index: changed }, hash, key, &value);
         }
         self.wake_waiting_routers();
     }

@@ -6,12 +6,15 @@
 
 use bytes::Bytes;
 use huddle_base::{SeededMap, Time};
+use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash};
 
 pub struct Copy {
     pub key: Bytes,
     pub value: Bytes,
     pub cell: CellId,
+    /// No later entry of that cell has changed it.
+    pub changed: u64,
 }
 
 /// What a query needs of a holder's copies.
@@ -28,5 +31,13 @@ impl Held {
     pub fn get(&self, now: Time, hash: KeyHash, key: &Bytes) -> Option<&Copy> {
         let copy = self.copies.get(&hash).filter(|copy| copy.key == key)?;
         self.leased_until.get(&copy.cell).is_some_and(|&until| now < until).then_some(copy)
+    }
+}
+
+impl Copy {
+    /// Its value, and the entry that dates it.
+    #[inline]
+    pub fn dated(&self) -> (Bytes, Entry) {
+        (self.value.clone(), Entry { cell: self.cell, index: self.changed })
     }
 }

@@ -31,6 +31,7 @@ use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::recovery::Losses;
+use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::sharing::{Lock, Signal};
@@ -161,13 +162,13 @@ impl Copies {
         mark: Option<Mark>,
         hash: KeyHash,
         key: &Bytes,
-    ) -> Option<Bytes> {
-        let (cell, value) = self.peek(now, mark, hash, key)?;
-        self.count_hit(now, cell, hash);
-        Some(value)
+    ) -> Option<(Bytes, Entry)> {
+        let copy = self.peek(now, mark, hash, key)?;
+        self.count_hit(now, copy.1.cell, hash);
+        Some(copy)
     }
 
-    /// The same, with the copy's cell, for a read that has been counted already.
+    /// The same, for a read that has been counted already.
     #[inline]
     pub fn peek(
         &self,
@@ -175,9 +176,9 @@ impl Copies {
         mark: Option<Mark>,
         hash: KeyHash,
         key: &Bytes,
-    ) -> Option<(CellId, Bytes)> {
-        let copy = self.held.read().get(now, hash, key).map(|it| (it.cell, it.value.clone()));
-        copy.filter(|&(cell, _)| mark.is_none_or(|mark| self.is_confirmed(cell, mark)))
+    ) -> Option<(Bytes, Entry)> {
+        let copy = self.held.read().get(now, hash, key).map(Copy::dated);
+        copy.filter(|(_, entry)| mark.is_none_or(|mark| self.is_confirmed(entry.cell, mark)))
     }
 
     /// A copy from `cell` has answered a read. The chooser may make that its last.
@@ -225,7 +226,13 @@ impl Copies {
     }
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
-    pub fn keep(&mut self, cell: CellId, hash: KeyHash, key: &[u8], value: &[u8]) {
+    pub fn keep(
+        &mut self,
+        Entry { cell, index: changed }: Entry,
+        hash: KeyHash,
+        key: &[u8],
+        value: &[u8],
+    ) {
         if value.len() > COPY_BYTES_MAX {
             return;
         }
@@ -233,7 +240,7 @@ impl Copies {
         // Slices would keep the whole reply and the whole query alive.
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
         self.held_bytes += (key.len() + value.len()) as u64;
-        self.held.write().copies.insert(hash, Copy { key, value, cell });
+        self.held.write().copies.insert(hash, Copy { key, value, cell, changed });
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
             self.forget(unwanted);

@@ -135,10 +135,10 @@ impl Mirror {
             let hash = KeyHash::of(&key);
             answers.push(match self.copies.get(now, mark, hash, &key) {
                 _ if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
-                Some(value) => {
+                Some((value, entry)) => {
                     probe::hit("mirror: answered from a copy");
                     (work.items, work.bytes) = (work.items + 1, work.bytes + value.len());
-                    MirrorAnswer::Value(value)
+                    MirrorAnswer::Value(value, entry)
                 }
                 None if self.copies.is_being_written(now, owner, hash) => {
                     if awaited.len() < AWAITED_KEYS_MAX {
@@ -160,7 +160,7 @@ impl Mirror {
     /// The next reply to a router.
     pub fn poll_reply(&mut self, now: Time) -> Option<(Asker, MirrorReply)> {
         let OpenRead { asker, answers, .. } = self.waiting.poll(now)?;
-        let hits = answers.iter().filter(|it| matches!(it, MirrorAnswer::Value(_))).count();
+        let hits = answers.iter().filter(|it| matches!(it, MirrorAnswer::Value(..))).count();
         self.counters.visits += 1;
         self.counters.hits += hits as u64;
         self.counters.misses += (answers.len() - hits) as u64;
@@ -216,7 +216,7 @@ impl Mirror {
             }
             Notice::Revoke { stamp, items, .. } => self.revoke(now, cell, stamp, &items),
             Notice::Refilled { key, copy, .. } => {
-                let copy = copy.filter(|(_, value)| self.has_room_for(&key, value));
+                let copy = copy.filter(|copy| self.has_room_for(&key, &copy.value));
                 self.counters.fills += u64::from(copy.is_some());
                 self.copies.refilled(now, cell, &key, copy);
                 self.waiting

@@ -2,7 +2,7 @@
 //!
 //! A key that is written a hundred times a second is revoked for much of the time, and its owner
 //! couldn't bear those reads. The refill was asked for because of the write, so nothing is sent for
-//! the query. Each key is linearizable by itself, so the read's other answers needn't be taken again.
+//! the query. The router sees that the value is new, and has the other answers confirmed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::mirror::MirrorAnswer;
+use huddle_wire::snapshot::Entry;
 use huddle_wire::{ConnectionId, RequestId};
 
 use crate::holder::Mark;
@@ -55,12 +56,14 @@ impl Waiting {
     pub fn refilled(
         &mut self,
         key: &Bytes,
-        mut look_up: impl FnMut(Option<Mark>) -> Option<Bytes>,
+        mut look_up: impl FnMut(Option<Mark>) -> Option<(Bytes, Entry)>,
     ) {
         for (until, mut read) in std::mem::take(&mut self.reads) {
             for (position, _) in read.awaited.extract_if(.., |(_, awaited)| awaited == key) {
-                read.answers[position] =
-                    look_up(read.mark).map_or(MirrorAnswer::Missing, MirrorAnswer::Value);
+                read.answers[position] = look_up(read.mark)
+                    .map_or(MirrorAnswer::Missing, |(value, entry)| {
+                        MirrorAnswer::Value(value, entry)
+                    });
             }
             match read.awaited.is_empty() {
                 true => self.ended.push_back(read),

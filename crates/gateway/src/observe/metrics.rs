@@ -20,7 +20,7 @@ const FANOUT_BUCKETS: [u8; 15] = [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 9
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 18] = [
+const ROUTER_COUNTERS: [RouterMetric; 20] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -34,6 +34,8 @@ const ROUTER_COUNTERS: [RouterMetric; 18] = [
         all.pings
     }),
     ("hedges_withheld", "Hedges put off for want of budget", |all| all.hedges_withheld),
+    ("queries_repeated", "Queries that asked again, to be a snapshot", |all| all.queries_repeated),
+    ("queries_held", "Queries that made writes wait, to be a snapshot", |all| all.queries_held),
     ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
     ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
     ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),

@@ -25,6 +25,7 @@ fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
     let (absent, copied, other) = (ITEMS.end, 0, 1);
     let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: item == copied };
     let read = Read {
+        repeat: None,
         router,
         mode: ReadMode::Lease,
         wants_values: true,
@@ -66,6 +67,7 @@ fn with_many_holders_of(items: u32) -> Shop {
     for router in routers {
         let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: true };
         let read = Read {
+            repeat: None,
             router,
             mode: ReadMode::Lease,
             wants_values: true,

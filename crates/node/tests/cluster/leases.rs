@@ -40,6 +40,7 @@ fn ask_with_proof(
 ) -> Option<Reply> {
     let lookups = vec![Lookup { key: key(item), proof, wants_copy: true }];
     let read = Read {
+        repeat: None,
         router: READER,
         mode,
         wants_values: true,
@@ -300,9 +301,13 @@ fn readers_of_an_unapplied_write_leave_room_for_other_reads_once_the_leader_is_d
 fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
     let (mut shop, follower, item) = with_unapplied_write();
     let reply = ask_and_wait(&mut shop, follower, item);
-    assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
+    assert!(
+        matches!(reply.body, ReplyBody::Read { answers, grant: None, .. } if answers == [Answer::AskLeader])
+    );
     let reply = ask(&mut shop, follower, item, ReadMode::Lease).expect("only the first waits");
-    assert_eq!(reply.body, ReplyBody::Read { answers: vec![Answer::AskLeader], grant: None });
+    assert!(
+        matches!(reply.body, ReplyBody::Read { answers, grant: None, .. } if answers == [Answer::AskLeader])
+    );
     (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
 }
 
@@ -352,6 +357,7 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
     let mut shop = Shop::open(6, 6);
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let read = Read {
+        repeat: None,
         router: READER,
         mode: ReadMode::Lease,
         wants_values: true,

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use huddle_base::Time;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::data::CopyStamp;
+use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
 use super::Background;
@@ -30,7 +31,11 @@ impl Background {
             self.relay.note_heard(now, from);
             for news in parts.iter() {
                 self.subscriptions.handle_relayed(news.cell, news.through);
-                take_arrivals(news.cell, &news.arrived, shared);
+                take_arrivals(
+                    Entry { cell: news.cell, index: news.through },
+                    &news.arrived,
+                    shared,
+                );
             }
             return;
         }
@@ -64,7 +69,7 @@ impl Background {
                 if self.subscriptions.handle_feed(now, cell, after, through) {
                     self.begin_fetch(cell, shared);
                 }
-                take_arrivals(cell, &arrived, shared);
+                take_arrivals(Entry { cell, index: through }, &arrived, shared);
                 self.leave_feed_to_relay(now, cell, shared);
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed => {
@@ -115,6 +120,8 @@ fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Sh
             }
         }
         Notice::Refilled { cell, key, copy } => {
+            copy.iter()
+                .for_each(|it| shared.common.progress.note(Entry { cell, index: it.changed }));
             shared.common.copies().refilled(now, cell, &key, copy)
         }
         // The rest answer questions that a router doesn't ask.
@@ -127,7 +134,9 @@ fn confirm_revocations(leader: ServerId, stamp: CopyStamp, shared: &mut Shared) 
     shared.cluster.outputs.push_back(Output::Control(leader, confirmation));
 }
 
-fn take_arrivals(cell: CellId, arrived: &[KeyHash], shared: &mut Shared) {
+fn take_arrivals(through: Entry, arrived: &[KeyHash], shared: &mut Shared) {
+    let cell = through.cell;
+    shared.common.progress.note(through);
     shared.counters.feed_items += arrived.len() as u64;
     for hashes in arrived.chunks(HINTS_PER_LOCK) {
         shared.common.hints.read().prefetch(hashes.iter().copied());

@@ -108,6 +108,16 @@ impl KeySearch {
         self.wants_copy = false;
     }
 
+    /// It has had an answer, and needs a later one from the same cell.
+    pub fn ask_again(&mut self) {
+        *self = Self {
+            reason: Reason::Hint,
+            proof: self.proof,
+            is_in_crowd: self.is_in_crowd,
+            ..Self::new(self.hash, self.cell)
+        };
+    }
+
     /// The request came to nothing.
     pub fn retry(&mut self, now: Time) {
         self.failures = self.failures.saturating_add(1);

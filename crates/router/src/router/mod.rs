@@ -174,6 +174,9 @@ impl Router {
             let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
             self.sweep_at = if idle { Time::NEVER } else { now + interval };
         }
+        if self.shared.options.trusts_clocks {
+            self.shared.lagging.update(now, &self.shared.common.progress);
+        }
         let has_errands = self.shared.leave_errands();
         match &mut self.background {
             Some(background) => background.advance(now, &mut self.shared),

@@ -4,7 +4,9 @@
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
 use huddle_base::{Time, probe};
+use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
+use huddle_wire::snapshot::{Dates, Entry};
 use huddle_wire::{RequestId, ServerId};
 
 use super::Router;
@@ -107,6 +109,11 @@ impl Router {
             return self.fail(now, reply.id, Failure::Lost);
         }
         let Some(sent) = self.take_in_flight(now, reply.id, false) else { return };
+        if let ReplyBody::Read { dates: Dates { applied: index, .. }, .. }
+        | ReplyBody::Commit(CommitReply { applied: index, .. }) = reply.body
+        {
+            self.shared.common.progress.note(Entry { cell: sent.cell, index });
+        }
         // No peer vouches for a mirror, nor for every answer to a commit.
         if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Ping | Purpose::List) {
             self.shared.guard.note_answer(now, (reply.id, &sent), &mut self.to_advance);

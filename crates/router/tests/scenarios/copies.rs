@@ -142,7 +142,11 @@ fn awaiting_a_refill() -> (FakeCluster, Bytes) {
 }
 
 fn refill(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
-    let copy = Some((CopyStamp { revocations, ..FIRST }, "refilled".into()));
+    let copy = Some(huddle_wire::control::Refill {
+        stamp: CopyStamp { revocations, ..FIRST },
+        value: "refilled".into(),
+        changed: 0,
+    });
     cluster.notify(CELL, Notice::Refilled { cell: CELL, key: key.clone(), copy });
 }
 

@@ -5,6 +5,7 @@
 //!          then for each key: postcard(its owner), length: u32, the key's bytes
 //! reply    2, postcard(id, term, leader, load, width_max), count: u32,
 //!          then for each answer: a value's length or one of two larger numbers: u32,
+//!          then for each value: postcard(its entry),
 //!          then all the values, end to end
 //! ```
 
@@ -62,10 +63,15 @@ pub(super) fn put_reply(head: &mut BytesMut, reply: &Reply, body: &MirrorReply) 
     head.put_u32_le(body.answers.len() as u32);
     for answer in &body.answers {
         head.put_u32_le(match answer {
-            MirrorAnswer::Value(value) => value.len(),
+            MirrorAnswer::Value(value, _) => value.len(),
             MirrorAnswer::Missing => MISSING,
             MirrorAnswer::Declined => DECLINED,
         } as u32);
+    }
+    for answer in &body.answers {
+        if let MirrorAnswer::Value(_, entry) = answer {
+            put_postcard(head, entry);
+        }
     }
 }
 
@@ -73,7 +79,7 @@ pub(super) fn put_reply(head: &mut BytesMut, reply: &Reply, body: &MirrorReply) 
 pub(super) fn values(body: &ReplyBody) -> impl Iterator<Item = &Bytes> {
     let answers = if let ReplyBody::Mirror(reply) = body { &reply.answers[..] } else { &[] };
     answers.iter().filter_map(|answer| match answer {
-        MirrorAnswer::Value(value) => Some(value),
+        MirrorAnswer::Value(value, _) => Some(value),
         MirrorAnswer::Missing | MirrorAnswer::Declined => None,
     })
 }
@@ -83,14 +89,20 @@ pub(super) fn take_reply(frame: &Bytes) -> Result<Reply, Malformed> {
     let mut cursor = Cursor(&frame[1..]);
     let (id, term, leader, load, width_max) = cursor.postcard()?;
     let count = cursor.count()?;
-    let mut lengths = Cursor(cursor.take(4 * count)?);
+    let lengths = cursor.take(4 * count)?.as_chunks().0;
+    let lengths = lengths.iter().map(|&length| u32::from_le_bytes(length) as usize);
     let mut answers = Vec::with_capacity(count);
-    for _ in 0..count {
-        answers.push(match lengths.length()? {
+    for length in lengths.clone() {
+        answers.push(match length {
             MISSING => MirrorAnswer::Missing,
             DECLINED => MirrorAnswer::Declined,
-            length => MirrorAnswer::Value(frame.slice_ref(cursor.take(length)?)),
+            _ => MirrorAnswer::Value(Bytes::new(), cursor.postcard()?),
         });
+    }
+    for (answer, length) in answers.iter_mut().zip(lengths) {
+        if let MirrorAnswer::Value(value, _) = answer {
+            *value = frame.slice_ref(cursor.take(length)?);
+        }
     }
     cursor.finish()?;
     let body = ReplyBody::Mirror(MirrorReply { width_max, answers });

@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, router, mode, wants_values, summary, limit, asks), count: u32,
+//! request  1, postcard(id, cell, history, router, mode, wants_values, summary, limit, asks, repeat), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
-//! reply    1, postcard(id, term, leader, load, grant),
+//! reply    1, postcard(id, term, leader, load, grant, dates),
 //!          count: u32, bytes of all values: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then all the values, end to end
@@ -32,6 +32,7 @@ const AGAIN: u8 = 6;
 const ASK_LEADER: u8 = 7;
 const NOT_A_STRING: u8 = 8;
 const TOLD: u8 = 9;
+const UNCHANGED: u8 = 10;
 
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
@@ -46,14 +47,15 @@ impl Message for Request {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
-        let Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary } = read;
+        let Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat } =
+            read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
         put_postcard(
             head,
             &(self.id, self.cell, self.history, router, mode, wants_values, summary),
         );
-        put_postcard(head, &(reply_bytes_max, asks));
+        put_postcard(head, &(reply_bytes_max, asks, repeat));
         head.put_u32_le(lookups.len() as u32);
         for Lookup { key, proof, wants_copy } in lookups {
             head.put_u8(u8::from(*wants_copy) * WANTS_COPY + u8::from(proof.is_some()) * HAS_PROOF);
@@ -74,7 +76,7 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, history, router, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks) = cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat) = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
         for _ in 0..count {
@@ -85,7 +87,8 @@ impl Message for Request {
             lookups.push(Lookup { key, proof, wants_copy: flags & WANTS_COPY != 0 });
         }
         cursor.finish()?;
-        let read = Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary };
+        let read =
+            Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat };
         Ok(Self { id, cell, history, body: RequestBody::Read(read) })
     }
 }
@@ -95,13 +98,13 @@ impl Message for Reply {
         if let ReplyBody::Mirror(body) = &self.body {
             return mirror_reads::put_reply(head, self, body);
         }
-        let ReplyBody::Read { answers, grant } = &self.body else {
+        let ReplyBody::Read { answers, grant, dates } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
         head.reserve(128 + 5 * answers.len());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.leader, self.load, grant));
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, grant, dates));
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
         answers.iter().for_each(|answer| put_answer(head, answer));
@@ -127,7 +130,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, grant) = cursor.postcard()?;
+        let (id, term, leader, load, grant, dates) = cursor.postcard()?;
         let count = cursor.count()?;
         let value_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
@@ -138,7 +141,7 @@ impl Message for Reply {
         }
         head.finish()?;
         cursor.finish()?;
-        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, grant } })
+        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, grant, dates } })
     }
 }
 
@@ -163,6 +166,7 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
             head.put_u8(REDIRECT);
             put_postcard(head, redirect);
         }
+        Answer::Unchanged => head.put_u8(UNCHANGED),
         Answer::Again => head.put_u8(AGAIN),
         Answer::AskLeader => head.put_u8(ASK_LEADER),
     }
@@ -179,6 +183,7 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
         TOLD => return head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
         ABSENT => return Ok(Answer::Absent),
         REDIRECT => return head.postcard().map(Answer::Redirect),
+        UNCHANGED => return Ok(Answer::Unchanged),
         AGAIN => return Ok(Answer::Again),
         ASK_LEADER => return Ok(Answer::AskLeader),
         _ => return Err(Malformed),

@@ -137,7 +137,7 @@ pub enum Notice {
     /// Who holds copies of an item.
     CopyHolders { id: RequestId, holders: CopyHolders },
     /// A new copy that a [`Control::Refill`] asked for, unless none can be granted.
-    Refilled { cell: CellId, key: Bytes, copy: Option<(CopyStamp, Bytes)> },
+    Refilled { cell: CellId, key: Bytes, copy: Option<Refill> },
     /// How many routers subscribe to this replica's feed, or have left it for a relay.
     Subscribers(u32),
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
@@ -187,4 +187,15 @@ pub struct CellStatus {
     pub items_served: u64,
     /// How far this server's time of day is ahead of the one on which its cell agrees.
     pub clock_skew_millis: i64,
+}
+
+/// A copy that is granted outside any query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Refill {
+    /// That of the holder's lease.
+    pub stamp: CopyStamp,
+    /// The item's value.
+    pub value: Bytes,
+    /// The entry of the cell's log that wrote it.
+    pub changed: u64,
 }

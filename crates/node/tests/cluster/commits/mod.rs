@@ -4,6 +4,7 @@ mod across_cells;
 mod contention;
 mod limits;
 mod once;
+mod snapshots;
 
 use bytes::Bytes;
 use huddle_base::Time;

@@ -15,6 +15,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_placement::CopyChooser;
+use huddle_wire::snapshot::Entry;
 
 use super::{Query, asks_of};
 use crate::operation::asks::Asks;
@@ -62,6 +63,26 @@ impl Query {
         }
     }
 
+    /// Takes those out of `copied` that the router's own copies can answer once more. A lease alone
+    /// can't show that a copy still held after some answer came.
+    pub(super) fn read_copies_again(&mut self, now: Time, copied: &mut Vec<u32>, shared: &Shared) {
+        if copied.is_empty() || shared.options.trusts_clocks {
+            return;
+        }
+        let mut copies = shared.common.copies();
+        copied.retain(|&position| {
+            let key_search = &mut self.search.per_key[position as usize];
+            let source = copies.source_of(now, key_search.hash, &self.keys[position as usize]);
+            if let Some(cell) = source {
+                key_search.direct_to(cell, Reason::Copy);
+                key_search.stage = Stage::Ready(Time::NEVER);
+                self.awaiting_copies.push(position);
+            }
+            source.is_none()
+        });
+        self.ask_to_confirm(now, &mut copies);
+    }
+
     /// The hits count now. Counted at the confirmation, copies would seem colder than the items
     /// beside them, and be replaced while their readers wait.
     fn set_held_aside(&mut self, now: Time, shared: &mut Shared) {
@@ -78,7 +99,7 @@ impl Query {
     }
 
     fn ask_to_confirm(&mut self, now: Time, copies: &mut Copies) {
-        self.mark = Some(copies.mark());
+        (self.mark, self.mark_round) = (Some(copies.mark()), self.rounds.latest());
         self.awaiting_copies.retain(|&position| {
             let key_search = &mut self.search.per_key[position as usize];
             let until = copies.ask_to_confirm(now, key_search.cell);
@@ -111,7 +132,10 @@ impl Query {
         for (position, key_search) in copyable(&mut self.search.per_key, &self.asks) {
             if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
-                self.found[position] = Found::Value(copy.value.clone());
+                let (value, changed) = copy.dated();
+                key_search.cell = copy.cell;
+                self.found[position] = Found::Value(value);
+                self.rounds.take_copy(position, 0, as_planted(changed));
                 shared.uncounted.add_hit(key_search.hash, copy.cell);
                 shared.counters.copy_hits += 1;
             }
@@ -159,10 +183,12 @@ impl Query {
             let Stage::Ready(until) = key_search.stage else { return false };
             let (hash, key) = (key_search.hash, &self.keys[position]);
             let value = match key_search.reason {
-                Reason::Copy => copies.peek(now, self.mark, hash, key).map(|(_, value)| value),
+                Reason::Copy => copies.peek(now, self.mark, hash, key),
                 _ => copies.get(now, self.mark, hash, key),
             };
-            if let Some(value) = value {
+            if let Some((value, changed)) = value {
+                key_search.cell = changed.cell;
+                self.rounds.take_copy(position, self.mark_round, as_planted(changed));
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(value);
                 self.unanswered -= 1;
@@ -181,6 +207,10 @@ impl Query {
             waits
         });
     }
+}
+
+fn as_planted(changed: Entry) -> Entry {
+    if planted::is_on(Bug::MixCopies) { Entry { index: 0, ..changed } } else { changed }
 }
 
 /// The key's copy won't answer after all.

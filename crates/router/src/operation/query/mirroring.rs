@@ -4,17 +4,21 @@
 //! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
 //! ones are, so they don't pull its other items toward their owners.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_placement::{ReadWork, Unread};
-use huddle_wire::KeyHash;
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
+use huddle_wire::snapshot::Entry;
+use huddle_wire::{CellId, KeyHash, ServerId};
 
+use super::rounds::Round;
 use super::{Query, asks_of};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
+use crate::server::Link;
 use crate::shared::Shared;
 use crate::{Found, Want};
 
@@ -28,6 +32,8 @@ pub(super) fn digest_of(value: &[u8]) -> u16 {
 pub(super) struct Mirroring {
     /// The keys to ask it for, until they are sent.
     unsent: Vec<u32>,
+    /// The mirror, once it has been asked.
+    place: Option<(CellId, ServerId)>,
     answered: ReadWork,
 }
 
@@ -64,6 +70,13 @@ impl Query {
         self.mirroring.unsent = chosen;
     }
 
+    /// Sets these keys aside for its mirror, if it has asked one.
+    pub(super) fn ask_mirror_again(&mut self, mut copied: Vec<u32>) {
+        copied.truncate(if self.mirroring.place.is_some() { REQUEST_KEYS_MAX } else { 0 });
+        copied.iter().for_each(|&at| self.search.per_key[at as usize].stage = Stage::AtMirror);
+        self.mirroring.unsent.append(&mut copied);
+    }
+
     pub(super) fn ask_mirror(&mut self, now: Time, shared: &mut Shared) {
         if self.mirroring.unsent.is_empty() {
             return;
@@ -71,7 +84,11 @@ impl Query {
         let positions = std::mem::take(&mut self.mirroring.unsent);
         let width = shared.mirrors.width.among(shared.cluster.workload(now));
         shared.counters.mirror_width = width as u64;
-        let Some((cell, server)) = shared.cluster.pick_mirror(now, width) else {
+        self.mirroring.place = match self.mirroring.place {
+            Some(place) => Some(place).filter(|it| shared.cluster.server(it.1).link == Link::Open),
+            None => shared.cluster.pick_mirror(now, width),
+        };
+        let Some((cell, server)) = self.mirroring.place else {
             return self.leave_mirror(&positions);
         };
         let key =
@@ -86,32 +103,40 @@ impl Query {
     pub(super) fn take_mirrored(
         &mut self,
         now: Time,
-        sent: &SentRequest,
+        (sent, asked): (&SentRequest, Round),
         (reply, load): (MirrorReply, u32),
         shared: &mut Shared,
     ) {
         shared.mirrors.width.record_report(reply.width_max);
         let width = shared.counters.mirror_width as usize;
         shared.mirrors.width.record_utilization(now, width, load as f32 / 1000.0);
-        let answered = &mut self.mirroring.answered;
-        answered.visits = 1;
+        let mut answered = ReadWork { visits: 1, ..ReadWork::default() };
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {
             let key_search = &mut self.search.per_key[position as usize];
             match answer {
-                MirrorAnswer::Value(value) if key_search.stage != Stage::Done => {
+                MirrorAnswer::Value(value, changed)
+                    if key_search.stage != Stage::Done
+                        && self.rounds.wants(position as usize, asked) =>
+                {
+                    shared.common.progress.note(changed);
+                    let index =
+                        if planted::is_on(Bug::MixMirrorsCopies) { 0 } else { changed.index };
+                    self.rounds.take_copy(position as usize, asked, Entry { index, ..changed });
+                    key_search.cell = changed.cell;
                     (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                     (answered.items, answered.bytes) =
                         (answered.items + 1, answered.bytes + value.len());
                     shared.mirrors.answered(key_search.hash, digest_of(&value));
-                    self.found[position as usize] = Found::Value(value);
+                    self.keep(position as usize, value.len(), Found::Value(value), shared);
                 }
                 MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),
-                MirrorAnswer::Value(_) | MirrorAnswer::Missing => {}
+                MirrorAnswer::Value(..) | MirrorAnswer::Missing => {}
             }
         }
         self.unanswered -= answered.items;
-        self.value_bytes += answered.bytes;
-        shared.value_bytes += answered.bytes;
+        if asked == 0 {
+            self.mirroring.answered = answered;
+        }
         shared.counters.mirror_visits += 1;
         shared.counters.mirror_hits += answered.items as u64;
         shared.counters.mirror_misses += (sent.positions.len() - answered.items) as u64;

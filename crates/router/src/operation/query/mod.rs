@@ -1,8 +1,8 @@
 //! One query, from its keys to its answer.
 //!
 //! A key starts out unreachable, and only a cell's answer or a live copy changes that, so none can
-//! be dropped silently. Any answer to any of the query's requests counts, however late, because
-//! each was sent after the query began. Each cell is sent the query's summary at most once.
+//! be dropped silently. The answers that it ends with all held at one instant (`rounds`), for which it
+//! may ask again (`repeating`). Each cell is sent the query's summary at most once.
 //!
 //! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`). The rest is
 //! asked of cells, in `sending` and `receiving`.
@@ -10,6 +10,8 @@
 mod copied;
 mod mirroring;
 mod receiving;
+mod repeating;
+mod rounds;
 mod sending;
 mod starving;
 
@@ -25,6 +27,8 @@ use huddle_wire::ask::Ask;
 use huddle_wire::{CellId, ServerId};
 
 use self::mirroring::Mirroring;
+use self::repeating::Repeating;
+use self::rounds::{Round, Rounds};
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::redirects::Redirects;
@@ -56,12 +60,18 @@ pub(crate) struct Query {
     awaiting_copies: Vec<u32>,
     /// Copies count only if they are confirmed after this. None if clocks are trusted.
     mark: Option<Mark>,
+    /// The round in which that was taken.
+    mark_round: Round,
+    rounds: Rounds,
+    repeating: Repeating,
     has_awaited_refill: bool,
     hashed_fanout: u32,
     /// How many cells it needs, until it has told `starving` how they fared.
     unreported_cells: usize,
     /// The memory of its values.
     value_bytes: usize,
+    /// Each key's part of that.
+    kept_bytes: Vec<u32>,
     /// Its own limit, beside the one on all queries together.
     value_bytes_max: usize,
     too_large: bool,
@@ -94,9 +104,11 @@ impl Query {
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
         search.follow_writes(follows, shared);
+        let rounds = Rounds::new(keys.len(), shared.heard(now));
         let (summarized_to, slow) = Default::default();
         let mut query = Self {
             search,
+            kept_bytes: vec![0; keys.len()],
             keys,
             found,
             want,
@@ -106,6 +118,9 @@ impl Query {
             has_given_way: false,
             awaiting_copies: Vec::new(),
             mark: None,
+            mark_round: 0,
+            rounds,
+            repeating: Repeating::new(now),
             has_awaited_refill: false,
             hashed_fanout,
             unreported_cells,
@@ -182,17 +197,21 @@ impl Query {
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
-        self.unanswered == self.given_up || self.too_large || self.search.deadline <= now
+        self.unanswered == self.given_up && !self.rounds.is_in_doubt()
+            || self.too_large
+            || self.search.deadline <= now
     }
 
     pub fn withhold(&mut self) {
         self.found.fill(Found::Unreachable);
-        self.unanswered = self.keys.len();
+        (self.unanswered, self.asks) = (self.keys.len(), None);
     }
 
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
         self.report_slow_cells(now, shared);
+        self.end_hold(now, shared);
+        self.drop_doubtful_answers();
         // Its cell may only have been slow.
         self.too_large |= self.has_given_way && self.can_be_cut();
         if self.unanswered > 0 && planted::is_on(Bug::OmitKey) {
@@ -226,6 +245,7 @@ impl Query {
             hashed_fanout,
             too_large: self.too_large,
             value_bytes: self.value_bytes,
+            held_at_start: self.rounds.held_at_start(),
             waits: self.waits.end(now, &shared.cluster),
         };
         Output::Answered(self.search.ticket, answered)

@@ -1,13 +1,16 @@
 //! What becomes of a query's requests: answers, redirects, offers of copies, and failures.
 //!
-//! Replies may come in any order, and a key may be in several. The first answer for it counts.
+//! Replies may come in any order, and a key may be in several. The first answer of its latest
+//! round counts.
 
 use huddle_base::{Time, probe};
+use huddle_wire::RequestId;
 use huddle_wire::ask::Told;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
 use huddle_wire::item::unshare;
-use huddle_wire::{CellId, RequestId};
+use huddle_wire::snapshot::Entry;
 
+use super::rounds::Round;
 use super::{Query, asks_of, mirroring};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
@@ -24,19 +27,24 @@ impl Query {
         shared: &mut Shared,
     ) {
         self.waits.note_ended(now, &sent);
-        let (answers, grant) = match (reply.body, &sent.purpose) {
-            (ReplyBody::Read { answers, grant }, _) => (answers, grant),
+        let round = self.rounds.round_of(reply.id);
+        let (answers, grant, dates) = match (reply.body, &sent.purpose) {
+            (ReplyBody::Read { answers, grant, dates }, _) => (answers, grant, dates),
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
-                return self.take_mirrored(now, &sent, (body, reply.load), shared);
+                return self.take_mirrored(now, (&sent, round), (body, reply.load), shared);
             }
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
         match sent.purpose {
             Purpose::Read { .. } if answers.len() == sent.positions.len() => {
-                self.take_offers(now, &sent, &answers, grant, shared);
-                self.take_answers(now, sent.cell, &sent.positions, answers, shared);
+                let [changed, applied] =
+                    [dates.changed, dates.applied].map(|index| Entry { cell: sent.cell, index });
+                self.take_offers(now, &sent, &answers, (grant, changed), shared);
+                self.repeating.note_answerer(sent.cell, sent.server);
+                self.rounds.begin_reply(round, changed, applied);
+                self.take_answers(now, (&sent, round), answers, shared);
             }
             _ => {
                 probe::hit("router: an answer didn't count");
@@ -52,7 +60,7 @@ impl Query {
         now: Time,
         sent: &SentRequest,
         answers: &[Answer],
-        grant: Option<CopyStamp>,
+        (grant, changed): (Option<CopyStamp>, Entry),
         shared: &mut Shared,
     ) {
         let mut copies = None;
@@ -78,7 +86,7 @@ impl Query {
             } else if *offer == CopyOffer::Granted
                 && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))
             {
-                copies.keep(sent.cell, hash, &self.keys[position], value);
+                copies.keep(changed, hash, &self.keys[position], value);
             }
         }
     }
@@ -86,39 +94,39 @@ impl Query {
     fn take_answers(
         &mut self,
         now: Time,
-        cell: CellId,
-        positions: &[u32],
+        (sent, round): (&SentRequest, Round),
         answers: Vec<Answer>,
         shared: &mut Shared,
     ) {
-        for (&position, answer) in positions.iter().zip(answers) {
+        let cell = sent.cell;
+        for (&position, answer) in sent.positions.iter().zip(answers) {
             let position = position as usize;
             let key_search = &mut self.search.per_key[position];
-            if key_search.stage == Stage::Done {
+            if key_search.stage == Stage::Done || !self.rounds.wants(position, round) {
                 continue;
             }
             // The reply to a hedged duplicate, or a fallback, may have sent the key elsewhere
             // already.
             let still_here = key_search.is_under_way() && key_search.cell == cell;
             let asked = asks_of(&self.asks, position).len();
-            self.found[position] = match (answer, self.want) {
+            let found = match (answer, self.want) {
+                (Answer::Unchanged, _) if self.rounds.is_withdrawn(position) => None,
                 (Answer::Told { exists, told }, _) if asked > 0 && told.len() == asked => {
                     let value_bytes: usize = told.iter().map(Told::size_bytes).sum();
-                    self.value_bytes += value_bytes;
-                    shared.value_bytes += value_bytes;
                     self.asks.as_mut().expect("some were asked").keep(position, told);
-                    if exists { Found::Present(cell) } else { Found::Absent(cell) }
+                    Some((
+                        value_bytes,
+                        if exists { Found::Present(cell) } else { Found::Absent(cell) },
+                    ))
                 }
-                (Answer::NotAString, Want::Values) if asked == 0 => Found::NotAString,
+                (Answer::NotAString, Want::Values) if asked == 0 => Some((0, Found::NotAString)),
                 (Answer::Value { value, .. }, Want::Values) if asked == 0 => {
-                    self.value_bytes += value.len();
-                    shared.value_bytes += value.len();
-                    Found::Value(value)
+                    Some((value.len(), Found::Value(value)))
                 }
                 (Answer::Value { .. } | Answer::Present, Want::Presence) if asked == 0 => {
-                    Found::Present(cell)
+                    Some((0, Found::Present(cell)))
                 }
-                (Answer::Absent, _) => Found::Absent(cell),
+                (Answer::Absent, _) => Some((0, Found::Absent(cell))),
                 (other, _) => {
                     match other {
                         _ if !still_here => {}
@@ -140,9 +148,33 @@ impl Query {
             key_search.note_answer(cell, shared);
             key_search.stage = Stage::Done;
             self.unanswered -= 1;
-            self.search.sharing.push(position as u32);
+            match found {
+                Some((bytes, found)) => {
+                    self.rounds.take(position);
+                    self.keep(position, bytes, found, shared);
+                    self.search.sharing.push(position as u32);
+                }
+                None => self.rounds.take_unchanged(position),
+            }
         }
         self.check_size(shared);
+    }
+
+    /// Keeps an answer that takes so much memory, in the place of any earlier one.
+    #[inline]
+    pub(super) fn keep(
+        &mut self,
+        position: usize,
+        bytes: usize,
+        found: Found,
+        shared: &mut Shared,
+    ) {
+        let freed = std::mem::replace(&mut self.kept_bytes[position], bytes as u32) as usize;
+        // A query that has given way counts none of its values.
+        let freed = freed.min(self.value_bytes);
+        self.value_bytes = self.value_bytes - freed + bytes;
+        shared.value_bytes = shared.value_bytes - freed + bytes;
+        self.found[position] = found;
     }
 
     pub fn unshare(&mut self, now: Time) {

@@ -35,6 +35,7 @@ impl Query {
         self.unshare(now);
         self.search.release_fenced(shared);
         self.read_awaited_copies(now, shared);
+        self.review_answers(now, shared);
         self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
         if let Some(sampling) = &mut self.sampling {
@@ -65,7 +66,8 @@ impl Query {
     ) {
         let cell = keys[0].0;
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
-        let may_fill = self.want == Want::Values && shared.options.copies > 0;
+        let may_fill =
+            self.want == Want::Values && shared.options.copies > 0 && self.rounds.latest() == 0;
         // No read goes to a slow leader for a copy. But fills do: reads may be what makes it slow.
         let may_copy = may_fill
             && slow.is_none()
@@ -81,6 +83,7 @@ impl Query {
         lookups.iter_mut().for_each(|lookup| lookup.wants_copy &= may_copy);
         drop(copies);
         let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
+            || self.repeating.is_holding()
             || self.has_key_for_leader(&positions, shared)
             || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let mode = if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
@@ -89,7 +92,11 @@ impl Query {
             Reads::AnyReplica if !needs_leader => Need::Any,
             Reads::AnyReplica | Reads::Leader => Need::Leader,
         };
-        let Some(server) = shared.cluster.pick(now, cell, need, slow) else { return };
+        let may_choose = need != Need::Leader && slow.is_none();
+        let answerer = may_choose.then(|| self.take_answerer(cell, shared)).flatten();
+        let Some(server) = answerer.or_else(|| shared.cluster.pick(now, cell, need, slow)) else {
+            return;
+        };
         if shared.cluster.server(server).is_at_concurrency_limit() {
             return probe::hit("router: a read waits for a busy leader");
         }
@@ -109,9 +116,11 @@ impl Query {
         // One byte more than it has room for shows that it is too large.
         let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
         let (router, reply_bytes_max) = (shared.id, room_bytes.try_into().unwrap_or(u32::MAX));
-        let read = Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary };
+        let repeat = self.repeat((cell, server), &positions);
+        let read =
+            Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat };
         let mut part = SubRequest { cell, server, positions };
-        if need != Need::Leader && slow.is_none() {
+        if may_choose && answerer.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
         }
         self.send_read(now, part, read, shared);
@@ -195,6 +204,7 @@ impl Query {
         let located = || per_key.iter().all(|key_search| key_search.stage != Stage::Unlocated);
         self.want == Want::Values
             && shared.cluster.map().settings.placement == Placement::Adaptive
+            && self.rounds.latest() == 0
             && !self.summarized_to.contains(&cell)
             && (self.sampling.is_none() || located() && self.guess_is_safe(positions))
     }

@@ -36,14 +36,14 @@ impl FakeCluster {
             }
             RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
-                ReadMode::SignOfLife => ReplyBody::Read { answers: Vec::new(), grant: None },
+                ReadMode::SignOfLife => ReplyBody::sign_of_life(),
                 ReadMode::Lease | ReadMode::Checked if !has_lease => {
                     ReplyBody::Refused(Refusal::NotReady)
                 }
                 ReadMode::Lease | ReadMode::Checked => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
-                    ReplyBody::Read { answers, grant: self.stamp }
+                    ReplyBody::Read { answers, grant: self.stamp, dates: Default::default() }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
@@ -118,6 +118,11 @@ impl FakeCluster {
             Control::Refill { mut keys, .. } if self.answers_refills => {
                 let key = keys.pop()?;
                 let copy = self.stamp.zip(self.items.get(&key).map(|item| item.value.clone()));
+                let copy = copy.map(|(stamp, value)| huddle_wire::control::Refill {
+                    stamp,
+                    value,
+                    changed: 0,
+                });
                 Notice::Refilled { cell, key, copy: copy.filter(|_| self.refills) }
             }
             _ => return None,

@@ -1,0 +1,67 @@
+//! The workload of transactions: the store is strictly serializable, and the check can tell.
+
+use huddle_base::planted::Bug;
+use huddle_fault_sim::{Options, Promise, Workload, run_all};
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn usual() -> Options {
+    Options { workload: Workload::Transactions, ..Options::default() }
+}
+
+fn check(seeds: u64, options: Options, probes: &[&str]) {
+    let tally = run_all(0..seeds, threads(), options);
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in probes {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn transactions_are_whole_and_queries_are_snapshots() {
+    let probes = [
+        "router: a query's answers may not have held together",
+        "cell: an item was held for a query",
+        "cell: a read waited for a locked key",
+        "cell: a locked item stayed",
+        "cell: served on a reader's proof",
+        "cell: it became the home of more slots",
+        "cell: a copy was refilled",
+        "sim: a transaction's outcome was learned later",
+    ];
+    check(200, usual(), &probes);
+}
+
+#[test]
+fn they_are_so_on_reading_threads() {
+    check(60, Options { reading_threads: true, ..usual() }, &["cell: a reader answered"]);
+}
+
+#[test]
+fn they_are_so_at_mirrors_and_while_machines_are_paused_with_their_clocks() {
+    for freezes in [false, true] {
+        check(60, Options { mirrors: true, freezes, ..usual() }, &["mirror: answered from a copy"]);
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
+    const SEEDS: u64 = 400;
+    for bug in [
+        Bug::MixOwnersAnswers,
+        Bug::MixCopies,
+        Bug::MixMirrorsCopies,
+        Bug::ForgetDelete,
+        Bug::ReadPastLock,
+        Bug::AbortShareOnTimeout,
+        Bug::AbortWithoutCancelling,
+    ] {
+        let mirrors = bug == Bug::MixMirrorsCopies;
+        let options = Options { bug: Some(bug), mirrors, stop_at_first: true, ..usual() };
+        let found = run_all(0..SEEDS, threads(), options).violations;
+        assert!(found.values().any(|it| it.promise == Promise::Serializable), "{bug:?}: {found:?}");
+    }
+}

@@ -1,0 +1,99 @@
+//! A query is a snapshot. It usually takes one round, and it ends however often its keys are written.
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_router::{Answered, Found, Output, Ticket, Want};
+use huddle_wire::commit::Commit;
+
+use super::{on_all, step};
+use crate::seconds;
+use crate::shop::{Shop, hashed};
+
+fn numbers(answered: &Answered) -> Option<Vec<i64>> {
+    let number = |found: &Found| match found {
+        Found::Value(value) => String::from_utf8_lossy(value).parse().ok(),
+        _ => None,
+    };
+    answered.found.iter().map(number).collect()
+}
+
+/// Reads one key of each cell, while each of several writers repeats its commit without a pause.
+fn query_beside(commits: impl Fn(&[Bytes]) -> Vec<Commit>) -> (Answered, u64) {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let keys = shop.spread_keys();
+    shop.commit(on_all("set", &keys, &["0"])).unwrap();
+    let mut writers: Vec<(Commit, Option<Ticket>)> =
+        commits(&keys).iter().cycle().take(48).map(|commit| (commit.clone(), None)).collect();
+    let (start, mut query) = (shop.now, None);
+    loop {
+        let is_free =
+            |ticket: &Option<Ticket>| ticket.is_none_or(|it| shop.finished.contains_key(&it));
+        for number in 0..keys.len() {
+            let mut own = writers.iter().enumerate().skip(number).step_by(keys.len());
+            if let Some((at, _)) = own.find(|(_, (_, ticket))| is_free(ticket)) {
+                writers[at].1 = Some(Ticket(0));
+            }
+        }
+        for (commit, ticket) in writers.iter_mut().filter(|it| it.1 == Some(Ticket(0))) {
+            *ticket = Some(shop.begin(commit.clone()));
+        }
+        shop.step();
+        if query.is_none() && shop.now - start > seconds(1) {
+            let now = shop.now;
+            query = shop.router().read(now, keys.clone(), Want::Values).ok();
+        }
+        if let Some(Output::Answered(_, answered)) = query.and_then(|it| shop.finished.remove(&it))
+        {
+            for ticket in writers.into_iter().filter_map(|it| it.1) {
+                shop.end(ticket).expect("the writers only wait");
+            }
+            return (answered, shop.router().counters().queries_held);
+        }
+    }
+}
+
+fn increments(keys: &[Bytes]) -> Vec<Commit> {
+    keys.chunks(1).map(|key| on_all("incr", key, &[])).collect()
+}
+
+#[test]
+fn a_query_that_writes_keep_overtaking_has_its_keys_held_and_ends() {
+    let (answered, held) = query_beside(increments);
+    assert!(numbers(&answered).is_some() && held == 1, "{answered:?}");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn without_the_hold_it_fails_and_gives_no_answers_that_may_not_go_together() {
+    planted::plant(Some(Bug::IgnoreHold));
+    let (answered, _) = query_beside(increments);
+    let reached = answered.found.iter().filter(|found| **found != Found::Unreachable);
+    assert!(reached.count() <= 1, "{answered:?}");
+}
+
+#[test]
+fn it_ends_with_the_right_total_beside_transfers_that_always_lock_its_keys() {
+    let (answered, _) = query_beside(|keys| {
+        let transfer =
+            |(from, to)| Commit::of(vec![step("decr", from, &[]), step("incr", to, &[])]);
+        keys.iter().zip(keys.iter().cycle().skip(1)).map(transfer).collect()
+    });
+    assert_eq!(numbers(&answered).map(|all| all.iter().sum()), Some(0), "{answered:?}");
+}
+
+#[test]
+fn writes_to_other_keys_cost_a_query_no_second_round() {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let others = Vec::from_iter((0..3).flat_map(|cell| shop.keys_of(cell, 2)));
+    shop.commit(on_all("set", &others, &["0"])).unwrap();
+    let mut keys = Vec::from_iter((0..20).map(crate::shop::key));
+    keys.push("absent".into());
+    shop.run(seconds(1));
+    let before = shop.router().counters().queries_repeated;
+    for pair in others.chunks(2) {
+        shop.begin(on_all("incr", &pair[..1], &[]));
+        shop.begin(on_all("del", &pair[1..], &[]));
+        assert!(shop.query_keys(keys.clone(), Want::Values).held_at_start);
+    }
+    assert_eq!(shop.router().counters().queries_repeated, before);
+}

@@ -1,0 +1,146 @@
+//! A query's later rounds, which make its answers a snapshot. `rounds` says when one is needed.
+//!
+//! A key is asked for again where it was answered, and its cell sends no value unless that has
+//! changed. If writes keep overtaking the query, it has the leaders *hold* its keys still.
+
+use std::time::Duration;
+
+use huddle_base::{Time, probe};
+use huddle_wire::data::{Read, ReadMode, RequestBody};
+use huddle_wire::snapshot::{HOLD_SPAN_MAX, Hold, Repeat};
+use huddle_wire::{CellId, ServerId};
+
+use super::Query;
+use super::rounds::Round;
+use crate::Found;
+use crate::in_flight::Purpose;
+use crate::operation::key_search::{Reason, Stage};
+use crate::server::Link;
+use crate::shared::Shared;
+
+/// The first round that holds its keys. Guessed: where one round in ten is overtaken, one query in
+/// a thousand then makes writers wait.
+const HOLDING_ROUND: Round = 3;
+/// The first that holds them strictly. Derived: one round lets prepared commits end, and the next
+/// finds nothing changed, unless others were prepared on keys outside the query.
+const STRICT_ROUND: Round = HOLDING_ROUND + 2;
+/// A hold lasts for this many times as long as the last round, unless it is ended. Guessed, as is the next.
+const HELD_ROUNDS: u32 = 4;
+const HOLD_SPAN_MIN: Duration = Duration::from_millis(50);
+/// After this long, the keys that have answers no longer wait for the others before they are judged.
+/// They must go together even if those never come. Guessed: several hedges.
+const ROUND_PATIENCE: Duration = Duration::from_millis(80);
+
+#[derive(Debug)]
+pub(super) struct Repeating {
+    round_began_at: Time,
+    /// The terms of the present round, if it holds its keys.
+    hold: Option<Hold>,
+    /// The leaders that have been asked to.
+    holders: Vec<(CellId, ServerId)>,
+    /// The servers that have answered, and haven't been asked again since.
+    answerers: Vec<(CellId, ServerId)>,
+}
+
+impl Repeating {
+    pub fn new(now: Time) -> Self {
+        Self { round_began_at: now, hold: None, holders: Vec::new(), answerers: Vec::new() }
+    }
+
+    pub fn note_answerer(&mut self, cell: CellId, server: ServerId) {
+        self.answerers.push((cell, server));
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.hold.is_some()
+    }
+}
+
+impl Query {
+    /// Begins another round, if the answers so far call for one.
+    pub(super) fn review_answers(&mut self, now: Time, shared: &mut Shared) {
+        let waited = now - self.repeating.round_began_at;
+        if !self.rounds.is_in_doubt() || self.unanswered > self.given_up && waited < ROUND_PATIENCE
+        {
+            return;
+        }
+        let mut outrun = self.rounds.judge();
+        if outrun.is_empty() {
+            return self.end_hold(now, shared);
+        }
+        probe::hit("router: a query's answers may not have held together");
+        let round = self.rounds.latest() + 1;
+        if round >= HOLDING_ROUND {
+            let span = (waited * HELD_ROUNDS).clamp(HOLD_SPAN_MIN, HOLD_SPAN_MAX);
+            let (query, is_strict) = (self.search.ticket.0, round >= STRICT_ROUND);
+            self.repeating.hold = Some(Hold { query, span, is_strict });
+            outrun = (0..self.keys.len()).filter(|&at| self.rounds.stands(at)).collect();
+        }
+        shared.counters.queries_repeated += u64::from(round == 1);
+        shared.counters.queries_held += u64::from(round == HOLDING_ROUND);
+        self.rounds.begin_next(&outrun, shared.common.progress.heard(), shared.in_flight.last_id());
+        self.repeating.round_began_at = now;
+        self.unanswered += outrun.len();
+        let mut copied = Vec::new();
+        for position in outrun {
+            let key_search = &mut self.search.per_key[position];
+            if key_search.reason == Reason::Copy && round < HOLDING_ROUND {
+                copied.push(position as u32);
+            }
+            key_search.ask_again();
+        }
+        self.read_copies_again(now, &mut copied, shared);
+        self.ask_mirror_again(copied);
+    }
+
+    /// A later round first asks the server that answered, so that it adds none to the fan-out.
+    pub(super) fn take_answerer(&mut self, cell: CellId, shared: &mut Shared) -> Option<ServerId> {
+        let answerers = &mut self.repeating.answerers;
+        let at = answerers.iter().rposition(|it| it.0 == cell && self.rounds.latest() > 0)?;
+        Some(answerers.swap_remove(at).1).filter(|&it| shared.cluster.server(it).link == Link::Open)
+    }
+
+    /// What to add to a request for these keys.
+    pub(super) fn repeat(
+        &mut self,
+        (cell, server): (CellId, ServerId),
+        positions: &[u32],
+    ) -> Option<Box<Repeat>> {
+        if self.rounds.latest() == 0 {
+            return None;
+        }
+        let Repeating { hold, holders, .. } = &mut self.repeating;
+        if hold.is_some() && !holders.contains(&(cell, server)) {
+            holders.push((cell, server));
+        }
+        Some(Box::new(Repeat { since: self.rounds.since(cell, positions), hold: *hold }))
+    }
+
+    /// It tells only servers that the query has asked, and names no key.
+    pub(super) fn end_hold(&mut self, now: Time, shared: &mut Shared) {
+        let Some(hold) = self.repeating.hold.take() else { return };
+        let repeat = Repeat { since: None, hold: Some(Hold { span: Duration::ZERO, ..hold }) };
+        let Shared { id, cluster, in_flight, .. } = shared;
+        for holder in self.repeating.holders.drain(..) {
+            if cluster.server(holder.1).link == Link::Open {
+                let (mode, repeat) = (ReadMode::Checked, Some(Box::new(repeat)));
+                let read = RequestBody::Read(Read { mode, repeat, ..Read::sign_of_life(*id) });
+                in_flight.send(now, cluster, holder, Purpose::Ping, read);
+            }
+        }
+    }
+
+    /// Its time is over. A key whose answer may not go with the others has none.
+    pub(super) fn drop_doubtful_answers(&mut self) {
+        let mut doubtful = self.rounds.judge();
+        self.unanswered += doubtful.len();
+        if self.rounds.latest() > 0 {
+            doubtful.extend((0..self.keys.len()).filter(|&at| self.rounds.is_withdrawn(at)));
+        }
+        for position in doubtful {
+            self.found[position] = Found::Unreachable;
+            self.search.per_key[position].stage = Stage::Done;
+            self.asks.iter_mut().for_each(|asks| asks.keep(position, Vec::new()));
+        }
+    }
+}

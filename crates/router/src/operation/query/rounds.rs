@@ -1,0 +1,254 @@
+//! Whether a query's answers all held at one instant, and which to ask for again if that isn't known.
+//!
+//! A query goes in *rounds*, and most need one. Each answer was the latest at some instant after the
+//! start of the round in which it was *asked*. It is *born* by the start of a round if the router had
+//! heard of its entry by then, or had the answer itself. A *part* is answers that held together: one
+//! reply of a cell, or one copy.
+//!
+//! Two answers held together if they are of one part, or each was born by the round in which the other
+//! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
+//! clock is involved.
+
+use huddle_base::planted::{self, Bug};
+use huddle_wire::snapshot::Entry;
+use huddle_wire::{CellId, RequestId};
+
+use crate::progress::Heard;
+
+/// Counted from zero.
+pub(super) type Round = u32;
+
+#[derive(Clone, Copy, Debug)]
+struct Part {
+    asked: Round,
+    born: Round,
+    /// Its answers held at this entry. None for copies.
+    held_at: Option<Entry>,
+}
+
+/// One key's latest answer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Known {
+    /// None if it has had none.
+    part: Option<u32>,
+    /// An answer counts only if it was asked in this round, or later.
+    wanted_from: Round,
+}
+
+#[derive(Debug)]
+pub(super) struct Rounds {
+    at_first: Heard,
+    at_latest: Heard,
+    /// The last request before each round but the first.
+    borders: Vec<RequestId>,
+    parts: Vec<Part>,
+    per_key: Vec<Known>,
+    /// Whether an answer has come, since they were last judged, that may not go with the others.
+    is_in_doubt: bool,
+    /// Whether any answer has been newer than the query.
+    has_met_change: bool,
+}
+
+impl Rounds {
+    /// `heard` must be from before any request is sent, and any copy is looked at.
+    pub fn new(keys: usize, heard: Heard) -> Self {
+        let (borders, parts, is_in_doubt, has_met_change) = Default::default();
+        let per_key = vec![Known::default(); keys];
+        Self {
+            at_first: heard.clone(),
+            at_latest: heard,
+            borders,
+            parts,
+            per_key,
+            is_in_doubt,
+            has_met_change,
+        }
+    }
+
+    pub fn latest(&self) -> Round {
+        self.borders.len() as Round
+    }
+
+    pub fn round_of(&self, request: RequestId) -> Round {
+        self.borders.partition_point(|&last| last < request) as Round
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Whether all answers held at the start of the first round.
+    pub fn held_at_start(&self) -> bool {
+        !self.has_met_change
+    }
+
+    #[inline]
+    pub fn wants(&self, position: usize, asked: Round) -> bool {
+        self.per_key[position].wanted_from <= asked
+    }
+
+    fn part_of(&self, position: usize) -> Option<&Part> {
+        self.per_key[position].part.map(|part| &self.parts[part as usize])
+    }
+
+    /// Whether the key has an answer that counts.
+    pub fn stands(&self, position: usize) -> bool {
+        self.part_of(position).is_some_and(|part| self.wants(position, part.asked))
+    }
+
+    /// Whether the key has an answer that is being asked for again.
+    pub fn is_withdrawn(&self, position: usize) -> bool {
+        self.part_of(position).is_some_and(|part| !self.wants(position, part.asked))
+    }
+
+    /// The entry as of which the keys' answers are known, if `cell` gave them all.
+    pub fn since(&self, cell: CellId, positions: &[u32]) -> Option<u64> {
+        let index = |&position: &u32| {
+            self.part_of(position as usize)?.held_at.filter(|it| it.cell == cell).map(|it| it.index)
+        };
+        positions.iter().map(index).min().flatten()
+    }
+
+    fn born(&self, changed: Entry) -> Round {
+        match self.at_first.includes(changed) {
+            true => 0,
+            false => self.latest() + Round::from(!self.at_latest.includes(changed)),
+        }
+    }
+
+    /// Begins the part of a cell's reply, whose answers then go to [`Self::take`].
+    pub fn begin_reply(&mut self, asked: Round, changed: Entry, held_at: Entry) {
+        let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(changed) };
+        self.begin_part(Part { asked, born, held_at: Some(held_at) });
+    }
+
+    fn begin_part(&mut self, part: Part) {
+        self.has_met_change |= part.born > 0;
+        self.is_in_doubt = self.has_met_change;
+        self.parts.push(part);
+    }
+
+    #[inline]
+    pub fn take(&mut self, position: usize) {
+        self.per_key[position].part = Some(self.parts.len() as u32 - 1);
+    }
+
+    /// The reply says that the key's earlier answer still holds.
+    pub fn take_unchanged(&mut self, position: usize) {
+        let born = self.part_of(position).map_or(0, |part| part.born);
+        let part = self.parts.last_mut().expect("its reply has begun");
+        part.born = part.born.max(born);
+        self.take(position);
+    }
+
+    /// Copies that are no newer than the query all held at the start of their round, and share a part.
+    #[inline]
+    pub fn take_copy(&mut self, position: usize, asked: Round, changed: Entry) {
+        let born = self.born(changed);
+        let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
+        if born > 0 || !self.parts.last().is_some_and(is_alike) {
+            self.begin_part(Part { asked, born, held_at: None });
+        }
+        self.is_in_doubt = self.has_met_change;
+        self.take(position);
+    }
+
+    /// The keys whose answers may have ended before another one began. The rest held together.
+    pub fn judge(&mut self) -> Vec<usize> {
+        if !std::mem::take(&mut self.is_in_doubt) {
+            return Vec::new();
+        }
+        let standing = || {
+            let with_part =
+                (0..self.per_key.len()).filter_map(|at| Some((at, self.per_key[at].part?)));
+            with_part.filter(|&(position, _)| self.stands(position))
+        };
+        let born = |part: u32| self.parts[part as usize].born;
+        let parts = || standing().map(|(_, part)| part);
+        let Some(youngest) = parts().max_by_key(|&part| born(part)) else { return Vec::new() };
+        let second_born = parts().filter(|&part| part != youngest).map(born).max().unwrap_or(0);
+        let is_outrun = |&(_, part): &(usize, u32)| {
+            self.parts[part as usize].asked
+                < if part == youngest { second_born } else { born(youngest) }
+        };
+        standing().filter(is_outrun).map(|(position, _)| position).collect()
+    }
+
+    /// Begins the next round, for these keys. Its requests come after `last_request`.
+    pub fn begin_next(&mut self, positions: &[usize], heard: Heard, last_request: RequestId) {
+        self.borders.push(last_request);
+        self.at_latest = heard;
+        let round = self.latest();
+        positions.iter().for_each(|&position| self.per_key[position].wanted_from = round);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::progress::Progress;
+
+    /// Key `n` is in cell `n`, whose log is known to have reached ten.
+    fn rounds(keys: u16) -> (Rounds, Progress) {
+        let progress = Progress::default();
+        (0..keys).for_each(|cell| progress.note(Entry { cell: CellId(cell), index: 10 }));
+        (Rounds::new(keys.into(), progress.heard()), progress)
+    }
+
+    /// With none, the key is unchanged.
+    fn reply((rounds, progress): &mut (Rounds, Progress), key: u16, changed: Option<u64>) {
+        let entry = |index| Entry { cell: CellId(key), index };
+        let applied = entry(changed.unwrap_or(0).max(20));
+        progress.note(applied);
+        rounds.begin_reply(rounds.latest(), entry(changed.unwrap_or(0)), applied);
+        match changed {
+            Some(_) => rounds.take(key.into()),
+            None => rounds.take_unchanged(key.into()),
+        }
+    }
+
+    fn next((rounds, progress): &mut (Rounds, Progress)) -> Vec<usize> {
+        let outrun = rounds.judge();
+        rounds.begin_next(&outrun, progress.heard(), RequestId(rounds.latest().into()));
+        outrun
+    }
+
+    #[test]
+    fn old_answers_and_a_lone_new_one_need_no_second_round() {
+        let mut query = rounds(3);
+        (0..3).for_each(|key| reply(&mut query, key, Some(10)));
+        assert!(query.0.held_at_start() && next(&mut query).is_empty());
+        let mut query = rounds(1);
+        reply(&mut query, 0, Some(11));
+        assert!(!query.0.held_at_start() && next(&mut query).is_empty());
+    }
+
+    #[test]
+    fn a_new_answer_stands_while_the_others_are_asked_again() {
+        let mut query = rounds(3);
+        [3, 11, 10].into_iter().zip(0..).for_each(|(at, key)| reply(&mut query, key, Some(at)));
+        assert_eq!(next(&mut query), [0, 2]);
+        assert_eq!(query.0.since(CellId(0), &[0]), Some(20));
+        assert_eq!(query.0.since(CellId(0), &[0, 2]), None);
+        [0, 2].into_iter().for_each(|key| reply(&mut query, key, None));
+        assert_eq!(next(&mut query), []);
+    }
+
+    #[test]
+    fn it_falls_too_if_another_has_changed_meanwhile() {
+        let mut query = rounds(2);
+        [3, 11].into_iter().zip(0..).for_each(|(at, key)| reply(&mut query, key, Some(at)));
+        assert_eq!(next(&mut query), [0]);
+        reply(&mut query, 0, Some(21));
+        assert_eq!(next(&mut query), [1]);
+        reply(&mut query, 1, None);
+        assert_eq!(next(&mut query), []);
+    }
+
+    #[test]
+    fn two_new_copies_of_one_cell_did_not_hold_together() {
+        let mut query = rounds(2);
+        (0..2).for_each(|key| query.0.take_copy(key, 0, Entry { cell: CellId(0), index: 11 }));
+        assert_eq!(next(&mut query), [0, 1]);
+    }
+}

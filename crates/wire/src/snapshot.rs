@@ -1,0 +1,55 @@
+//! What lets a router show that a query's answers all held at one instant.
+//!
+//! Each answer is dated by an entry of its cell's log. A router that had heard of that entry before
+//! it asked knows that the answer is no newer than its question. Otherwise it asks the other cells
+//! again, and they say what is unchanged.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::CellId;
+
+/// The longest that a [`Hold`] lasts. Guessed: several round trips of the widest network.
+pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
+
+/// An entry of a cell's log that has been applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The cell.
+    pub cell: CellId,
+    /// Its place in the log.
+    pub index: u64,
+}
+
+/// Where a read's answers stand in their cell's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dates {
+    /// They all held once this entry had been applied.
+    pub applied: u64,
+    /// No later entry has changed any of them. It leaves out those that are said to be unchanged.
+    pub changed: u64,
+}
+
+/// The terms of a read whose query has been answered once already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repeat {
+    /// The router has each key's answer as of this entry or a later one. One that no later entry has
+    /// changed is only said to be unchanged.
+    pub since: Option<u64>,
+    /// For a query that writes have overtaken again and again.
+    pub hold: Option<Hold>,
+}
+
+/// Asks a leader to keep writes, moves and sweeps away from a read's keys for a moment. It only helps
+/// the query to end, and no answer depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Names the query, among those of one connection.
+    pub query: u64,
+    /// For how long. Zero ends the query's hold.
+    pub span: Duration,
+    /// Whether it also keeps back a decision on shares that are prepared already. The query may be
+    /// waiting for those in another cell, and the commit must then be cancelled.
+    pub is_strict: bool,
+}

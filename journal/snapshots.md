@@ -1,0 +1,58 @@
+# Snapshots: a query's answers all hold at one instant
+
+## The problem
+
+A query asks several cells, copies and a mirror, and each answer was only the latest at *some* instant of the query.
+Commits across cells made that a wrong answer: a read of one cell before a transfer and of another after it finds money missing.
+Locks don't help, since the transfer can begin and end between the two reads. With the rule below switched off
+(`--plant MixOwnersAnswers`), 21 of 24 seeds of `--workload transactions` break it.
+
+No read can be strictly serializable, take one round and never wait (the SNOW theorem). So the question is how rarely a second round is needed.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Timestamps and old versions, as in Spanner | A fresh read needs clocks with a known error, or a round trip to a sequencer. Machines here may freeze with their clocks. Not built. |
+| An item's age against the router's elapsed time | It would be exact without hearing from the cell, but a router that freezes underestimates its elapsed time, and accepts a torn read. Not built. |
+| Always ask twice, as in optimistic concurrency control | It doubles the visits of every query of more than one cell. Not built. |
+| Mark each value with its transaction's keys, as in RAMP | It gives whole transactions, but not the order of two writes, which a pipeline of `GET`s needs. Every item grows. Not built. |
+| Compare each reply's newest entry with what the router had heard | Chosen. |
+
+## The rule
+
+A reply carries two numbers: the entry that its replica had applied, and the last entry that changed any of its answers. A copy carries the second.
+The router notes the first, for all its threads. Feeds, pings, refills and commits tell of it too, so a router that hasn't visited a cell lately still has a recent number.
+A stale number costs a round only if one of the query's *own* keys has changed since.
+
+If the router had heard of every answer's entry before it asked, all values existed at the query's start, and none had been overwritten by then.
+Otherwise it keeps the newest reply, and asks the others what has changed since their own entries. Those answers carry no values.
+`router/src/operation/query/rounds.rs` has the general form. It is a statement about pairs, which is enough because intervals that meet in pairs have a common point.
+
+- **The design sent the router's number to the cell.** Sending the cell's to the router is simpler: the first request is as it was, and a copy or a mirror needs no rule of its own.
+- **Deletes** leave no record at a home. Each replica remembers the last 32,768 to 65,536 in memory. We first meant to use a table of counters by hash, but a query of many absent keys
+  would then collide with other keys' deletes in every round, and no lock could end that. A staged item that is served on a proof is dated by its Stage, in the same table.
+- **A move** gives an item a new date, so it costs a round as a write does.
+- **A query that fails** for some keys must still be a snapshot of the rest, since a pipeline returns those. After 80 ms it judges what it has, without waiting for the silent cell. At its deadline it drops what is in doubt.
+- **Trusted clocks** had a trap. The router reads its clock, is paused, and then hears of a write that followed the end of a copy's lease. So such a router counts only what it had heard before it read the clock, and its later rounds go to owners.
+- **Queries side by side** keep their order only if the earlier held at its start. The answer says whether it did.
+
+## Ending under steady writes
+
+From its fourth round a query has the leaders *hold* its keys: commits wait outside the log, and sweeps and moves pass those keys by.
+We first meant to use scripts' locks, but they exclude each other, so many starving readers would queue, and they send every record again.
+Holds are shared, and need no rank: a query asks for one only while writes get through, so writers can't starve.
+
+A hold can deadlock with a commit that is prepared in one cell and waits to be decided in another. So for two rounds it lets such decisions pass, and a share that is in its way for 10 ms is cancelled.
+Without holds, `commits::snapshots` in the node's tests shows a query that never ends.
+
+## What it is checked by
+
+`--workload transactions` runs transfers, a seat that is taken by deleting the others, and appends to lists. It searches the lists' history for a cycle, with real time as one of the orders.
+
+| planted bug | seeds of 24 that caught it |
+|---|---|
+| `MixOwnersAnswers` | 21 |
+| `ForgetDelete` | 13 |
+| `MixCopies` | 6 |
+| `MixMirrorsCopies`, with `--mirrors` | 8 |
