@@ -66,7 +66,12 @@ impl Asks {
     /// Gives each position the answer to its own ask, where a cell sent any. They share their bytes.
     pub fn distribute(self, found: &mut [Found]) {
         for (found, &(first, place)) in found.iter_mut().zip(&self.places) {
-            let exists = matches!(found, Found::Present(_));
+            let exists = match found {
+                Found::Present(_) => true,
+                Found::Absent(_) => false,
+                // The query may have dropped a cell's answer after it came.
+                _ => continue,
+            };
             *found = match self.told[first as usize].get(place as usize).cloned() {
                 Some(Told::Reply(reply)) => Found::Replied { reply, exists },
                 Some(Told::Record(seen)) => Found::Record(seen),
@@ -74,5 +79,18 @@ impl Asks {
                 None => continue,
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_the_query_has_dropped_is_not_given_out() {
+        let (lists, told) = (vec![vec![Ask::Record]], vec![vec![Told::Reply("old".into())]]);
+        let mut found = [Found::Unreachable];
+        Asks { lists, places: vec![(0, 0)], told }.distribute(&mut found);
+        assert_eq!(found, [Found::Unreachable]);
     }
 }
