@@ -30,6 +30,7 @@ A folder of an earlier generation learns that from the first server that it meet
 - **There is no abort.** A locked server can't know that no other has committed. Running the tool again is the one way on.
 - **A server that is still heard is never given up.** The survey tells whom each server hears, as TiKV's does. That catches an operator who is on the wrong side of a firewall.
 - **One word from the operator, not two.** We had planned a second option for when most servers are silent. Every such case that can do harm also gives up more cells than [the router's guard](#what-no-system-can-do) covers, so `--others-are-off` is enough.
+- **A server that answers from an empty folder counts as missing** for that word. Our first rule counted only silent ones, but a new machine may have the id of one that still runs.
 - **A salvaged cell keeps one disk, and its other seats start empty.** Another disk may be of another history. It is set aside, and never deleted.
 - **`kept/` disks are surveyed, and `replaced/` ones aren't.** The replacement of such a disk had caught up, and opening a damaged disk takes a copy of it.
 - **A cell that the map calls new is judged by its disks.** If none that answers has an entry, it is dropped, and the plan says so.
@@ -50,3 +51,4 @@ So the plan prints the time up to which the disk is complete, and says that late
 
 `crates/node/tests/cluster` has the faults of the three former tools, in `generations.rs`, `salvages.rs`, `new_coordinators.rs` and `write_offs.rs`. One judge, in `tool.rs`, requires that nothing is lost beyond what the plan printed, and that no old value is read after the commit.
 `huddle/tests/cluster/recovery.rs` runs the command on real processes, and `scripts/recovery_time.py` times it.
+With 30 servers and 20,000 items, in a debug build on a busy machine, the plan took 0.03 s and applying it 0.23 s. Whole cells served again after 1.3 s, and the mend ended after 12 s, of which 10 s are its fixed wait.

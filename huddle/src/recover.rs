@@ -34,7 +34,7 @@ pub struct Args {
     keep: Vec<u32>,
     // Gains nothing but the recovery itself. Off because servers that are only out of reach would go on
     // serving. Give it when the plan asks for it, and it is true. See journal/generations.md.
-    /// Confirm that the servers which don't answer are off, and will stay off
+    /// Confirm that no machine of this cluster runs, or will run, out of this command's reach
     #[arg(long)]
     others_are_off: bool,
     /// The name that the servers must have [default: any]
@@ -122,8 +122,8 @@ fn how_to_apply(plan: &Plan) -> String {
     };
     let (warning, word) = match plan.needs_others_off {
         true => (
-            "\nSo many servers are silent that they could serve old values by themselves. Make sure \
-             that they are OFF.",
+            "\nSo many servers are silent or empty that their old machines could serve by themselves. \
+             Make sure that NONE of those still runs out of reach.",
             " --others-are-off",
         ),
         false => ("", ""),

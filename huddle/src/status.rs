@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use huddle_gateway::status::{Cell, HeldBack, Server, Status};
 use huddle_launch::Target;
 use huddle_wire::usage::{MeasuredCosts, Visits};
+use huddle_wire::waits::Need;
 
 /// Guessed: no clock that is kept in time is off by so much.
 const SHOWN_SKEW_MILLIS_MIN: i64 = 500;
@@ -155,6 +156,18 @@ fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> 
             (true, Some(_), true) => continue,
         };
         writeln!(output, "{}server {id} at {address} is {state}", std::mem::take(&mut gap))?;
+    }
+    let cells = status.cells.iter().filter(|cell| cell.health == "down");
+    let cells = cells.map(|cell| (format!("cell {}", cell.id), cell.servers));
+    let hosts =
+        (!status.coordinator.up).then(|| ("coordinator".into(), status.coordinator.servers));
+    for (group, members) in cells.chain(hosts) {
+        let down = status.servers.iter().filter(|it| !it.up && members.contains(&it.id));
+        let down = Vec::from_iter(down.map(|it| format!("server {}", it.id)));
+        if !down.is_empty() {
+            let wait = Need::Server.because(format!("it lacks {}", down.join(" and ")));
+            writeln!(output, "{group}: {wait}")?;
+        }
     }
     for Server { id, waits, clock_skew_ms, .. } in &status.servers {
         if clock_skew_ms.abs() >= SHOWN_SKEW_MILLIS_MIN {

@@ -38,7 +38,7 @@ impl Fence {
         let vouched = losses.written_off().filter_map(|cell| self.vouched_at.get(&cell).copied());
         self.recovering.take_if(|(serial, _)| *serial != progress.serial);
         let (_, begun_at) = *self.recovering.get_or_insert((progress.serial, now));
-        let begun_at = losses.cells.contains(&Losses::OVERRIDE).then_some(begun_at);
+        let begun_at = losses.cells.contains(&Losses::SALVAGE).then_some(begun_at);
         let since = vouched.chain(begun_at).fold(leading_since, Time::max);
         let has_held = now - since >= stretched(PASS_WAIT);
         let is_due = losses.step.is_some_and(|step| step <= RecoveryStep::Announce);

@@ -87,8 +87,8 @@ impl fmt::Display for Obstacle {
             ),
             Self::OthersMayRun => write!(
                 formatter,
-                "so many servers are silent that they could serve old values by themselves. Make \
-                 sure that they are off and stay off, and then add --others-are-off"
+                "so many servers are silent or empty that their old machines could serve by \
+                 themselves. Make sure that none of those runs out of reach, and then add --others-are-off"
             ),
             Self::NotLocked(server) => write!(
                 formatter,

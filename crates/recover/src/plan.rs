@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use huddle_wire::control::survey::{Enrolment, PlanHash, Survey};
+use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Survey};
 use huddle_wire::generation::Generation;
 use huddle_wire::recovery::guard_cells;
-use huddle_wire::{CellId, CellStage, Group, Map, ServerEntry, ServerId};
+use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::history::History;
@@ -38,7 +38,7 @@ pub struct Plan {
     pub set_aside: Vec<(ServerId, CellId)>,
     /// The servers whose disks are of another history than the one that goes on.
     pub passed_over: Vec<ServerId>,
-    /// Whether the silent servers could serve by themselves, so that the operator must vouch for them.
+    /// Whether the missing servers could serve by themselves, so that the operator must vouch for them.
     pub needs_others_off: bool,
     /// Whether the directories must be rebuilt afterwards.
     pub needs_mend: bool,
@@ -109,7 +109,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         silent: map.servers.iter().map(|it| it.id).filter(is_silent).collect(),
         given_up: BTreeSet::from_iter(given_up).into_iter().collect(),
         set_aside: unused_disks(surveys, &cells),
-        needs_others_off: may_serve_alone(&cells, &running),
+        needs_others_off: may_serve_alone(&cells, surveys),
         needs_mend,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
         is_paused,
@@ -148,11 +148,18 @@ fn unused_disks(surveys: &[Survey], cells: &[Judged]) -> Vec<(ServerId, CellId)>
 }
 
 /// Whether most servers are silent, or as many cells as a router needs could go on without the rest.
-fn may_serve_alone(cells: &[Judged], running: &BTreeMap<ServerId, &ServerEntry>) -> bool {
-    let silent =
-        |it: &Judged| it.seats.servers.iter().filter(|it| !running.contains_key(it)).count();
-    2 * cells.iter().map(silent).sum::<usize>() > 3 * cells.len()
-        || cells.iter().filter(|it| silent(it) >= 2).count() >= guard_cells(cells.len())
+/// A holder that answers without its disk may be a second machine, while the first still runs.
+fn may_serve_alone(cells: &[Judged], surveys: &[Survey]) -> bool {
+    let survey = |server: &ServerId| surveys.iter().find(|it| it.server.id == *server);
+    let holders = cells.iter().flat_map(|it| it.seats.servers);
+    let could_go_on = |judged: &&Judged| {
+        let is_its = |it: &CellDisk| it.cell == judged.cell && it.log.last.index > 0;
+        let has_disk =
+            |server: &&ServerId| survey(server).is_some_and(|it| it.disks.iter().any(is_its));
+        judged.seats.servers.iter().filter(has_disk).count() < 2
+    };
+    2 * holders.filter(|it| survey(it).is_none()).count() > 3 * cells.len()
+        || cells.iter().filter(could_go_on).count() >= guard_cells(cells.len())
 }
 
 fn hash(

@@ -43,7 +43,7 @@ const SIGNERS_MAX: usize = 3;
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
-    /// Every cell that was ever lost, in order, and [`Losses::OVERRIDE`] for each mend. The map calls
+    /// Every cell that was ever lost, in order, and [`Losses::SALVAGE`] for each mend. The map calls
     /// those cells removed. One of format 7 may also have [`Losses::history_of`] a cell for each history
     /// of it that was given up, and three more entries that named the next.
     pub cells: Vec<CellId>,
@@ -55,7 +55,7 @@ pub struct Losses {
 
 impl Losses {
     /// Stands for what a salvaged cell may have forgotten. No cell has this number.
-    pub const OVERRIDE: CellId = CellId(u16::MAX);
+    pub const SALVAGE: CellId = CellId(u16::MAX);
     /// No cell has this number or a higher one.
     pub const CELLS_MAX: u16 = 1 << 14;
     /// Derived: each recovery raises epochs, which have a limit.
@@ -85,7 +85,7 @@ impl Losses {
     /// is above this map's, and above `begun`.
     pub fn begin_mend(&mut self, begun: u32, lost: impl Iterator<Item = CellId>) {
         let serial = self.serial().max(begun.min(Self::SERIAL_MAX));
-        self.cells.resize(serial as usize + 1, Self::OVERRIDE);
+        self.cells.resize(serial as usize + 1, Self::SALVAGE);
         self.cells.extend(lost);
         self.step = Some(RecoveryStep::Stop);
     }

@@ -78,11 +78,14 @@ fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     }
     wait_until("the first cell is whole", || cluster.status()["cells"][0]["health"] == "healthy");
     (2..6).for_each(|server| cluster.kill(Process::Server(server)));
-    fails_saying(cluster.run_recover(""), "empty folder");
+    wait_until("the status says what is needed", || {
+        String::from_utf8_lossy(&cluster.command("status").stdout).contains("cell 1: NEEDS-SERVER")
+    });
 
     cluster.add_server().unwrap();
     let plan = cluster.recover([0, 1, 6]);
     assert_eq!(verdicts(&plan), ["whole", "lost"]);
+    assert!(plan["coordinator"].as_array().unwrap().contains(&6.into()));
     assert_eq!(plan["needs_others_off"], true, "with two cells, it rests on the operator");
     wait_until("the recovery is over", || {
         let status = cluster.status();
@@ -125,7 +128,7 @@ fn each_of_the_three_former_commands_names_its_successor() {
     for words in [
         "admin rebuild-coordinator",
         "admin write-off 1 --accept-data-loss",
-        "server --id 0 --dir /nonexistent --trust-own-disk",
+        "server --id 0 --dir /nonexistent --coordinators 0=127.0.0.1:1,1=127.0.0.1:2,2=127.0.0.1:3 --trust-own-disk",
     ] {
         fails_saying(huddle(words), "huddle recover");
     }

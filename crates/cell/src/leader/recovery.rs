@@ -162,7 +162,7 @@ impl Recovering {
             return Some(RecoveryCommand::Stop { lost: losses.cells.clone() });
         }
         // It may have forgotten announcements, so it waits for a recovery that began after its
-        // override.
+        // salvage.
         if context.is_marked() {
             return None;
         }

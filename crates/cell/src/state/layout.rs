@@ -34,7 +34,7 @@ pub(crate) enum Section {
     Expiries = 10,
     /// During a recovery, what other cells have said that they own.
     Announced = 16,
-    /// In a cell that was ever overridden.
+    /// In a cell that was ever salvaged.
     Reconciling = 17,
     /// The parts of directories that this cell has released, and its borders in the
     /// directories that it is given and gives.

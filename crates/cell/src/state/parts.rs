@@ -132,7 +132,7 @@ impl Applier<'_> {
         }
     }
 
-    /// After an override, the target may hold parts that this cell has forgotten, and that end at
+    /// After a salvage, the target may hold parts that this cell has forgotten, and that end at
     /// other keys than its own do. So the recovery must find the slot a home.
     pub(super) fn cancel_handovers_in_parts(&mut self) {
         for id in Vec::from_iter(self.state.outgoing.keys().copied()) {

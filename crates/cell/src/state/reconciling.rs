@@ -74,12 +74,12 @@ pub(crate) enum ReconcileCommand {
 }
 
 impl State {
-    /// Whether any cell was overridden before the last recovery that this one began.
+    /// Whether any cell was salvaged or lost before the last recovery that this one began.
     pub fn expects_second_owners(&self) -> bool {
-        self.is_lost(Losses::OVERRIDE)
+        self.is_lost(Losses::SALVAGE)
     }
 
-    /// What an item's epoch counts as in a rebuilt directory, and in its next move. An overridden
+    /// What an item's epoch counts as in a rebuilt directory, and in its next move. A salvaged
     /// cell's items may be behind pointers and messages of moves that it has forgotten.
     pub fn lifted(&self, epoch: u64) -> u64 {
         let floor = u64::from(self.totals.recovery.serial) << EPOCH_BITS_PER_RECOVERY;

@@ -65,7 +65,7 @@ pub(crate) enum RecoveryCommand {
     Rebuild { serial: u32, slots: SlotRange, handover_count: u32 },
     /// Lets moves go on.
     Resume { serial: u32 },
-    /// What a recovery also needs after an override.
+    /// What a recovery also needs after a salvage.
     Reconcile(ReconcileCommand),
     /// A `Rebuild` that takes only the next part of a crowded slot.
     RebuildPart { serial: u32, slots: SlotRange, handover_count: u32 },
@@ -256,7 +256,7 @@ impl Applier<'_> {
         for (key, announcement) in announced.iter().filter(|(_, it)| it.serial == serial) {
             let name = ItemKey::new(key);
             if State::header(self.table, name).is_none() {
-                // An overridden cell may announce a key that has since been deleted elsewhere.
+                // A salvaged cell may announce a key that has since been deleted elsewhere.
                 if knows_its_keys && self.state.slots.is_home(name.hash.slot()) {
                     continue;
                 }

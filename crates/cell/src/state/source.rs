@@ -29,7 +29,7 @@ pub(crate) struct Outgoing {
 }
 
 impl Outgoing {
-    /// The result of a move that released nothing. It is stored only after an override.
+    /// The result of a move that released nothing. It is stored only after a salvage.
     pub(super) const CANCELLED: Self = Self { decision: Decision::CANCELLED, released: Vec::new() };
 
     pub fn is_handover(&self) -> bool {

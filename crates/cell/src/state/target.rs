@@ -152,7 +152,7 @@ impl Applier<'_> {
                     positions.iter().filter_map(|&at| offered_items.get_mut(at as usize)?.take());
                 released.for_each(|offered| self.own(&offered));
             }
-            // Only a source that was lost or overridden leaves parts behind, so a recovery follows.
+            // Only a source that was lost or salvaged leaves parts behind, so a recovery follows.
             _ => border.iter().for_each(|border| self.sweep_slots(border.slots)),
         }
         Applied::Settled(number)

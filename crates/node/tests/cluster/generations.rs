@@ -241,6 +241,18 @@ fn giving_up_more_cells_than_routers_are_guarded_against_takes_the_operators_wor
 }
 
 #[test]
+fn so_does_a_pair_of_which_one_has_given_its_id_to_a_new_machine() {
+    let mut shop = Shop::open(6, 6);
+    shop.run(seconds(1));
+    (4..6).for_each(|server| shop.kill(server));
+    shop.servers.push(Default::default());
+    shop.servers[6].borrowed_id = Some(ServerId(4));
+    shop.start(6);
+    shop.run(seconds(5));
+    assert!(try_plan(&mut shop, &[]).unwrap().needs_others_off);
+}
+
+#[test]
 fn a_lone_survivor_is_told_to_start_another_server() {
     let mut shop = Shop::open(3, 3);
     let judge = Judge::new(&mut shop);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::changes::Change;
 use huddle_node::memory_folder::Folder;
+use huddle_recover::Obstacle;
 use huddle_router::{Found, Options, Want};
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::coordination::Order;
@@ -360,8 +361,12 @@ fn a_recovery_goes_back_to_a_kept_disk_after_a_second_seat_has_moved() {
         let mut shop = with_two_seats_moved();
         shop.start(5);
         shop.run(seconds(waits));
-        let plan = try_plan(&mut shop, &[]).unwrap();
-        assert_eq!(plan.set_aside, [(ServerId(5), CellId(1))], "it doesn't name the kept disk");
+        // The three stop once they have heard server 5. Until then no survey shows their fork.
+        match try_plan(&mut shop, &[]) {
+            Ok(plan) if waits == 0 => assert_eq!(plan.set_aside, [(ServerId(5), CellId(1))]),
+            Err(Obstacle::TwoHistories { cell: Some(CellId(1)), .. }) => {}
+            other => panic!("{other:?}"),
+        }
         try_recover(&mut shop, &[5]).unwrap();
         shop.wait_until_ready();
         shop.restart_router(Options::default());

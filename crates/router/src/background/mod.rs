@@ -208,7 +208,6 @@ impl Background {
                 }
             }
         }
-        shared.common.copies().drop_left_behind(&map.losses);
         shared.common.latest.write().map = map;
         shared.catch_up();
         self.follow_map(now, shared);

@@ -159,7 +159,7 @@ pub(in crate::leader) fn send_part(now: Time, context: &mut Context, id: MoveId,
 }
 
 pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decision) {
-    // The mark of an override is about to cancel it.
+    // The entry of a salvage is about to cancel it.
     if context.is_marked() && matches!(decision, Decision::SlotsInParts { .. }) {
         return;
     }
