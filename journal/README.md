@@ -68,6 +68,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
 | [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |
+| [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
+| [commands](commands.md) | How is a command defined in one place, and how do old log entries keep their effect? |
 | [scanning](scanning.md) | How is every key listed while items move? |
 | [hints](hints.md) | How does a router find an item that has moved? |
 | [one-router](one-router.md) | How do a gateway's threads share one router, and stay fast? |
@@ -94,6 +96,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
+| [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |

@@ -20,6 +20,14 @@ from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 from test_import_sources import ImportFromRedis7, ImportFromRedis8, ImportFromValkey  # noqa: F401 (unittest finds them here)
 
 
+class PhpRedis(ClusterTest):
+    servers = 3
+
+    def test_it_stays_in_step_while_the_servers_are_paused(self):
+        servers = [server["pid"] for server in self.cluster.servers.values()]
+        self.assertIn("in step", run("php", HERE / "phpredis.php", self.port, *servers))
+
+
 class Clients(ClusterTest):
     may_copy = True  # a set that is all the traffic is loud, if the servers are busy enough
 
@@ -60,8 +68,11 @@ class Clients(ClusterTest):
             self.assertEqual(pipeline.execute(), [True, None, True, b"3", 1, 0])
             transaction = client.pipeline().set("k", 4, ex=100).incr("k").ttl("k").getdel("k")
             self.assertEqual(transaction.execute()[1::2], [5, b"5"])
-            with self.assertRaisesRegex(redis.ResponseError, "WATCH only one key"):
-                self.connect(protocol=protocol).pipeline().watch("k", "other")
+            watching = self.connect(protocol=protocol).pipeline()
+            watching.watch("k", "other")
+            client.set("other", 1)
+            watching.multi()
+            self.assertRaises(redis.WatchError, watching.set("k", 1).execute)
 
             self.assertEqual(client.info()["redis_mode"], "standalone")
             self.assertIn(client.client_getname(), ["shop", b"shop"])
@@ -191,6 +202,7 @@ class AgainstRedis(ClusterTest):
 class RandomCommands(unittest.TestCase):
     """The script starts a cluster of its own."""
 
+    @unittest.skipUnless(shutil.which("micromamba"), "it needs micromamba, to install Redis 7.2")
     def test_random_commands(self):
         print(run(sys.executable, HERE / "differential.py", PROGRAM), end=" ", file=sys.stderr)
 

@@ -16,8 +16,8 @@ async function check(name, client, call) {
   assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
   await assertGathered(keys, (key) => client.get(key), call);
   assert.equal(await cells(), 1);
-  await assert.rejects(client.multi().set("{cart}:a", "1").set("{cart}:b", "2").exec(), /--loose-tags/);
-  assert.equal(await client.exists("{cart}:a"), 0);
+  await client.multi().set("{cart}:a", "1").set("{cart}:b", "2").exec();
+  assert.deepEqual([await client.del("{cart}:a"), await client.del("{cart}:b")], [1, 1]);
 }
 
 for (const [name, Redis] of Object.entries({ Redis5, Redis6 })) {

@@ -49,11 +49,9 @@ class ClusterClients(ClusterTest):
             self.assertEqual(client.cluster_info()["cluster_state"], "ok")
             self.assertEqual(list(client.cluster_nodes()), [f"127.0.0.1:{self.port}"])
             self.assertEqual(len(client.cluster_shards()), 1)
-            with self.assertRaisesRegex(redis.ResponseError, "--loose-tags"):
-                client.mset({"{cart}:a": 1, "{cart}:b": 2})
-            with self.assertRaisesRegex(redis.ResponseError, "--loose-tags"):
-                client.pipeline(transaction=True).incr("{cart}:a").decr("{cart}:b").execute()
-            self.assertEqual(client.exists("{cart}:a", "{cart}:b"), 0)
+            client.mset({"{cart}:a": 1, "{cart}:b": 2})
+            self.assertEqual(client.pipeline(transaction=True).incr("{cart}:a").decr("{cart}:b").execute(), [2, 1])
+            self.assertEqual(client.delete("{cart}:a", "{cart}:b"), 2)
 
     def test_redis_py_with_asyncio_and_reads_from_replicas(self):
         runner = self.enterContext(asyncio.Runner())

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Sends the same random commands to Huddle and to Redis while items move, and compares every reply.
 
-Usage: PYTHONPATH=scripts .ci/stock/differential.py PROGRAM [--commands 1000000] [--seed 1]
+Usage: PYTHONPATH=scripts .ci/stock/differential.py PROGRAM [--commands 1000000] [--seed 1] [--redis PROGRAM]
 
 The commands come in pipelines, in RESP2 and RESP3, over three databases, with transactions, watches, scripts
 and bad arguments. Replies must be equal, error texts included, but for an order that Redis doesn't promise
 and a time to live that has been running. The commands avoid the last digits of a float sum, random choices,
-and the differences that docs/gateway.md declares. Expiries are either past or far off, so no reply depends on when it was made.
+and the differences that docs/gateway.md and docs/scripts.md declare. Expiries are either past or far off, so no reply depends on when it was made.
 """
 
 import argparse
@@ -20,9 +20,11 @@ import tempfile
 import threading
 import time
 
-from differential_scripts import ON_KEY, PURE, WRAPPERS
+from differential_scripts import ON_KEY, ON_KEYS, PURE, WRAPPERS
 from lab import Huddle, wait_until
 
+# The release that a gateway says it is. `install` puts it there.
+REDIS = "target/stock/servers/announced/bin/redis-server"
 SERVERS = 9
 DATABASES = [0, 1, 15]
 KEYS = [b"key:%d" % number for number in range(600)] + [b"", b"\xff\x01key:1", b"a b\r\n", b"k" * 480]
@@ -100,7 +102,10 @@ class Commands:
             lambda: ["SET", key, self.value(), *self.options(self.lifetime, lambda: [pick("NX", "XX", "GET")])],
             lambda: [pick("MGET", "EXISTS", "TOUCH"), *self.some(self.key, 8)],
             lambda: [pick("DEL", "UNLINK"), *self.some(self.key, 3)],
-            lambda: ["MSET", *pairs(self.key)],
+            lambda: [pick("MSET", "MSETNX"), *pairs(self.key)],
+            lambda: pick([pick("RENAME", "RENAMENX"), key, self.key()], ["SMOVE", key, self.key(), field]),
+            lambda: ["COPY", key, self.key(), *self.options(lambda: ["REPLACE"], lambda: ["DB", pick(*DATABASES, 16, "x")])],
+            lambda: ["HRANDFIELD", key, *pick([0], ["x"], [1, "x"], [-(2**63)], [2**62, "WITHVALUES"])],
             lambda: [pick("SETNX", "GETSET", "APPEND"), key, self.value()],
             lambda: pick(["SETEX", key, self.time("EX"), "v"], ["PSETEX", key, self.time("PX"), "v"]),
             lambda: ["GETEX", key, *self.options(self.lifetime)],
@@ -138,6 +143,8 @@ class Commands:
         key, pick = self.key(), self.pick
         text, arguments = pick(
             lambda: (pick(*WRAPPERS), self.on_one_key(key, NOT_IN_SCRIPTS)),
+            lambda: (pick(*WRAPPERS), self.on_one_key(self.key(), NOT_IN_SCRIPTS)),
+            lambda: (pick(*ON_KEYS), self.some(self.key, 5)),
             lambda: (pick(*ON_KEY), [self.value(), self.integer(), self.field()]),
             lambda: (pick(*PURE), [self.value(), self.integer()]),
         )()
@@ -146,7 +153,7 @@ class Commands:
             [[pick("EVAL", "EVAL", "EVAL_RO"), text, pick(1, 1, 1, 1, 1, -1, 99, "x"), key, *arguments]],
             [[pick("EVALSHA", "EVALSHA_RO"), pick(digest, digest.upper()), 1, key, *arguments]],
             [["SCRIPT", "LOAD", text], ["EVALSHA", digest, 1, key, *arguments]],
-            [["MULTI"], ["EVAL", text, 1, key, *arguments], ["PING"], ["EXEC"]],
+            [["MULTI"], self.one(), ["EVAL", text, 1, key, *arguments], self.one(), ["PING"], ["EXEC"]],
             [pick(*[["SCRIPT", "EXISTS", digest, "x"]] * 20, ["SCRIPT", "FLUSH"], ["SCRIPT", "KILL"])],
         )
 
@@ -271,11 +278,11 @@ def move_items(address, seed, done):
 
 
 @contextlib.contextmanager
-def redis_server():
+def redis_server(program):
     with tempfile.TemporaryDirectory() as folder:
         path = os.path.join(folder, "socket")
         options = ["--port", "0", "--unixsocket", path, "--save", "", "--dir", folder]
-        with subprocess.Popen(["redis-server", *options], stdout=subprocess.DEVNULL) as process:
+        with subprocess.Popen([program, *options], stdout=subprocess.DEVNULL) as process:
             try:
                 wait_until(lambda: os.path.exists(path), "Redis to listen")
                 yield path
@@ -288,10 +295,11 @@ def main():
     parser.add_argument("program")
     parser.add_argument("--commands", type=int, default=1_000_000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--redis", default=REDIS)
     args = parser.parse_args()
     # A slow machine must not turn into errors that Redis doesn't give.
     options = "--move-budget", 10_000_000, "--gateway-arg=--deadline-ms=60000"
-    with Huddle(args.program, SERVERS, *options) as cluster, redis_server() as path:
+    with Huddle(args.program, SERVERS, *options) as cluster, redis_server(args.redis) as path:
         address = "127.0.0.1", int(cluster.gateways[0]["address"].split(":")[1])
         pairs = [(Connection(address, protocol), Connection(path, protocol)) for protocol in (2, 3)]
         commands, done, sent, started = Commands(args.seed), threading.Event(), 0, time.monotonic()

@@ -24,8 +24,42 @@ ON_KEY = [
     "return redis.call('set', KEYS[1], {})",
 ]
 
+# ARGV is more keys, which aren't declared.
+ON_KEYS = [
+    "local all = {} for i, key in ipairs(ARGV) do all[i] = redis.pcall('incr', key) end return all",
+    "return redis.call('rename', KEYS[1], ARGV[1])",
+    "redis.call('set', ARGV[1], ARGV[#ARGV]) return redis.call('type', redis.call('get', ARGV[1]))",
+    "redis.call('select', 1) redis.call('append', ARGV[1], 'x') return redis.call('mget', unpack(ARGV))",
+    "redis.call('del', unpack(ARGV)) redis.call('hset', ARGV[1], 'a', 19.99) redis.setresp(3) return redis.call('hgetall', ARGV[1])",
+    "redis.setresp(3) return {redis.call('mget', unpack(ARGV)), redis.call('get', 'none') == nil, false}",
+]
+
 # ARGV is a value, and an integer that may be malformed.
 PURE = [
+    "local n = tonumber(ARGV[2]) or 1 return {redis.call('echo', n / 8), redis.call('echo', n * 1e-7), redis.call('echo', n * 1e9)}",
+    "return {{double = 3.5}, {double = -1 / 0}, {big_number = '12'}, {map = {a = 1}}, {set = {a = true}}}",
+    "return {redis.set_repl(redis.REPL_ALL), redis.replicate_commands(), redis.acl_check_cmd('get', 'a')}",
+    "redis.set_repl(9)",
+    "redis.setresp(4)",
+    "redis.log(9, 'x')",
+    "return redis.status_reply(1)",
+    "return redis.sha1hex()",
+    "return redis.pcall('multi')",
+    "return redis.pcall('select', 99)",
+    "#!lua flags=nowrites\nreturn 1",
+    "#!lua name=x\nreturn 1",
+    "#!lua\nreturn 1",
+    "return {loadstring('return 1')(), coroutine.wrap(function() coroutine.yield(redis.call('ping')) end)()}",
+    "local n = tonumber(ARGV[2]) or 1.5 return {bit.tobit(n), bit.bnot(n), bit.band(n, 0xff0, -1), bit.bxor(n, 5), bit.bswap(n)}",
+    "local n = tonumber(ARGV[2]) or 1 return {bit.lshift(-7, n), bit.rshift(-7, n), bit.arshift(-7, n), bit.rol(9, n), bit.tohex(-2, n)}",
+    "return bit.bor(1, ARGV[1])",
+    "local p = struct.pack('>bHi3<fd!4lsxc2', -2, 65000, -70000, 1.5, 0.25, 2^40, ARGV[2], 'abc') return {p, struct.unpack('>bHi3<fd!4lsxc2', p)}",
+    "return {struct.size('!bdh'), struct.unpack('Bc0', ARGV[1])}",
+    "return {struct.unpack('>I2i4', ARGV[1], 2)}",
+    "return struct.pack('z')",
+    "local p = cmsgpack.pack({}, 1.5, 0.1, tonumber(ARGV[2]), {a = {true, ARGV[1]}}, {1, nil, 3}, cjson.null) return {p, cmsgpack.pack(cmsgpack.unpack(p))}",
+    "return {cmsgpack.unpack_one(cmsgpack.pack(1, 'a')), cmsgpack.unpack_limit(cmsgpack.pack(1, 2, -300), 2, 1)}",
+    "return {pcall(cmsgpack.unpack, '\\162a')}",
     "",
     "return {1, 2.9, -2.9, true, false, 'x', {}, {{3}}, nil, 4}",
     "return {ARGV[1], #KEYS, tonumber(ARGV[2]) or 'none', 1e300, tostring(1e15), tostring(2^53)}",

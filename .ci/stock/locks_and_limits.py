@@ -65,7 +65,7 @@ def check_django_redis():
 
 
 def check_limits():
-    """Its default strategy. The moving window needs a list, and the sliding window two keys."""
+    """Its default strategy, and the sliding window, which has two keys. The moving window needs a list."""
     storage = limits.storage.storage_from_string(URL)
     limiter, limit = limits.strategies.FixedWindowRateLimiter(storage), limits.parse("5/hour")
     assert sum(in_parallel(50, lambda: limiter.hit(limit, "ann"))) == 5
@@ -73,13 +73,14 @@ def check_limits():
     assert remaining == 0 and 0 < reset_time - time.time() <= 3601
     limiter.clear(limit, "ann")
     assert limiter.hit(limit, "ann")
-    for strategy in limits.strategies.MovingWindowRateLimiter, limits.strategies.SlidingWindowCounterRateLimiter:
-        try:
-            strategy(storage).hit(limit, "bob")
-        except redis.ResponseError as error:
-            assert "changed nothing" in str(error), error
-        else:
-            raise AssertionError(f"{strategy} didn't fail")
+    sliding = limits.strategies.SlidingWindowCounterRateLimiter(storage)
+    assert sum(in_parallel(50, lambda: sliding.hit(limit, "bob"))) == 5
+    try:
+        limits.strategies.MovingWindowRateLimiter(storage).hit(limit, "cy")
+    except redis.ResponseError as error:
+        assert "changed nothing" in str(error), error
+    else:
+        raise AssertionError("the moving window didn't fail")
 
 
 check_lock()

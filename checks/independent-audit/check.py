@@ -84,7 +84,7 @@ def out_of_order(lines):
     """
     steps, writes = defaultdict(list), Counter()
     for line in lines:
-        verb, named = line["command"][0], keys_by_word(line.get("error", "")) or {}
+        verb, named = line["command"][0], keys_by_word(line.get("error", ""), keys_of(line["command"])) or {}
         if line.get("piped") and verb in READS:
             for key, test, operand in read_steps(line, named):
                 steps[key].append(Step(writes[key] + 0.5, writes[key] + 0.6, test, operand, KEEP))
@@ -124,7 +124,7 @@ class Audit:
         self.orders.sort(key=lambda line: line["start"])
 
     def add_access(self, line):
-        named = keys_by_word(line.get("error", "")) or {}
+        named = keys_by_word(line.get("error", ""), keys_of(line["command"])) or {}
         kind = "reads" if line["command"][0] in READS else "writes"
         outcome = "broken" if "broken" in line else line.get("error", "answered").split()[0]
         self.counts[f"{kind} {outcome}"] += 1

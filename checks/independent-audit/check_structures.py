@@ -159,7 +159,8 @@ def applied(line):
         return list(
             zip(commands[1:-1], replies[-1] if isinstance(replies[-1], list) else itertools.repeat(replies[-1]))
         )
-    named = {key for keys in (keys_by_word(replies[-1]["error"]) or {}).values() for key in keys}
+    every_key = [command[1] for command in commands[1:-1]]
+    named = {key for keys in (keys_by_word(replies[-1]["error"], every_key) or {}).values() for key in keys}
     return [(command, ...) for command in commands[1:-1] if command[1] not in named]
 
 

@@ -48,7 +48,7 @@ def fate(key, reply):
     """The part of a reply that is about `key`. A transaction's error leaves out the keys that were written."""
     if isinstance(reply, list):
         return next((part for part in reply if is_error(part) and key in part["error"].split()), "written")
-    named = keys_by_word(reply["error"]) if is_error(reply) else None
+    named = keys_by_word(reply["error"], [key]) if is_error(reply) else None
     if named and any(named.values()) and not any(key in keys for keys in named.values()):
         return "written"
     return reply

@@ -222,14 +222,26 @@ def keys_of(command):
     return command[1:2] if command[0] == "SET" else command[1::2] if command[0] == "MSET" else command[1:]
 
 
-def keys_by_word(error):
-    """Splits 'UNAVAILABLE a b MISSING c (why)' into {word: keys}; None if it has another form."""
+def keys_by_word(error, command_keys=()):
+    """Splits 'UNAVAILABLE a b MISSING c (why)' into {word: keys}; None if it has another form.
+
+    A long error gives the rest of its keys by their positions among `command_keys`."""
     groups, keys = {}, None
     for word in error.split(" (")[0].split():
         if word in ("UNKNOWN", "UNAVAILABLE", "FULL", "MISSING"):
             keys = groups.setdefault(word, [])
         elif keys is None:
             return None
+        elif word.startswith("+"):
+            assert command_keys, f"the keys of the command are needed to read {word}"
+            keys[:] = dict.fromkeys(keys + masked(word, command_keys))
         else:
             keys.append(word)
     return groups
+
+
+def masked(word, keys):
+    """The keys that '+COUNT@MASK' or '+COUNT@MASK/RUN' stands for."""
+    mask, _, run = word.partition("@")[2].partition("/")
+    bits = "" if mask == "*" else "".join(f"{int(digit, 16):04b}" for digit in mask)
+    return [key for place, key in enumerate(keys) if mask == "*" or bits[place // int(run or 1)] == "1"]

@@ -7,7 +7,7 @@ from structures import CELLS, is_error
 WINDOW_MILLIS = 150
 TOO_FAR = 1 << 20  # a SETRANGE here passes the limit on a string
 APPEND = "local old = redis.call('get', KEYS[1]) or '' redis.call('set', KEYS[1], old .. ARGV[1]) return #old"
-SECOND_KEY = "redis.call('append', KEYS[1], ARGV[1]) redis.pcall('set', KEYS[1] .. 'x', 1) return 1"
+LONG_KEY = "redis.call('append', KEYS[1], ARGV[1]) redis.pcall('set', string.rep('k', 481), 1) return 1"
 OVERSIZE = f"redis.call('append', KEYS[1], ARGV[1]) redis.pcall('setrange', KEYS[1], {TOO_FAR}, 'x') return 1"
 ACQUIRE = "if redis.call('exists', KEYS[1]) == 0 then return redis.call('set', KEYS[1], ARGV[1], 'px', ARGV[2]) end"
 IF_MINE = "if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call(%s) end return 0"
@@ -43,7 +43,7 @@ def chronicler(session, gateway, rng):
         session.send(at, 0, commands, "extend", way="watch", at=len(old or ""), **notes)
     elif dice < 0.7:
         transaction = [["MULTI"], ["APPEND", key, token], ["SETRANGE", key, TOO_FAR - 1, "x"], ["APPEND", key, "x"]]
-        scripts = [[["EVAL", script, 1, key, token]] for script in (SECOND_KEY, OVERSIZE)]
+        scripts = [[["EVAL", script, 1, key, token]] for script in (LONG_KEY, OVERSIZE)]
         commands = rng.choice(scripts + [[*transaction, ["EXEC"]]])
         session.send(at, 0, commands, "extend", way="overstep", **notes)
     else:

@@ -39,9 +39,9 @@ def library(c):
         down(*two)
         for _ in range(2):  # The leader takes the first write, and has stepped down by the second.
             reply = client(*load.mset(client, well + lost))
-            c.expect("unsaved", failed(reply) and (named(reply) or {}).keys() == set(lost), f"a write to a cell that is down got {reply}")
+            c.expect("unsaved", failed(reply) and (named(reply, well + lost) or {}).keys() == set(well + lost), f"a write to a cell that is down got {reply}")
         reply = client("MGET", *well, *lost)
-        c.expect("unreachable", failed(reply) and named(reply) == dict.fromkeys(lost, "UNAVAILABLE"), f"a read of a cell that is down got {str(reply)[:200]}")
+        c.expect("unreachable", failed(reply) and named(reply, well + lost) == dict.fromkeys(lost, "UNAVAILABLE"), f"a read of a cell that is down got {str(reply)[:200]}")
         up(*two), c.recover(), c.read_back(lost + well)
     assert within(30, lambda: c.order("RESUME") == "OK", 1)
     c.gateways = c.gateways[3:]  # The library has no scripts or watches.

@@ -1,6 +1,6 @@
 # 144. A script that chooses its one key by chance or by the time is refused
 
-**Fixed in part.** Found by a tester of the commands. It remains for a key whose name is another at nearly every run.
+**Fixed.** Found by a tester of the commands.
 
 **How it showed.** `INCR KEYS[math.random(#KEYS)]` failed 234 times of 300 for touching a second key. With a key named after a window of 10 ms, 19 of 300 did.
 
@@ -27,3 +27,8 @@ gets an error, and nothing is changed. Keeping the first time instead would brea
 
 **What is left.** A key that is named after the microsecond, or drawn from hundreds with `TIME` as the seed. It gets an error, and changes nothing.
 We didn't give later runs the first one's seed: the script's numbers would not follow from the time that it saw, which is a wrong answer in place of an error.
+
+## The rest
+
+[Scripts on any keys](../scripts-on-any-keys.md) keep their time while they look for a key, and take a new one at most three times. So any key can be named after `TIME`.
+One whose name changes faster than that is left out of the order of times. `a_script_may_name_its_key_after_the_microsecond` passes.

@@ -1,6 +1,6 @@
 # 157. A flush whose client has hung up goes on, and deletes later writes
 
-**Fixed in part.** Found by a tester of the clients.
+**Fixed** as far as any system can: see [the end](#why-the-rest-is-a-limit). Found by a tester of the clients.
 
 **How it showed.** With a million keys, Django's `cache.clear()` timed out after 5 s and closed its connection. Of 1,000 keys that were written a second later, 805 were deleted, the last after 30 s.
 
@@ -20,7 +20,7 @@ Slow chunks and scripts stop if [their early replies](158-silent-pipeline.md) br
 And while a flush runs, TCP probes a silent client every second, and gives up after three probes, where it used to take 13 minutes to notice a machine that had vanished.
 With its client's packets dropped, a flush of 700,000 keys ended after 3.9 s. That was run by hand, and has no test.
 
-**Still open.** A flush goes on for those 4 s, or for longer if an earlier reply was still unacknowledged, since TCP then doesn't probe. It goes on to its end if a proxy keeps the connection open.
+**What is left.** A flush goes on for those 4 s, or for longer if an earlier reply was still unacknowledged, since TCP then doesn't probe. It goes on to its end if a proxy keeps the connection open.
 The gateway then gets the very same packets as from a client that waits, so no rule can stop the one flush and finish the other. A flush that spares younger keys would narrow this: see below. It would not end it,
 since a proxy may as well hold the command itself back until after those writes, and the gateway must then delete them.
 What had been sent when a client left may still be applied, as after any broken connection. So may one more batch or chunk, if the reset takes longer than the wait for it.
@@ -46,3 +46,9 @@ A bulk load of over 32 MiB that begins with a slow flush now fails in the same w
 **Test.** `a_flush_reads_on_until_memory_is_tight`, in `crates/gateway/src/connection/tests.rs`.
 
 **Cost.** Flushes with much behind them can hold up to half of the budget.
+
+## Why the rest is a limit
+
+Client A sends `FLUSHDB` and gives up, B writes a key, and only then does a proxy deliver A's command. The server gets exactly the packets that it would if A had sent the flush after B's write and were still waiting.
+In that second run it must delete B's key, so it does in the first. The same holds for a machine that vanishes, until a probe's timeout tells it from a slow one. An atomic flush wouldn't help, and nor would one that spares younger keys:
+both only shorten the time from the command's arrival, and the proxy chooses that arrival. Only a deadline inside the command could, and the protocol has none. `docs/limits.md` states it.

@@ -1,6 +1,6 @@
 # 158. A pipeline gets no reply for many deadlines, so its client sends it again
 
-**Fixed in part.** Found by a tester of the clients.
+**Fixed** in 0.6, as far as any system can: see [the end](#the-fix-in-06). Found by a tester of the clients.
 
 **How it showed.** On a healthy cluster, six default redis-py clients each sent 1,000 pairs of `HINCRBY` and `HGET` on hashes of 30,000 fields. They send a pipeline again after 5 s without a byte, and increments were applied up to 11 times.
 
@@ -27,7 +27,7 @@ So a pipeline that reads back each such write takes a sync for every 32 of them.
 once the client has had no reply for a whole deadline (`give_up_for` in `crates/gateway/src/chunk/write.rs`). With a deadline of 0.3 s, a transaction on 2,000 large items was silent for 4.6 s, and now is for 0.3 s.
 Such a command fails as it would alone. The later writes fail although they might each have succeeded, which brings back a little of bug 73. Behind a write, `HUDDLE.MOVE` ends as `UNKNOWN` after one deadline; that has no test.
 
-**Still open.** The batch that is under way isn't cut short, and the next phase has its own deadline. So a reply that waits for later writes can take up to three deadlines, if its cell is that slow throughout.
+**What 0.5 left open.** The batch that is under way isn't cut short, and the next phase has its own deadline. So a reply that waits for later writes can take up to three deadlines, if its cell is that slow throughout.
 To cut that batch short would turn writes into `UNKNOWN`, and was not built. Nor can any bound end the bug: the network, or a gateway that is paused, may be silent for longer than any client waits.
 
 A command on a whole database that arrives only after the writes before it were answered looks as if it were alone. The gateway gets the same packets from a client that has read those replies and from one that hasn't,
@@ -43,3 +43,12 @@ Giving up writes that keep every reply back can hit small items too, on slow dis
 
 **Second review.** A tester found that those short chunks brought bug 66 back: beside a frozen cell each waited a second, so 600 pairs of `HINCRBY` and `HGET` took 21 s. We first stopped cutting a pipeline in which a write had ended as `UNKNOWN`.
 Another tester showed that one killed leader then brought the silence back, and with it the repeated increments. So that exception is undone, and [bug 66's cause](66-pipeline-to-a-dead-cell.md) is mended instead. Short chunks also cost fan-out: 200 such pairs on three cells touch 7 to 9 servers, not 3. We kept that, since increments that apply twice are worse.
+
+## The fix in 0.6
+
+Chunks and their phases are gone. A connection [runs one batch at a time](../batches.md), answers each as it ends, and has one timer: some reply comes within four thirds of a deadline.
+The test is `no_reply_is_awaited_for_much_over_a_deadline_however_often_its_batch_goes_again`, in `crates/redis/src/connection/tests.rs`.
+
+**What no system can fix** is the long command that arrives after the writes before it were answered. Take two clients that send the same bytes at the same times. One has read the write's reply, and will wait an hour for its `KEYS`.
+The other has read nothing, gives up after 5 s, and sends both again. A server sees no difference until it is too late, so it must either fail every long `KEYS` or let the second repeat its write. Redis does the latter too.
+`docs/limits.md` states it, and `nor_does_one_that_arrives_after_the_write_was_answered` shows it.

@@ -1,6 +1,6 @@
 # 167. A slow pipeline can't be sent for many seconds, so its client sends it again
 
-**Fixed in part.** Found by a tester of the clients. 0.4 has it too.
+**Fixed** as far as any system can: see [the end](#in-06). Found by a tester of the clients. 0.4 has it too.
 
 **How it showed.** With no fault, a default redis-py sent `INCR once` and 200,000 scripts in one pipeline. Its `send` blocked for over 5 s, so it sent everything again, and `once` became 3 and went on rising.
 
@@ -9,7 +9,7 @@
 **Fix.** Once input has been left in the socket for 250 ms, a connection reads ahead to its usual bound after each chunk (`read_on_if_slow` in `crates/gateway/src/connection/mod.rs`).
 One whose reads are being refused doesn't. It also does so between a slow chunk's batches, and between rounds of scripts (`read_on` in `output.rs`). A send of 20 MB of slow writes blocked for 7.1 s without that, and for 3.1 s with it.
 
-**Still open.** A send can still block behind more than that bound, which is 32 MiB and less when memory is scarce, or for the deadline of one batch. No bounded buffer can take every pipeline, and
+**What 0.5 left open.** A send can still block behind more than that bound, which is 32 MiB and less when memory is scarce, or for the deadline of one batch. No bounded buffer can take every pipeline, and
 the gateway can't tell a client's second try from a new call. Closing the connection would only bring the resend sooner.
 
 **What failed.** We built a gateway that refuses the rest of a pipeline once its sender has been held up for a second. A send of 60 MiB still timed out, at 51 MiB instead of 37: each refusal is a reply that must be kept, and is longer than its command.
@@ -32,3 +32,11 @@ whether others may read ahead or begin a chunk. A pipeline that finds the pool e
 **Test.** `slow_pipelines_keep_nobody_else_from_reading_ahead`, in `crates/gateway/src/connection/tests.rs`, and `a_quarter_can_be_borrowed_and_keeps_nobody_from_reading_ahead`.
 
 **Cost.** The pool is 64 MiB by default, and a buffer may be twice its contents. So the fix helps only a few long pipelines at a time, and one can take all of it. Large values have that much less room meanwhile.
+
+## In 0.6
+
+A connection now reads ahead *while* its batch runs (`attend` in `crates/gateway/src/connection/socket.rs`), so no send blocks for a batch's deadline. The pool for borrowing is gone:
+slow pipelines are read ahead until a third of the budget is held, which is less than makes others read less.
+
+**What no system can fix** is the pipeline that is longer than the memory for it. Its sender reads nothing until it has sent everything, so each command must be kept, or else run or refused and its reply kept.
+With bounded memory, some length forces the server to stop reading or to close, and this client sends everything again after either. Redis keeps up to 1 GiB, and then closes. `docs/limits.md` states it.

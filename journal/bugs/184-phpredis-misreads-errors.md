@@ -1,6 +1,6 @@
 # 184. phpredis takes a failed scan for complete, and then reads other keys' values
 
-**Fixed in part.** Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
+**Fixed** in 0.6: see [the end](#the-fix-in-06). Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
 
 **How it showed.** With a cell paused, the usual `scan` loop of phpredis 5.3.7 found 0 of 304 keys, and didn't raise. After the cluster had recovered,
 `GET` of a, b, a, b gave an exception, A, B and A. A failed `MGET` or `DEL` of 1,500 keys put it out of step too.
@@ -21,9 +21,9 @@ that is sent alone, outside a transaction, in RESP2, by a client that has named 
 We undid that, because a tester of the fix showed that it gave other clients wrong answers. With the connection, redis-py before 5 and Predis lost their `SELECT`, and wrote to database 0 unawares.
 Predis lost a `WATCH`, and a script for `redis-cli` its `MULTI`. Errors that nobody read also stayed outside the budget. For `MSET` it had already failed our tests, whose loaders retry on one connection.
 
-## Still open
+## What 0.5 left open
 
-Each has an expected failure. In each, other clients send the same bytes, and are promised an error that is the whole reply and names every key. No reply can suit both.
+In each, other clients send the same bytes, and are promised an error that is the whole reply and names every key. No reply can suit both.
 
 - **An error of over 4,094 bytes puts it out of step.** With an `MSET` of 200 keys, one killed leader made thousands of later `GET`s give other keys' values, with releases 5 and 6.
 - **A scan without both a pattern and a count gives `false`,** as at its end, and puts release 5 out of step.
@@ -33,3 +33,19 @@ Each has an expected failure. In each, other clients send the same bytes, and ar
   An `EXEC` that is sent alone isn't redis-py's, but it is every plain client's, and those are promised the error.
 
 By its source, and untested, the negative cursors that a scan may give among colliding keys (bug 48) would also end its loop early.
+
+## The fix in 0.6
+
+"No reply can suit both" was wrong: the promise could change its form and keep its meaning.
+
+1. **Every error is bounded,** at 4,000 bytes, and `EXEC`'s at 250 (`crates/redis/src/failure.rs`). Keys that don't fit are given by a mask of their positions. A write now fails as a whole, so its mask is always `*`, and is exact at any size.
+   A command that lists the rest lost: it needs state, and a pool may send it on another connection.
+2. **A lone scan never gets such an error,** if its client speaks RESP2 and has named no library. The connection breaks if that loses neither a database nor a watch, which is all that the earlier attempt got wrong.
+   Otherwise the reply is an empty page with the same cursor, or with one that stands for 0 (`crates/redis/src/connection/quirks.rs`). Cursors are no longer ever negative.
+3. **After `UNKNOWN` for a watched `EXEC`,** that client's next `WATCH` of the key gets the same error, once. Its loop then raises.
+
+**Tests.** `huddle/tests/cluster/phpredis.rs`, and `.ci/stock/phpredis.php` with the real 5.3.7. Release 6 wasn't run: the third cure rests on reading its source.
+
+**What remains is that client's own.** Release 5 reads any error of `EXEC` as a count, Redis's too. Alone, it then waits for its read to time out, and raises. In a pipeline it gives `[]`.
+
+**Cost.** `redis-cli` and other plain clients lose their connection, and the error's text, when a lone scan fails.

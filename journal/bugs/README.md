@@ -149,7 +149,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [141](141-old-leaders-stop-upgraded-cells.md) | An upgrade that leaves the leaders for last stops the cells that are upgraded | fixed |
 | [142](142-trusted-disk-adopts-an-exclusion.md) | After an override, the trusted disk takes over the old pair's record of its exclusion | fixed |
 | [143](143-script-saved-after-its-time-was-overtaken.md) | A script is saved after its key has changed and changed back, with the time from before | fixed |
-| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | **fixed in part** |
+| [144](144-script-chooses-its-key-by-chance.md) | A script that chooses its one key by chance or by the time is refused | fixed |
 | [145](145-held-override-is-offered-late.md) | An override that waited for the upgrade is offered to a peer that has since served, and writes are lost | fixed |
 | [146](146-old-pair-goes-on-without-a-successor.md) | Two old disks that gave the third's seat away go on beside it, if the successor never joins | fixed |
 | [147](147-override-outlives-its-need.md) | The override stands in for a pass after its cell serves, so a write-off doesn't stop that cell | fixed |
@@ -162,8 +162,8 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | **fixed in part** |
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
-| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | **fixed in part** |
-| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | **fixed in part** |
+| [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed, but for a limit |
+| [158](158-silent-pipeline.md) | A pipeline gets no reply for many deadlines, so its client sends it again | fixed, but for a limit |
 | [159](159-rebuild-takes-a-started-cell-for-new.md) | After a rebuild, a cell with data is taken for a new one, and starts again empty | fixed |
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
@@ -172,7 +172,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
 | [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
-| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | **fixed in part** |
+| [167](167-pipeline-cannot-be-sent.md) | A slow pipeline can't be sent for many seconds, so its client sends it again | fixed, but for a limit |
 | [168](168-scripts-stop-half-way.md) | Scripts that work in Redis stop half-way, or answer with other bytes | fixed |
 | [169](169-import-from-a-gateway.md) | An import from another Huddle cluster copies only database 0, and reports success | fixed |
 | [170](170-slots-without-a-home.md) | A leader that is cut off from the other cells leaves slots without a home | fixed |
@@ -189,7 +189,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
 | [182](182-kept-disk-is-readmitted-over-and-over.md) | A server that keeps its disk is excluded and readmitted over and over | fixed |
 | [183](183-restarted-pair-stops-as-the-upgrade-ends.md) | Two sound disks that restarted after a seat had moved stop as the upgrade ends | fixed |
-| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |
+| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | fixed |
 | [185](185-move-after-a-pause.md) | A leader that has missed a confirmed `pause` begins moves | fixed |
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |

@@ -76,7 +76,7 @@ def two_down(run):
         time.sleep(1.5)
         lost = {key for key in keys if owners[key] == number}
         line = client.call(gateways[number % 3], "HUDDLE.FETCH", *keys)
-        named = keys_by_word(line.get("error", "")) or {}
+        named = keys_by_word(line.get("error", ""), keys) or {}
         run.expect(promise, set(named.get("UNAVAILABLE", [])) == lost, str(line))
         run.counts[f"ms to fail, cell {number}"] = round(1000 * (line["end"] - line["start"]))
         run.expect("two servers down: they fail within 3 s", line["end"] - line["start"] <= 3, str(line)[:80])

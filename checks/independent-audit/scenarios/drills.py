@@ -274,7 +274,7 @@ def drill_two_down(run, ways=(killed,)):
             time.sleep(1.5)  # the survivor may rightly answer until its lease has run out
             for verb in "MGET", "HUDDLE.FETCH":
                 line = drill.client.call(drill.reading.address, verb, *lost, *reachable)
-                named = (keys_by_word(line.get("error", "")) or {}).get("UNAVAILABLE", [])
+                named = (keys_by_word(line.get("error", ""), [*lost, *reachable]) or {}).get("UNAVAILABLE", [])
                 run.expect("two servers down: exactly their keys fail", set(named) == set(lost), str(line))
             line = insist(drill.client, drill.reading.address, "MGET", *reachable)
             run.expect("two servers down: other cells go on", "reply" in line, str(line))

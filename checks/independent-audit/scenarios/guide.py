@@ -141,13 +141,12 @@ def settings(run):
 
 
 def gateway_options(run):
-    """The operator's own password, and `--strict-multi`."""
+    """The operator's own password, and transactions that span keys."""
     run.start("--servers", 6)
     gateway = run.cluster.gateways[1]
     for name in "password", "operator-password":
         (run.folder / name).write_text(f"the {name}")
         gateway.command += [f"--{name}-file", str(run.folder / name)]
-    gateway.command += ["--strict-multi"]
     run.inflict(lambda *_: faults.restart([gateway], 0))
     user, operator, promise = Connection(gateway.address), Connection(gateway.address), "orders need their password"
     user.call(["AUTH", "the password"])
@@ -158,18 +157,18 @@ def gateway_options(run):
         run.expect(promise, "error" in str(replies) and refusal(user, *words), str(words))
         run.expect(promise, not run.cluster.status()["moves_paused"] or words[0] == "HUDDLE.MOVE", "paused")
         run.expect(promise, not refusal(operator, *words), f"the operator's {words}")
-    for commands, is_run in [
-        ([["INCR", "a"], ["EXPIRE", "a", "999"]], True),
-        ([["SET", "b", "1"], ["SET", "c", "1"]], False),
-        ([["MSET", "b", "1", "c", "1"]], False),
-        ([["SET", "b", "1"], ["GET", "a"]], False),
-        ([["SET", "b", "1"], ["SELECT", "1"], ["SET", "b", "1"], ["SELECT", "0"]], False),
-        ([["SET", "b", "1"], ["FLUSHDB"]], False),
+    for commands, expected in [
+        ([["INCR", "a"], ["EXPIRE", "a", "999"]], ["1", None, None]),
+        ([["SET", "b", "1"], ["SET", "c", "1"]], ["1", "1", "1"]),
+        ([["MSET", "b", "2", "c", "2"]], ["1", "2", "2"]),
+        ([["SET", "b", "3"], ["GET", "a"]], ["1", "3", "2"]),
+        ([["SET", "b", "4"], ["SELECT", "1"], ["SET", "b", "5"], ["SELECT", "0"]], ["1", "4", "2"]),
+        ([["SET", "b", "6"], ["FLUSHDB"]], None),
     ]:
         user.send_all([["MULTI"], *commands, ["EXEC"], ["MGET", "a", "b", "c"]])
         *_, result, values = (user.read_keeping_errors() for _ in range(len(commands) + 3))
-        is_kept = isinstance(result, list) == is_run and values == ["1", None, None]
-        run.expect("--strict-multi runs nothing of a transaction that spans keys", is_kept, f"{commands}: {result}")
+        is_kept = isinstance(result, list) == bool(expected) and values == (expected or ["1", "4", "2"])
+        run.expect("a transaction that spans keys runs whole or not at all", is_kept, f"{commands}: {result}")
 
 
 ALL = [zones, overrides, lost_identities, settings, gateway_options]

@@ -46,9 +46,9 @@ def outcomes(error, keys):
     """The keys that may have been written, and those that certainly were not."""
     if error == "BROKEN":
         return set(keys), set()
-    if error and not any((keys_by_word(error) or {}).values()):  # the whole command was refused
+    if error and not any((keys_by_word(error, keys) or {}).values()):  # the whole command was refused
         return set(), set(keys)
-    named = keys_by_word(error)
+    named = keys_by_word(error, keys)
     return set(named.get("UNKNOWN", [])), set(named.get("UNAVAILABLE", []) + named.get("FULL", []))
 
 

@@ -116,7 +116,7 @@ def sabotaged_scripts(run):
 
 
 def refusals(run):
-    """What cluster mode, a script or a transaction refuses leaves every key as it was."""
+    """What a script or a transaction refuses leaves every key as it was."""
     start(run)
     address, big = run.cluster.gateways[1].address, "v" * 600_000
     a, b, multi, end = "{t}a", "{t}b", ["MULTI"], ["EXEC"]
@@ -125,30 +125,21 @@ def refusals(run):
         return ["EVAL", f"redis.call('set', KEYS[1], 'new') {text}", len(keys) or 1, *(keys or [a])]
 
     cases = [
-        [["MSET", a, "new", b, "new"]],
-        [["MSET", "other", "new", a, "new", b, "new"]],
-        [multi, ["SET", a, "new"], ["DEL", b], end],
-        [multi, ["SET", a, "new"], ["GETDEL", b], end],
-        [multi, ["SET", a, "new"], ["PEXPIRE", b, 1], end],
-        [multi, ["SET", a, "new"], script("", b), end],
-        [multi, ["SET", a, "new"], script(""), end],
-        [multi, ["SET", a, "new"], ["FLUSHDB"], end],
+        [["MSET", a, "new", b, big + big]],
+        [["MSET", "other", "new", a, "new", "k" * 481, "new"]],
+        [multi, ["SET", a, "new"], ["DEL", b], ["SETRANGE", "other", 2**20, "x"], end],
+        [multi, ["SET", a, "new"], script("redis.pcall('flushdb')", b), end],
+        [multi, ["RENAME", a, "other"], script("pcall(string.rep, 'x', 2 ^ 27)", b), end],
+        [multi, ["SET", a, "new"], ["FLUSHDB"], ["SET", b, "new"], end],
         [multi, ["DEL", a], ["HSET", a, "f", big, "g", big], end],
         [multi, ["DEL", a], ["SADD", a, big], ["SADD", a, big + "2"], end],
         [multi, ["SET", a, big], ["APPEND", a, big], ["SET", a, "new"], end],
-        [["WATCH", a, b], multi, ["SET", a, "new"], end],
-        [["WATCH", a], ["WATCH", b], multi, ["SET", a, "new"], end],
-        [["WATCH", a], multi, ["SET", b, "new"], end],
-        [["WATCH", a], multi, script(""), end],
         [["WATCH", "k" * 481], multi, ["SET", a, "new"], end],
-        [["WATCH", a], ["SELECT", 1], multi, ["SET", a, "new"], end, ["SELECT", 0]],
-        [script("redis.pcall('get', KEYS[2])", a, b)],
-        [script("pcall(redis.call, 'set', KEYS[2], 'new')", a, b)],
-        [script("redis.pcall('mset', KEYS[1], 'new', KEYS[2], 'new')", a, b)],
+        [script("redis.call('set', KEYS[2], 'new') redis.pcall('setrange', 'other', 2 ^ 20, 'x')", a, b)],
+        [script("redis.pcall('mset', 'other', 'new', string.rep('k', 481), 'new')")],
         [script("redis.pcall('flushdb')")],
-        [script("redis.pcall('select', 1)")],
         [script("redis.call('lpush', KEYS[1], 1)")],
-        [script("return cmsgpack.pack(1)")],
+        [script("return cjson.new()")],
         [script("while true do pcall(function() while true do end end) end")],
         [script("pcall(string.rep, 'x', 2 ^ 27)")],
         [script("return string.rep('x', 9 * 2 ^ 20)")],

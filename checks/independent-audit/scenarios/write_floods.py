@@ -55,7 +55,8 @@ def judge_floods(run, batches):
         "a refused write isn't applied, and an unnamed key is written once",
     )
     for name, count, size, error in batches:
-        keys, named = [f"{name}{n}" for n in range(count)], keys_by_word(error)
+        keys = [f"{name}{n}" for n in range(count)]
+        named = keys_by_word(error, keys)
         keys = keys if count < 400 else run.rng.sample(keys, 400)
         lengths = session.insist(run.any_gateway, DATABASE, [["STRLEN", key] for key in keys])
         is_broken, is_aborted = error == "BROKEN", named is None or error and not any(named.values())

@@ -5,16 +5,18 @@
 //! move. Each page is bounded work for a cell, and none of this is evidence for placement.
 
 use bytes::Bytes;
+use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::item::{Kind, Projection, Value};
 use huddle_wire::keyspace::{Cursor, DATABASES, Database, KeyCount, List, Page, unqualified};
+use huddle_wire::step::{Action, Step};
 use huddle_wire::{CellEntry, CellId};
 use tokio::task::JoinSet;
 
 use crate::crowded::Position;
 use crate::driver::Call;
 use crate::peer_calls::{ANSWER_TIMEOUT, REQUEST_ID};
-use crate::{Change, Client, Error, Glob, Written};
+use crate::{Client, CommitError, Error, Glob, Pending};
 
 /// The keys asked for in each page, when the caller wants them all. Derived: all that a cell gives.
 pub(crate) const PAGE_KEYS: usize = 1024;
@@ -77,12 +79,13 @@ pub struct Flush<'a> {
     /// Qualified keys that have been listed, and not yet deleted.
     keys: Vec<Bytes>,
     has_begun: bool,
+    unknown: Option<Pending>,
 }
 
 impl<'a> Flush<'a> {
     pub(crate) fn new(client: &'a Client, database: Option<Database>) -> Self {
         let next = list_from(Cursor(0), database, PAGE_KEYS);
-        Self { client, next, keys: Vec::new(), has_begun: false }
+        Self { client, next, keys: Vec::new(), has_begun: false, unknown: None }
     }
 
     /// Looks for keys to delete, unless it has some. False once the flush is complete.
@@ -95,21 +98,31 @@ impl<'a> Flush<'a> {
         Ok(!self.keys.is_empty())
     }
 
-    /// Sends one batch of deletes for the keys that were found. Those that were certainly not applied are
-    /// kept, for as long as each batch deletes some: large items may take longer than one deadline.
+    /// Deletes some of the keys that were found, in one commit.
     pub async fn delete_some(&mut self) -> Result<(), Error> {
-        self.has_begun = true;
-        let deletes = self.keys.iter().take(CALL_KEYS_MAX).cloned().map(Change::delete).collect();
-        let written = self.client.call(|caller| Call::Write(deletes, caller)).await;
-        let written = written.map_err(|error| self.explain(error))?;
-        let is_applied = |written: &Written| matches!(written, Written::Applied { .. });
-        if written.contains(&Written::Unknown) || !written.iter().any(is_applied) {
-            let error = Error::Unavailable("a cell didn't confirm its deletes".into());
-            return Err(self.explain(error));
+        let count = self.keys.len().min(CALL_KEYS_MAX);
+        let delete = |key: &Bytes| Step { key: key.clone(), action: Action::Delete };
+        let (steps, reply_bytes_max) =
+            (self.keys[..count].iter().map(delete).collect(), usize::MAX);
+        if let Err(error) =
+            self.client.commit(Commit { steps, reply_bytes_max, ..Commit::default() }).await
+        {
+            self.has_begun |=
+                matches!(error, CommitError::Unknown { .. } | CommitError::Other(Error::Stopped));
+            self.unknown =
+                if let CommitError::Unknown { outcome, .. } = error { Some(outcome) } else { None };
+            return Err(
+                self.explain(Error::Unavailable("a cell didn't confirm its deletes".into()))
+            );
         }
-        let mut written = written.iter();
-        self.keys.retain(|_| !written.next().is_some_and(is_applied));
+        self.has_begun = true;
+        self.keys.drain(..count);
         Ok(())
+    }
+
+    /// After an error, the deletes that may yet take effect.
+    pub fn take_unknown(&mut self) -> Option<Pending> {
+        self.unknown.take()
     }
 
     pub(crate) async fn finish(mut self) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use huddle_wire::item::Kind;
+use huddle_wire::limits::RESULTS_BYTES_MAX;
 use huddle_wire::step::WORD_OVERHEAD_BYTES;
 
 use crate::draft::Body;
@@ -15,7 +16,7 @@ use crate::words::{PageOptions, cursor, integer};
 
 /// What preparing each 128 bytes of a pattern spends. Derived: the size of its table.
 const PATTERN_COST_BYTES: usize = 4096;
-/// What each field that may be drawn again spends, beside its bytes. Derived: it bounds the memory
+/// What each field that may be drawn again counts as, beside its bytes. Derived: it bounds the memory
 /// of a reply that a few words can ask for.
 const REPEAT_COST_BYTES: usize = size_of::<u128>();
 
@@ -97,7 +98,12 @@ pub(crate) fn choose<T>(
         Choice::Repeating(_) if places.is_empty() => {}
         Choice::Repeating(count) => {
             let count = usize::try_from(count).unwrap_or(usize::MAX);
-            key.context.meter.spend(count.saturating_mul(REPEAT_COST_BYTES))?;
+            let entry_bytes = |&place: &usize| fields.name(place).len() + fields.value(place).len();
+            let longest_bytes = places.iter().map(entry_bytes).max().unwrap_or(0);
+            if count.saturating_mul(longest_bytes + REPEAT_COST_BYTES) > RESULTS_BYTES_MAX {
+                return Err("ERR value is out of range: the reply would be too large".into());
+            }
+            key.context.meter.spend(count * size_of::<usize>())?;
             let mut draw = key.context.draws();
             places = (0..count).map(|_| places[draw(places.len())]).collect();
         }

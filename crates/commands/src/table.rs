@@ -11,11 +11,11 @@ use crate::{dump, expiry, hashes, keyspace, sets, strings};
 /// Each module's rows, under the title that the documents give them. The commonest come first, since
 /// names are searched in order. Each module numbers its rows from its own hundred.
 pub(crate) static FAMILIES: &[(&str, &[Row])] = &[
-    ("Strings", strings::ROWS),
-    ("Any type", keyspace::ROWS),
-    ("Hashes", hashes::ROWS),
-    ("Expiry", expiry::ROWS),
-    ("Sets", sets::ROWS),
+    ("strings", strings::ROWS),
+    ("any type", keyspace::ROWS),
+    ("hashes", hashes::ROWS),
+    ("expiry", expiry::ROWS),
+    ("sets", sets::ROWS),
 ];
 
 /// Every data command.
@@ -41,4 +41,25 @@ pub(crate) fn numbered(number: CommandNumber) -> Option<&'static Row> {
         all
     });
     *BY_NUMBER.get(usize::from(number.0))?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_documents_table_is_made_from_the_rows() {
+        let line = |(title, rows): &(&str, &[Row])| {
+            let names = rows.iter().map(|row| format!("`{}`", row.name.to_ascii_uppercase()));
+            format!("| {title} | {} |\n", Vec::from_iter(names).join(", "))
+        };
+        let table: String = FAMILIES.iter().map(line).collect();
+        let page =
+            std::fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/gateway.md"));
+        let is_there = page.unwrap().contains(&format!("|---|\n{table}| databases |"));
+        assert!(
+            is_there,
+            "begin the table of commands in docs/gateway.md with these lines:\n{table}"
+        );
+    }
 }

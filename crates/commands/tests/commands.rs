@@ -269,7 +269,7 @@ fn work_and_sizes_have_limits() {
     assert_eq!(store.run(&[format!("HSET h b {half}")]), Err(Limit::Collection));
     assert_eq!(store.run(&[format!("SETRANGE k {VALUE_BYTES_MAX} x")]), Err(Limit::String));
     for (line, times) in
-        [("HGET h a", 200), ("INCRBYFLOAT f 1", 2000), ("SRANDMEMBER s -99999999999", 1)]
+        [("HGET h a", 200), ("INCRBYFLOAT f 1", 2000), ("SRANDMEMBER s -400000", 4)]
     {
         assert_eq!(store.run(&vec![line; times]), Err(Limit::Work), "{line}");
     }

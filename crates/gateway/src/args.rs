@@ -7,8 +7,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use huddle_client::WHERE_TO_FIND_ID;
 use huddle_client::{Reads, RouterOptions};
-
-use crate::cluster_mode::Endpoint;
+use huddle_redis::cluster_mode::Endpoint;
 
 /// More threads than this are used only if asked for, since each has its own sockets to every server.
 /// Measured (journal/gateway-protocol.md): from 4 to 8 threads the rate rose by 27%, and from 8 to
@@ -83,17 +82,14 @@ pub struct Args {
     #[arg(value_parser = huddle_base::bytes_from::<usize, { 1 << 20 }>)]
     pub buffer_bytes: usize,
 
-    // Gains an error in place of a transaction that others can see half done, as 11% of racing
-    // reads did. Off because most applications use MULTI only to send a batch. Turn it on if yours
-    // may need atomicity across keys. See journal/cluster-mode.md for that figure, and
-    // journal/gateway-pipelines.md.
-    /// Refuses any MULTI that spans keys, since a transaction is atomic only for each key
-    #[arg(long)]
-    pub strict_multi: bool,
+    #[arg(long, hide = true)]
+    strict_multi: bool,
+    #[arg(long, hide = true)]
+    loose_tags: bool,
 
     // Gains clients of Redis Cluster, which can't connect otherwise; no speed was measured. Off
-    // because other clients expect a standalone Redis, and because it refuses writes to several
-    // keys with one tag. Turn it on for such clients. See journal/cluster-mode.md.
+    // because other clients expect a standalone Redis. Turn it on for such clients. See
+    // journal/cluster-mode.md.
     /// Presents the gateway as a Redis Cluster of one node that has every slot
     #[arg(long, help_heading = "Clients of Redis Cluster")]
     pub cluster_mode: bool,
@@ -101,12 +97,6 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", requires = "cluster_mode")]
     #[arg(help_heading = "Clients of Redis Cluster")]
     pub advertise: Option<Endpoint>,
-    // Gains such writes in cluster mode; no speed was measured. Off because Redis Cluster makes
-    // them atomic, and here 11% of racing reads saw half of one. Turn it on if your keys share tags
-    // only to get past CROSSSLOT. See journal/cluster-mode.md.
-    /// Lets one MSET or MULTI write several keys with one {tag}, though not atomically
-    #[arg(long, help_heading = "Clients of Redis Cluster")]
-    pub loose_tags: bool,
 
     /// Holds the password for AUTH, which is also the bearer token for HTTP
     #[arg(long, value_name = "FILE", help_heading = "Security")]
@@ -169,6 +159,24 @@ impl Args {
         self.threads.map_or(cores.min(DEFAULT_THREADS_MAX), |it| it.get().min(THREADS_MAX))
     }
 
+    /// What each of so many routers may hold of values that are on their way.
+    pub(crate) fn router_value_bytes(&self, threads: usize) -> usize {
+        self.buffer_bytes / threads.min(ROUTER_SHARES_MAX)
+    }
+
+    /// Refuses an option that no longer has a meaning.
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.strict_multi,
+            "remove --strict-multi: every MULTI is atomic, on any keys"
+        );
+        anyhow::ensure!(
+            !self.loose_tags,
+            "remove --loose-tags: MSET and MULTI are atomic, whatever their keys' tags"
+        );
+        Ok(())
+    }
+
     pub(crate) fn router_options(&self) -> RouterOptions {
         let defaults = RouterOptions::default();
         RouterOptions {
@@ -182,8 +190,8 @@ impl Args {
             copies: self.copies,
             mirrors: self.mirrors,
             hint_bytes_max: self.hint_bytes,
-            value_bytes_max: self.buffer_bytes / self.thread_count().min(ROUTER_SHARES_MAX),
-            // Each connection waits for its chunk, and the buffers bound what chunks ask for.
+            value_bytes_max: self.router_value_bytes(self.thread_count()),
+            // Each connection waits for its batch, and the budget bounds what batches ask for.
             sheds_backlog: false,
             keys_in_flight_max: usize::MAX,
         }

@@ -8,8 +8,8 @@ use redis_protocol::{resp2, resp3};
 
 use crate::connection;
 use crate::gateway::{Gateway, Worker};
-use crate::observe::Record;
-use crate::resp::parse_in_pieces;
+use crate::records::Record;
+use huddle_redis::resp::parse_in_pieces;
 
 #[global_allocator]
 static ALLOCATOR: Metered = Metered;
@@ -72,7 +72,7 @@ fn fuzz_connections() {
                 connection::Login::from_now(),
                 &worker,
             ));
-            assert_eq!(worker.gateway.memory.held_bytes(), 0);
+            assert_eq!(worker.gateway.budget.held_bytes(), 0);
 
             let (commands, error) = parse_in_pieces(stream, usize::MAX);
             let owed = commands.iter().filter(|words| !words.is_empty()).count();

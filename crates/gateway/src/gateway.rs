@@ -5,18 +5,18 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
-use huddle_client::{Client, Error};
-use tokio::sync::{SetOnce, watch};
+use huddle_base::Time;
+use huddle_client::{Client, DATABASES, Error, KeyCount};
+use huddle_net::clock;
+use huddle_redis::{Bounds, Connection, Host};
+use huddle_script::{Note, Scripts};
+use tokio::sync::{Mutex, SetOnce, watch};
 
-use crate::Args;
-use crate::connection::{Overload, Turnstile};
-use crate::info::LastClusterStats;
-use crate::memory_budget::Memory;
-use crate::observe::{Connections, Metrics, Monitors, Sharing, ThreadCounters};
-use crate::script::Scripts;
-use crate::session::Passwords;
-use crate::slow_log::SlowLog;
-use crate::work::Work;
+use crate::args::Args;
+use crate::backlog::Overload;
+use crate::budget::{Budget, Holding};
+use crate::passwords::Passwords;
+use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
 
 /// Strangers' budget is this part of the clients'. Guessed: a thousand may be logging in at once.
 const STRANGERS_MEMORY_DIVISOR: usize = 8;
@@ -24,13 +24,12 @@ const STRANGERS_MEMORY_DIVISOR: usize = 8;
 /// The state of the whole process.
 pub struct Gateway {
     pub args: Args,
-    pub passwords: Passwords,
-    pub memory: Memory,
+    pub passwords: Arc<Passwords>,
+    pub budget: Budget,
     /// For connections that haven't logged in, so that they can take nothing from the others.
-    pub strangers_memory: Memory,
-    pub work: Work,
+    strangers_budget: Budget,
     pub overload: Overload,
-    pub metrics: Metrics,
+    pub metrics: Arc<Metrics>,
     pub connections: Connections,
     pub monitors: Monitors,
     pub scripts: Scripts,
@@ -43,13 +42,22 @@ pub struct Gateway {
     pub clients: Vec<SetOnce<Client>>,
     /// Each thread's counts.
     pub thread_counters: Vec<ThreadCounters>,
-    turnstiles: Vec<Turnstile>,
     /// Why the last attempt to reach the cluster failed.
     pub seed_problem: watch::Sender<String>,
-    pub last_cluster_stats: LastClusterStats,
+    /// What the cluster last said for `INFO`, and when it was asked. Requests that wait together share one answer.
+    pub last_cluster_stats: Mutex<Option<(tokio::time::Instant, ClusterStats)>>,
     pub started_at: Instant,
     is_stopping: AtomicBool,
-    chunks_running: AtomicUsize,
+    batches_running: AtomicUsize,
+}
+
+/// Each is none if the cluster didn't say it in time.
+#[derive(Clone, Copy, Default)]
+pub struct ClusterStats {
+    pub key_counts: Option<[KeyCount; DATABASES]>,
+    /// Bytes held and bytes of capacity, counting each cell once.
+    pub room: Option<(u64, u64)>,
+    pub moves: Option<u64>,
 }
 
 /// One thread's view of the gateway.
@@ -59,35 +67,39 @@ pub struct Worker {
     pub index: usize,
 }
 
-/// Counts a chunk as running, until it is dropped.
+/// Counts a batch as running, until it is dropped.
 pub struct Running<'a>(&'a AtomicUsize);
 
 impl Gateway {
     pub fn new(args: Args, passwords: Passwords) -> Self {
         // Half of what strangers may take is then for TLS.
         let halves = if args.tls_certificate.is_some() { 2 } else { 1 };
+        let metrics = Arc::new(Metrics::default());
+        let counts = metrics.clone();
+        let observe = move |note| match note {
+            Note::Conflict => _ = counts.script_conflicts.inc(),
+            Note::Lack { name, digest } => counts.count_unsupported_in_script(&name, &digest),
+        };
         Self {
-            passwords,
-            memory: Memory::new(args.buffer_bytes),
-            strangers_memory: Memory::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
-            work: Work::new(args.buffer_bytes / 2, Duration::from_millis(args.deadline_ms)),
+            passwords: Arc::new(passwords),
+            budget: Budget::new(args.buffer_bytes),
+            strangers_budget: Budget::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             overload: Overload::default(),
             move_counts: Default::default(),
-            metrics: Metrics::default(),
+            metrics,
             connections: Connections::default(),
             monitors: Monitors::default(),
-            scripts: Scripts::new(args.buffer_bytes / 2),
+            scripts: Scripts::new(args.buffer_bytes / 2, observe),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),
             first_client: SetOnce::new(),
             clients: (0..args.thread_count()).map(|_| SetOnce::new()).collect(),
             thread_counters: (0..args.thread_count()).map(|_| ThreadCounters::default()).collect(),
-            turnstiles: (0..args.thread_count()).map(|_| Turnstile::default()).collect(),
             seed_problem: watch::Sender::new("no seed has answered yet".into()),
-            last_cluster_stats: LastClusterStats::default(),
+            last_cluster_stats: Mutex::default(),
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
-            chunks_running: AtomicUsize::new(0),
+            batches_running: AtomicUsize::new(0),
             args,
         }
     }
@@ -99,6 +111,30 @@ impl Gateway {
         let options =
             Args::augment_args(Command::new("")).get_matches_from(["", "--seeds=nowhere"]);
         Self::new(Args::from_arg_matches(&options).unwrap(), Passwords::default())
+    }
+
+    /// The state machine for a client that has just connected.
+    pub fn open_connection(&self, record: &Record) -> Connection {
+        let Args { cluster_mode, advertise, tls_certificate, .. } = &self.args;
+        let host = Host {
+            connection_id: record.id,
+            logins: self.passwords.clone(),
+            cluster_node: cluster_mode.then(|| advertise.clone().unwrap_or(record.local.into())),
+            has_tls: tls_certificate.is_some(),
+        };
+        Connection::new(
+            host,
+            Bounds { deadline: self.deadline(), reply_bytes_max: self.reply_bytes_max() },
+        )
+    }
+
+    pub fn join_budget(&self, is_stranger: bool) -> Holding<'_> {
+        if is_stranger { &self.strangers_budget } else { &self.budget }.join()
+    }
+
+    /// The most that one command's reply may take.
+    pub fn reply_bytes_max(&self) -> usize {
+        self.budget.holding_bytes_max().min(self.args.router_value_bytes(self.clients.len()))
     }
 
     /// What TLS may keep for connections that haven't logged in.
@@ -127,17 +163,17 @@ impl Gateway {
 
     /// How many clients are connected, logged in or not.
     pub fn connection_count(&self) -> usize {
-        self.memory.holders() + self.strangers_memory.holders()
+        self.budget.holders() + self.strangers_budget.holders()
     }
 
-    /// An even part of `whole`, among the chunks that are running on an average thread.
-    pub fn part_for_one_chunk(&self, whole: usize) -> usize {
-        whole / (self.chunks_running.load(Relaxed) / self.clients.len()).max(1)
+    /// An even part of `whole`, among the batches that are running on an average thread.
+    pub fn part_for_one_batch(&self, whole: usize) -> usize {
+        whole / (self.batches_running.load(Relaxed) / self.clients.len()).max(1)
     }
 
-    pub fn begin_chunk(&self) -> Running<'_> {
-        self.chunks_running.fetch_add(1, Relaxed);
-        Running(&self.chunks_running)
+    pub fn begin_batch(&self) -> Running<'_> {
+        self.batches_running.fetch_add(1, Relaxed);
+        Running(&self.batches_running)
     }
 
     /// Begins no more commands, and waits until each connection has answered those that have begun.
@@ -161,10 +197,6 @@ impl Worker {
         &self.gateway.thread_counters[self.index]
     }
 
-    pub fn turnstile(&self) -> &Turnstile {
-        &self.gateway.turnstiles[self.index]
-    }
-
     pub fn observe_query(&self, fanout: u32, took: Duration) {
         self.gateway.metrics.observe_query(fanout, took);
         self.counters().time_query(took);
@@ -175,13 +207,15 @@ impl Worker {
         self.counters().time_write(took);
     }
 
-    /// This thread's router. A command that comes before it is connected waits, up to its deadline.
-    pub async fn client(&self) -> Result<&Client, Error> {
+    /// This thread's router, for calls that end by `ends_by`. One that comes before it is connected waits.
+    pub async fn client(&self, ends_by: Time) -> Result<Client, Error> {
         let client = &self.gateway.clients[self.index];
-        if let Some(client) = client.get() {
-            return Ok(client);
+        if !client.initialized() {
+            let deadline = clock::instant(ends_by.min(clock::now() + self.gateway.deadline()));
+            _ = Box::pin(tokio::time::timeout_at(deadline, client.wait())).await;
         }
-        let connected = Box::pin(tokio::time::timeout(self.gateway.deadline(), client.wait()));
-        connected.await.map_err(|_| Error::Unavailable(self.gateway.seed_problem.borrow().clone()))
+        let not_yet = || Error::Unavailable(self.gateway.seed_problem.borrow().clone());
+        let client = client.get().ok_or_else(not_yet)?.clone();
+        Ok(if ends_by == Time::NEVER { client } else { client.within(ends_by - clock::now()) })
     }
 }

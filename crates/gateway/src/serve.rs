@@ -20,13 +20,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::args::WantedId;
-use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login};
+use crate::args::{Args, WantedId};
+use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login, Probing};
 use crate::gateway::{Gateway, Worker};
-use crate::observe::Record;
-use crate::outlet::Probing;
-use crate::session::Passwords;
-use crate::{Args, allocator, connection, observe};
+use crate::passwords::Passwords;
+use crate::records::Record;
+use crate::{allocator, connection, observe};
 
 /// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -37,6 +36,7 @@ const SEED_ADVICE: &str = "each seed must be a server's --peer-listen address, a
 
 /// Runs a gateway until SIGINT or SIGTERM.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.check()?;
     allocator::return_large_buffers();
     let passwords =
         Passwords::load(args.password_file.as_deref(), args.operator_password_file.as_deref())?;

@@ -209,8 +209,8 @@ impl Driver {
 
     /// Counts what the scripts lack, and forgets those that don't compile.
     fn take_note(&self, tasks: &[Task], Ran { ending, mut lacks, invalid }: Ran) {
-        let digest = |place: usize| match tasks.get(place) {
-            Some(Task::Script(script)) => Some(script.digest.clone()),
+        let script = |place: usize| match tasks.get(place) {
+            Some(Task::Script(script)) => Some(script),
             _ => None,
         };
         if let Ending::Stopped(Stop { task, error: Error::Other(_) }) = ending
@@ -218,12 +218,13 @@ impl Driver {
         {
             lacks.insert((task, "eval|limit".into()));
         }
-        for (digest, name) in
-            lacks.into_iter().filter_map(|(place, name)| Some((digest(place)?, name)))
-        {
-            (self.observe)(Note::Lack { name, digest });
+        for (place, name) in lacks {
+            if let Some(script) = script(place).filter(|it| lock(&it.counted).insert(name.clone()))
+            {
+                (self.observe)(Note::Lack { name, digest: script.digest.clone() });
+            }
         }
-        invalid.into_iter().filter_map(digest).for_each(|digest| lock(&self.cache).remove(&digest));
+        invalid.into_iter().filter_map(script).for_each(|it| lock(&self.cache).remove(&it.digest));
     }
 }
 

@@ -1,5 +1,8 @@
 //! `EVAL`, its relatives and `SCRIPT`, as clients write them.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
 use bytes::Bytes;
 use huddle_commands::limits::COMMAND_KEYS_MAX;
 use huddle_commands::words::{integer, is, unknown_subcommand};
@@ -30,6 +33,8 @@ pub struct Eval {
     database: Database,
     is_digest: bool,
     may_write: bool,
+    /// As in a [`Script`]. Clones share it.
+    counted: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// One `SCRIPT`.
@@ -72,7 +77,7 @@ impl Eval {
             return Err(Limit::ScriptArguments.into());
         }
         keys.iter_mut().for_each(|key| database.qualify(key));
-        Ok(Self { words, keys, database, is_digest, may_write })
+        Ok(Self { words, keys, database, is_digest, may_write, counted: Arc::default() })
     }
 
     /// The keys that it declares, qualified. It may touch others too.
@@ -102,7 +107,7 @@ impl Part {
 
     /// Finds a script's text, or caches it for the commands after it.
     pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
-        let Eval { mut words, keys, database, is_digest, may_write } = match self {
+        let Eval { mut words, keys, database, is_digest, may_write, counted } = match self {
             Self::Command(command) => return Task::Command(command),
             Self::Eval(eval) => eval,
         };
@@ -113,7 +118,9 @@ impl Part {
         };
         let Some((digest, text)) = found else { return Task::Refused(NO_SCRIPT.into()) };
         let arguments = words.split_off(2 + keys.len());
-        Task::Script(Script { digest, text, database, keys, arguments, may_write, seed }.into())
+        Task::Script(
+            Script { digest, text, database, keys, arguments, may_write, seed, counted }.into(),
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 //! send each other these.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
@@ -28,6 +28,9 @@ pub struct Script {
     pub may_write: bool,
     /// Every run draws the same random numbers, or it might choose other keys each time.
     pub seed: u64,
+    /// What it lacks, as far as that has been counted: it may run several times.
+    #[serde(skip)]
+    pub counted: Arc<Mutex<BTreeSet<String>>>,
 }
 
 /// A part, ready to run. Each has one reply.

@@ -35,38 +35,8 @@ fn the_gateway_is_one_node_with_every_slot_at_the_address_that_was_reached() {
 }
 
 #[test]
-fn writes_that_rely_on_a_tag_to_be_atomic_are_refused_with_nothing_run() {
-    let cluster = start(&["--cluster-mode"]);
-    Talk::open(cluster.address()).script(
-        "
-        MSET other 1 {a}x 1 {a}y 2  -> -ERR '{a}x' and '{a}y' share the tag {a}, but Huddle can't...
-        MSET a 1 {a}x 1             -> -ERR 'a' and '{a}x' share the tag...
-        MULTI                       -> +OK
-        SET other 1                 -> +QUEUED
-        DECR {a}x                   -> +QUEUED
-        INFO                        -> +QUEUED
-        INCR {a}y                   -> +QUEUED
-        EXEC                        -> -EXECABORT Transaction discarded because of: ERR '{a}x' and...
-        MULTI                       -> +OK
-        SET other 1                 -> +QUEUED
-        MSET {a}x 1 {a}y 2          -> -ERR '{a}x' and...
-        EXEC                        -> -EXECABORT...
-        EXISTS other a {a}x {a}y    -> :0
-
-        MSET {a}x 1 {b}x 2 {a}x 3   -> +OK
-        MULTI                       -> +OK
-        INCR {a}x                   -> +QUEUED
-        EXPIRE {a}x 100             -> +QUEUED
-        GET {a}y                    -> +QUEUED
-        EXEC                        -> *3 :4 :1 $-1
-        DEL {a}x {a}y               -> :1
-        ",
-    );
-}
-
-#[test]
-fn tags_can_be_loosened_and_another_address_advertised() {
-    let cluster = start(&["--cluster-mode", "--loose-tags", "--advertise=cache.example:7000"]);
+fn keys_of_one_tag_change_together_and_another_address_can_be_advertised() {
+    let cluster = start(&["--cluster-mode", "--advertise=cache.example:7000"]);
     Talk::open(cluster.address()).script(
         "
         MSET {a}x 1 {a}y 2  -> +OK

@@ -109,23 +109,23 @@ fn errors_name_exactly_the_keys_of_a_lost_cell() {
         MGET {near} {far} {absent}          -> -UNAVAILABLE {far}
         HUDDLE.FETCH {absent} {near} {far}  -> -UNAVAILABLE {far} MISSING {absent}
         EXISTS {far}                        -> -UNAVAILABLE {far}
-        MSET {near} 3 {far} 4               -> -UNAVAILABLE {far}
-        GET {near}                          -> $1 3
+        MSET {near} 3 {far} 4               -> -UNAVAILABLE {near} {far}
+        INCR {near}                         -> :2
         MULTI                               -> +OK
         INCR {near}                         -> +QUEUED
         INCR {far}                          -> +QUEUED
-        EXEC                                -> -UNAVAILABLE {far}
-        GET {near}                          -> $1 4
+        EXEC                                -> -UNAVAILABLE {near} {far}
+        GET {near}                          -> $1 2
         INFO keyspace                       -> $12 # Keyspace...
         "
     ));
 }
 
 #[test]
-fn a_full_cell_names_the_keys_that_did_not_fit() {
+fn a_write_that_does_not_fit_names_its_keys_and_changes_none() {
     let cluster = TestCluster::start_with(3, |options, _| options.settings.capacity = Some(50_000));
     let large = "v".repeat(60_000);
-    let script = format!("MSET a 1 b {large} -> -FULL b \n MGET a b -> *2 $1 1 $-1");
+    let script = format!("MSET a 1 b {large} -> -FULL a b \n MGET a b -> *2 $-1 $-1");
     Talk::open(cluster.address()).script(&script);
 }
 

@@ -132,7 +132,7 @@ fn small_commands_with_large_replies_stay_within_bounds() {
     assert!(peak_bytes(&cluster) < 150 * MEBIBYTE);
 
     let too_much = format!("MGET{}", " large".repeat(10_000));
-    talk.script(&format!("{too_much} -> -UNAVAILABLE large (overloaded... \n PING -> +PONG"));
+    talk.script(&format!("{too_much} -> -ERR the reply would take more than this gateway's limit of... \n PING -> +PONG"));
 }
 
 #[test]

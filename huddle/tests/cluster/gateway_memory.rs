@@ -222,9 +222,10 @@ mod runners {
         assert_eq!(talk.reply(), ":400");
         let (large, _) = runners(&cluster).into_iter().max_by_key(|runner| runner.1).unwrap();
         kill_process(large, Signal::STOP).unwrap();
-        talk.send(large_script(1) + &large_script(2));
+        let mut talks = [talk, Talk::open(cluster.address())];
+        (1..).zip(&mut talks).for_each(|(key, talk)| talk.send(large_script(key)));
         wait_until("one of them has run", || other.ask("EXISTS 1 2") == ":1");
         kill_process(large, Signal::CONT).unwrap();
-        (0..2).for_each(|_| assert_eq!(talk.reply(), ":400"));
+        talks.iter_mut().for_each(|talk| assert_eq!(talk.reply(), ":400"));
     }
 }

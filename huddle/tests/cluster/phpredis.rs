@@ -1,4 +1,4 @@
-//! What phpredis would make of a failed command (bug 184). The tests send its words, and need no PHP.
+//! What phpredis would make of a failed command. The tests send its words, and need no PHP.
 
 use huddle_launch::{Process, Signal};
 
@@ -20,7 +20,7 @@ fn dead_cluster() -> TestCluster {
 }
 
 fn many_keys() -> String {
-    keys("product", 600).join(" ")
+    keys("product", 1200).join(" ")
 }
 
 /// Sends each command on a connection of its own, all at once. Gives its reply, and that to a `PING` after it.
@@ -38,11 +38,12 @@ fn ask_each<const N: usize>(cluster: &TestCluster, commands: [&str; N]) -> [(Str
 }
 
 #[test]
-fn a_failed_scan_in_its_own_words_breaks_the_connection() {
+fn a_failed_scan_breaks_the_connection() {
     let scans = [
-        "SCAN 0 COUNT 10 MATCH *",
+        "SCAN 0",
+        "SCAN 0 MATCH *",
         "SCAN 0 COUNT 10 MATCH * TYPE set",
-        "HSCAN key 0 COUNT 10 MATCH *",
+        "HSCAN key 0 COUNT 10",
         "SSCAN key 0 COUNT 10 MATCH *",
     ];
     for (reply, _) in ask_each(&dead_cluster(), scans) {
@@ -50,13 +51,32 @@ fn a_failed_scan_in_its_own_words_breaks_the_connection() {
     }
 }
 
-/// Another client would lose its database, its watch or its next command with the connection.
+/// Its client would lose its database with the connection.
 #[test]
-fn errors_that_any_client_may_get_leave_the_connection_open() {
-    let [read, delete] = ["MGET", "DEL"].map(|name| format!("{name} {}", many_keys()));
-    let commands = ["SCAN 0", "SCAN 0 MATCH *", "HSCAN key 0 COUNT 10", &read, &delete];
-    for (reply, next) in ask_each(&dead_cluster(), commands) {
-        assert!(reply.starts_with("-UN"), "{reply}");
+fn or_else_gives_an_empty_page_from_which_the_scan_goes_on() {
+    let cluster = TestCluster::start(3);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("SELECT 1 -> +OK \n SET key 1 -> +OK");
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
+    let page = eventually("the cell has stopped", || {
+        Some(talk.ask("SCAN 0")).filter(|it| it.ends_with("*0"))
+    });
+    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
+    let cursor = page.split(' ').nth(2).unwrap();
+    assert_ne!(cursor, "0", "it looks complete");
+    let last = eventually("it goes on", || {
+        Some(talk.ask(&format!("SCAN {cursor}"))).filter(|it| *it != page)
+    });
+    assert_eq!(last, "*2 $1 0 *1 $3 key");
+}
+
+#[test]
+fn an_error_about_many_keys_is_short_and_leaves_the_connection_open() {
+    let [read, delete, write] =
+        ["MGET", "DEL", "MSET"].map(|name| format!("{name} {}", many_keys()));
+    for (reply, next) in ask_each(&dead_cluster(), [&read, &delete, &write]) {
+        assert!(reply.starts_with("-UN") && reply.len() < LINE_BYTES_MAX - 2, "{reply}");
+        assert!(reply.ends_with("@*"), "{reply}");
         assert_eq!(next, "+PONG");
     }
 }
@@ -67,8 +87,6 @@ fn other_failed_scans_leave_the_connection_open() {
     let cluster = dead_cluster();
     let own = "SCAN 0 COUNT 10 MATCH *";
     let cases = [
-        ("PING", "SCAN 0 MATCH * COUNT 10".to_owned()),
-        ("PING", "scan 0".to_owned()),
         ("HELLO 3", own.to_owned()),
         ("CLIENT SETINFO LIB-NAME other", own.to_owned()),
         ("PING", format!("INCR key\r\n{own}")),
@@ -86,43 +104,33 @@ fn other_failed_scans_leave_the_connection_open() {
     }
 }
 
-// Expected to fail: bug 184. Other clients send the same, and are promised the error.
+/// Inside a pipeline it reads only 253 bytes of this error.
 #[test]
-#[should_panic(expected = "it looks complete")]
-fn a_failed_scan_without_options_raises() {
-    let [(reply, _)] = ask_each(&dead_cluster(), ["SCAN 0"]);
-    assert!(reply.is_empty(), "it looks complete");
-}
-
-// Expected to fail: bug 184. The error must name every key, and other clients go on using the connection.
-#[test]
-#[should_panic(expected = "it is out of step")]
-fn a_long_error_leaves_it_in_step() {
-    let command = format!("MSET {}", keys("product", 1200).join(" "));
-    let [(error, next)] = ask_each(&dead_cluster(), [&command]);
-    assert!(error.len() <= LINE_BYTES_MAX || next.is_empty(), "it is out of step");
-}
-
-// Expected to fail: bug 184. Its release 5 reads any reply to a pipelined `EXEC` as a count.
-#[test]
-#[should_panic(expected = "it looks empty")]
-fn a_failed_transaction_in_a_pipeline_raises() {
+fn the_error_of_a_transaction_is_shorter_still() {
     let cluster = dead_cluster();
     let mut talk = Talk::open(cluster.address());
-    talk.script("MULTI -> +OK \n INCR key -> +QUEUED \n EXEC -> ...");
-    assert!(talk.ask("PING").is_empty(), "it looks empty");
+    talk.script(&format!("MULTI -> +OK \n DEL {} -> +QUEUED", many_keys()));
+    let error = talk.ask("EXEC");
+    assert!(error.starts_with("-UN") && error.len() + 2 <= 253, "{error}");
 }
 
-// Expected to fail: bug 184. Its release 6 takes any error of `EXEC` for a watch's conflict.
+/// Its release 6 takes any error of `EXEC` for a watch's conflict, and goes round again.
 #[test]
-#[should_panic(expected = "it looks like a conflict")]
-fn a_watched_transaction_of_unknown_outcome_raises() {
+fn a_watched_transaction_of_unknown_outcome_makes_the_next_watch_raise() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
-    talk.script("SET key 1 -> +OK \n WATCH key -> +OK \n MULTI -> +OK \n SET key 2 -> +QUEUED");
-    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
-    let reply = talk.ask("EXEC");
-    (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
-    println!("{reply}");
-    assert!(!reply.starts_with('-'), "it looks like a conflict");
+    eventually("a transaction ends as unknown", || {
+        wait_until("it is watched", || {
+            talk.ask("UNWATCH") == "+OK" && talk.ask("WATCH key") == "+OK"
+        });
+        talk.script("MULTI -> +OK \n INCR key -> +QUEUED");
+        (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::STOP));
+        let reply = talk.ask("EXEC");
+        (0..3).for_each(|id| cluster.signal(Process::Server(id), Signal::CONT));
+        (reply == "-UNKNOWN key").then_some(())
+    });
+    talk.script("WATCH key -> -UNKNOWN key");
+    wait_until("it can watch again", || {
+        talk.ask("UNWATCH") == "+OK" && talk.ask("WATCH key") == "+OK"
+    });
 }

@@ -71,7 +71,7 @@ fn each_holder_of_a_lock_sees_a_later_time() {
 }
 
 #[test]
-fn a_script_may_choose_its_one_key_by_chance_or_by_the_time() {
+fn a_script_may_choose_its_key_by_chance_or_by_the_time() {
     let cluster = TestCluster::start_with(3, |options, _| {
         options.gateway_args.push("--deadline-ms=100000".into());
     });
@@ -98,9 +98,7 @@ fn it_may_choose_again_for_as_long_as_it_has_time() {
     assert_eq!(cmd("EVAL").arg(restless).arg(0).arg(soon).query(&mut redis), Ok(1));
 }
 
-// Expected to fail: bug 144. Its time comes with its key's item, and its key depends on its time.
 #[test]
-#[should_panic(expected = "it was refused")]
 fn a_script_may_name_its_key_after_the_microsecond() {
     let cluster = TestCluster::start(3);
     let script = "local now = redis.call('TIME') return redis.call('INCR', now[1] .. now[2])";

@@ -1,4 +1,4 @@
-//! Lua scripts on one key: their limits, and locks and counters while items move and servers die.
+//! Lua scripts: their limits, and locks, counters and transfers while items move and servers die.
 
 use std::iter::{Cycle, Skip};
 use std::slice::Iter;
@@ -20,7 +20,7 @@ const ACQUIRE: &str = "local holder = redis.call('GET', KEYS[1]) \
 const RELEASE: &str = "return redis.call('GET', KEYS[1]) == ARGV[1] and redis.call('DEL', KEYS[1])";
 
 #[test]
-fn scripts_are_cached_ordered_and_kept_to_one_key() {
+fn scripts_are_cached_and_ordered() {
     let cluster = TestCluster::start(3);
     let digest = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db";
     Talk::open(cluster.address()).script(&format!(
@@ -35,7 +35,7 @@ fn scripts_are_cached_ordered_and_kept_to_one_key() {
         EVAL "{INCREMENT}" 2 a b -> :4
         EVAL "return redis.call('INCR', 'a')" 0 -> :5
         EVAL_RO "{INCREMENT}" 1 a -> -ERR Write commands are not allowed...
-        EVAL "redis.call('DEL', KEYS[1]) redis.call('DEL', KEYS[2])" 2 a b -> -ERR a script on Huddle may touch only one key...
+        EVAL "return redis.call('COPY', KEYS[1], 'c') + redis.call('GETDEL', 'c')" 1 a -> :6
         MULTI                    -> +OK
         EVAL "{INCREMENT}" 1 a   -> +QUEUED
         INCR b                   -> +QUEUED
@@ -43,8 +43,8 @@ fn scripts_are_cached_ordered_and_kept_to_one_key() {
         MULTI                    -> +OK
         EVAL "{INCREMENT}" 1 a   -> +QUEUED
         INCR a                   -> +QUEUED
-        EXEC                     -> -EXECABORT...
-        GET a                    -> $1 6
+        EXEC                     -> *2 :7 :8
+        GET a                    -> $1 8
         SELECT 1                 -> +OK
         EVAL "{INCREMENT}" 1 a   -> :1
         COMMAND GETKEYS EVAL x 2 a b c -> *2 $1 a $1 b
@@ -66,8 +66,11 @@ fn a_script_beyond_a_limit_aborts_its_transaction_which_then_changes_no_setting(
         EXEC                            -> -EXECABORT...
         GET a                           -> $-1
         MULTI                           -> +OK
-        CONFIG SET slowlog-max-len 0    -> -ERR Command not allowed inside a transaction
+        SET a 1                         -> +QUEUED
+        EVAL "string.rep('x', 2^27)" 0  -> +QUEUED
+        CONFIG SET slowlog-max-len 0    -> +QUEUED
         EXEC                            -> -EXECABORT...
+        GET a                           -> $-1
         CONFIG GET slowlog-max-len      -> *2 $15 slowlog-max-len $3 128
         "#
     ));
@@ -135,6 +138,59 @@ fn a_script_that_never_ends_or_crashes_changes_nothing_and_holds_nobody_up() {
         assert!(reply.starts_with("-ERR") && reply.contains(error), "{hostile}: {reply}");
         other.script(&format!("EVAL \"{INCREMENT}\" 1 k -> :1 \n DEL k -> :1"));
     }
+}
+
+#[test]
+fn a_script_that_would_never_end_on_a_key_that_it_has_not_read_yet_is_given_that_key() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--deadline-ms=100000".into());
+    });
+    Talk::open(cluster.address()).script(
+        r#"SET there 1 -> +OK
+        EVAL "local value = redis.call('GET', 'there') while not value do end return value" 0 -> $1 1"#,
+    );
+}
+
+/// The accounts aren't declared, lie in three cells, and keep moving.
+#[test]
+fn under_moves_and_kills_no_script_sees_or_leaves_half_of_a_transfer() {
+    const TRANSFER: &str = "redis.call('DECRBY', 'account:' .. ARGV[1] % 12, 7) \
+        return redis.call('INCRBY', 'account:' .. ARGV[1] % 11, 7) and 1";
+    const AUDIT: &str = "local sum = 0 for number = 0, 11 do \
+        sum = sum + (redis.call('GET', 'account:' .. number) or 0) end assert(sum == 0, sum) return 1";
+    let mut cluster = TestCluster::start_with(9, |options, _| options.gateways = 2);
+    let addresses: Vec<_> = cluster.manifest.gateways.iter().map(|it| it.address.clone()).collect();
+    let (record, audits) = (&Record::default(), &AtomicU64::new(0));
+    std::thread::scope(|scope| {
+        let _end = End(record);
+        for number in 0..8 {
+            let addresses = addresses.iter().cycle().skip(number);
+            let mut client = Contender { addresses, connection: None, record };
+            let (script, done) =
+                if number < 2 { (AUDIT, audits) } else { (TRANSFER, &record.turns) };
+            scope.spawn(move || {
+                for token in (number * 17..).take_while(|_| !record.is_over.load(SeqCst)) {
+                    done.fetch_add(client.eval(script, "unused", token).is_ok().into(), SeqCst);
+                }
+            });
+        }
+        for cell in 0..3 {
+            drop(
+                cmd("HUDDLE.MOVE")
+                    .arg(cell)
+                    .arg(&keys("account", 12)[..4])
+                    .exec(&mut cluster.redis()),
+            );
+            let (leader, audited) = (cluster.leader(cell), audits.load(SeqCst));
+            cluster.signal(leader, Signal::KILL);
+            wait_for_turns(record);
+            cluster.restart(leader).unwrap();
+            wait_until("it is back", || {
+                cluster.is_ready(leader) && audits.load(SeqCst) > audited + 10
+            });
+        }
+    });
+    eventually("the sum holds", || cmd("EVAL").arg(AUDIT).arg(0).exec(&mut cluster.redis()).ok());
 }
 
 /// What the clients have been told, and who believes that it holds the lock.

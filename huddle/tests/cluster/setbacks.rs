@@ -7,15 +7,15 @@ use huddle_launch::{Process, Signal};
 use crate::support::{PATIENCE, TestCluster, eventually, wait_until};
 use crate::talk::Talk;
 
-const IN_DOUBT: &str = "(an earlier write of this pipeline may yet be applied)";
+const IN_DOUBT: &str = "(an earlier write of this connection may yet be applied)";
 const SCRIPT: &str = r#"EVAL "return redis.call('SET', KEYS[1], 'script')" 1 k"#;
 
 fn signal(cluster: &TestCluster, servers: &[u32], signal: Signal) {
     servers.iter().for_each(|&server| cluster.signal(Process::Server(server), signal));
 }
 
-/// Sends `first` and then `rest` to a frozen cell, which thaws once `first` has ended as unknown.
-/// Gives the replies to `rest`.
+/// Sends `first` and then `rest` to a frozen cell, with a command between them that ends a batch. The cell thaws
+/// once all are answered. Gives the replies to `rest`, if `first` has ended as unknown.
 fn after_unknown(
     cluster: &TestCluster,
     talk: &mut Talk,
@@ -27,10 +27,11 @@ fn after_unknown(
         let (before, last) = first.rsplit_once(", ").unwrap_or(("PING", first));
         before.split(", ").for_each(|command| drop(talk.ask(command)));
         signal(cluster, &[0, 1, 2], Signal::STOP);
-        talk.send(format!("{last}\r\n{}\r\n", rest.join("\r\n")));
-        let is_unknown = talk.reply().starts_with("-UNKNOWN");
+        talk.send(format!("{last}\r\nTIME\r\n{}\r\n", rest.join("\r\n")));
+        let is_unknown = [talk.reply(), talk.reply()][0].starts_with("-UNKNOWN");
+        let replies = rest.iter().map(|_| talk.reply()).collect();
         signal(cluster, &[0, 1, 2], Signal::CONT);
-        Some(rest.iter().map(|_| talk.reply()).collect()).filter(|_| is_unknown)
+        is_unknown.then_some(replies)
     })
 }
 
@@ -57,7 +58,7 @@ fn nothing_that_was_already_sent_overtakes_a_write_of_unknown_outcome() {
     let replies = after_unknown(&cluster, &mut talk, "SET k first", &rest);
     assert_refused(&replies[1]);
     assert!(!replies[3].ends_with(IN_DOUBT), "another database's key: {}", replies[3]);
-    assert!(!talk.ask("SET k third").ends_with(IN_DOUBT), "it was sent after the error");
+    wait_until("the doubt has ended", || talk.ask("SET k third") == "+OK");
 }
 
 #[test]
@@ -98,7 +99,7 @@ fn nor_if_each_write_is_read_back() {
 }
 
 fn assert_few_writes_wait_in_vain(keys: usize, commands_on: fn(String) -> String) {
-    /// Four chunks.
+    /// A few small batches.
     const UNKNOWN_MAX: usize = 4 * 32;
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());

@@ -1,8 +1,8 @@
-//! `MULTI` and `EXEC`: atomic for each key, and never across keys.
+//! `MULTI` and `EXEC`: atomic on any keys.
 
 use huddle_launch::{Process, Signal};
 
-use crate::support::TestCluster;
+use crate::support::{TestCluster, fails_saying, huddle, wait_until};
 use crate::talk::Talk;
 
 #[test]
@@ -11,7 +11,7 @@ fn a_malformed_subcommand_or_exec_ends_a_transaction_with_nothing_run() {
     let mut talk = Talk::open(cluster.address());
     for bad in ["CLIENT FOO", "CLIENT SETNAME", "SCRIPT LOAD", "MEMORY USAGE", "CONFIG GET"] {
         talk.script(&format!(
-            "MULTI -> +OK \n SET k 1 -> +QUEUED \n {bad} -> +QUEUED \n EXEC -> -EXECABORT... \n GET k -> $-1"
+            "MULTI -> +OK \n SET k 1 -> +QUEUED \n {bad} -> -ERR... \n EXEC -> -EXECABORT... \n GET k -> $-1"
         ));
     }
     talk.script("MULTI -> +OK \n SET k 1 -> +QUEUED \n EXEC x -> -EXECABORT... \n GET k -> $-1");
@@ -74,18 +74,18 @@ fn a_transaction_replies_as_in_redis() {
 }
 
 #[test]
-fn a_multi_get_whose_results_are_too_large_fails_and_shows_no_key_as_absent() {
+fn a_transaction_whose_replies_are_too_large_does_nothing_and_shows_no_key_as_absent() {
     let cluster = TestCluster::start(3);
-    let multi_get = format!("MGET{}", " large".repeat(10));
-    Talk::open(cluster.address()).script(&format!(
-        "
-        SETRANGE large 1000000 x -> :1000001
-        MULTI           -> +OK
-        PERSIST large   -> +QUEUED
-        {multi_get}     -> +QUEUED
-        STRLEN large    -> +QUEUED
-        EXEC            -> *3 :0 -ERR the replies for one key exceed the maximum allowed size (8 MiB) :1000001
-        ",
+    let mut talk = Talk::open(cluster.address());
+    let transaction = |reads: usize| {
+        let multi_get = format!("MGET{}", " large".repeat(reads));
+        format!("MULTI -> +OK \n INCR n -> +QUEUED \n {multi_get} -> +QUEUED \n EXEC ->")
+    };
+    talk.script("SETRANGE large 1000000 x -> :1000001");
+    talk.script(&format!("{} *2 :1 *5 $1000001...", transaction(5)));
+    talk.script(&format!(
+        "{} -FULL n large (command 2: ERR the... \n GET n -> $1 1",
+        transaction(300)
     ));
 }
 
@@ -93,8 +93,8 @@ fn a_multi_get_whose_results_are_too_large_fails_and_shows_no_key_as_absent() {
 fn a_transaction_after_a_refused_watch_is_not_run() {
     let cluster = TestCluster::start(3);
     let mut talk = Talk::open(cluster.address());
-    let (watch, transaction) =
-        ("WATCH a b -> -ERR...", "MULTI -> +OK \n INCR a -> +QUEUED \n EXEC ->");
+    let watch = &format!("WATCH a {} -> -ERR...", "k".repeat(481));
+    let transaction = "MULTI -> +OK \n INCR a -> +QUEUED \n EXEC ->";
     talk.script(&format!("{watch} \n {transaction} -EXECABORT..."));
     // The gateway can't tell whether a client has read the refusal.
     talk.script(watch);
@@ -104,25 +104,27 @@ fn a_transaction_after_a_refused_watch_is_not_run() {
 }
 
 #[test]
-fn a_write_beyond_our_own_limits_undoes_the_transaction_on_its_key() {
+fn a_write_beyond_our_own_limits_undoes_the_whole_transaction() {
     let cluster = TestCluster::start(3);
     Talk::open(cluster.address()).script(
         "
         HSET cart tea 1         -> :1
         MULTI                   -> +OK
         DEL cart                -> +QUEUED
-        SETRANGE cart 2000000 x -> +QUEUED
+        SETRANGE cart 200000000 x -> +QUEUED
         SET other 1             -> +QUEUED
-        EXEC                    -> -FULL cart (ERR string exceeds maximum allowed size...
+        EXEC                    -> -FULL cart other (command 2: ERR string exceeds maximum allowed size...
         HGET cart tea           -> $1 1
-        GET other               -> $1 1
-        INCR other              -> :2
-        SETRANGE other 2000000 x -> -ERR string exceeds maximum allowed size...
+        GET other               -> $-1
+        INCRBY other 2          -> :2
+        SETRANGE other 200000000 x -> -ERR string exceeds maximum allowed size...
         INCR other              -> :3
         ",
     );
     let (mut talk, mut too_long) = (Talk::open(cluster.address()), redis::pipe());
-    talk.send(too_long.atomic().del("cart").set("cart", vec![0_u8; 2 << 20]).get_packed_pipeline());
+    talk.send(
+        too_long.atomic().del("cart").set("cart", vec![0_u8; 20 << 20]).get_packed_pipeline(),
+    );
     let replies = [(); 4].map(|()| talk.reply());
     assert!(replies[3].starts_with("-EXECABORT"), "{replies:?}");
     talk.script("HGET cart tea -> $1 1");
@@ -154,22 +156,79 @@ fn a_flush_shares_no_transaction_with_commands_on_its_keys() {
 }
 
 #[test]
-fn a_strict_gateway_refuses_a_transaction_that_spans_keys() {
-    let cluster =
-        TestCluster::start_with(3, |options, _| options.gateway_args.push("--strict-multi".into()));
-    Talk::open(cluster.address()).script(
-        "
-        MULTI           -> +OK
-        INCR a          -> +QUEUED
-        EXPIRE a 100    -> +QUEUED
-        EXEC            -> *2 :1 :1
-        MULTI           -> +OK
-        INCR a          -> +QUEUED
-        GET b           -> +QUEUED
-        EXEC            -> -EXECABORT Transaction discarded because of: ERR the transaction spans keys...
-        GET a           -> $1 1
-        ",
-    );
+fn the_options_that_once_refused_transactions_say_what_to_do() {
+    for option in ["--strict-multi", "--loose-tags"] {
+        let gateway =
+            huddle(&format!("gateway --seeds 127.0.0.1:1 --cluster-id 0123456789abcdef {option}"));
+        fails_saying(gateway, &format!("remove {option}"));
+    }
+}
+
+/// A key in each of the two cells.
+fn keys_in_two_cells(talk: &mut Talk) -> [String; 2] {
+    [":0", ":1"].map(|cell| {
+        let mut names = (0..).map(|number| format!("k{number}"));
+        names.find(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")).ends_with(cell)).unwrap()
+    })
+}
+
+#[test]
+fn nobody_sees_half_of_a_transfer_between_two_cells() {
+    let cluster = TestCluster::start(6);
+    let mut talk = Talk::open(cluster.address());
+    talk.script("HUDDLE.ADMIN PAUSE -> +OK");
+    let [from, to] = &keys_in_two_cells(&mut talk);
+    let transfer = |mut redis| {
+        for _ in 0..100 {
+            let moved: (i64, i64) =
+                redis::pipe().atomic().decr(from, 1).incr(to, 1).query(&mut redis).unwrap();
+            let read: (i64, i64) =
+                redis::pipe().atomic().get(from).get(to).query(&mut redis).unwrap();
+            assert_eq!((moved.0 + moved.1, read.0 + read.1), (0, 0));
+        }
+    };
+    std::thread::scope(|scope| {
+        for redis in [(); 4].map(|()| cluster.redis()) {
+            scope.spawn(move || transfer(redis));
+        }
+    });
+    talk.script(&format!("MGET {from} {to} -> *2 $4 -400 $3 400"));
+}
+
+#[test]
+fn a_pipelines_flag_never_overtakes_its_data() {
+    let cluster = TestCluster::start(6);
+    let (mut talk, mut writer) = (Talk::open(cluster.address()), Talk::open(cluster.address()));
+    talk.script("HUDDLE.ADMIN PAUSE -> +OK");
+    let [data, flag] = &keys_in_two_cells(&mut talk);
+    let mut redis = cluster.redis();
+    let mut get = |key| redis::cmd("GET").arg(key).query::<Option<u32>>(&mut redis).unwrap();
+    std::thread::scope(|scope| {
+        let writing = scope.spawn(|| {
+            (0..300).for_each(|it| {
+                writer.script(&format!("SET {data} {it} -> +OK \n SET {flag} {it} -> +OK"))
+            });
+        });
+        while !writing.is_finished() {
+            let (flagged, found) = (get(flag), get(data));
+            assert!(flagged <= found, "{flagged:?} was flagged, and then {found:?} was found");
+        }
+    });
+}
+
+#[test]
+fn a_watch_takes_any_keys_and_its_transaction_any_others() {
+    let cluster = TestCluster::start(6);
+    let (mut talk, mut other) = (Talk::open(cluster.address()), Talk::open(cluster.address()));
+    let [near, far] = keys_in_two_cells(&mut talk);
+    let transaction =
+        "MULTI -> +OK \n INCR third -> +QUEUED \n RENAME third fourth -> +QUEUED \n EXEC ->";
+    for changed in [&near, &far] {
+        talk.script(&format!("WATCH {near} {far} -> +OK"));
+        other.script(&format!("SET {changed} 1 -> +OK \n DEL {changed} -> :1"));
+        talk.script(&format!("{transaction} *-1"));
+    }
+    talk.script(&format!("WATCH {near} -> +OK \n WATCH {far} -> +OK \n {transaction} *2 :1 +OK"));
 }
 
 #[test]
@@ -219,8 +278,8 @@ fn a_transaction_that_is_undone_takes_none_of_its_neighbours_in_a_pipeline_with_
     let pipeline = [
         "INCR n -> :1 \n".into(),
         transaction("INCR n", "*2 :2 :3"),
-        transaction("SETRANGE n 2000000 x", "-FULL n (ERR string exceeds..."),
-        "SETRANGE n 2000000 x -> -ERR string exceeds... \n INCR n -> :4 \n".into(),
+        transaction("SETRANGE n 200000000 x", "-FULL n (command 2: ERR string exceeds..."),
+        "SETRANGE n 200000000 x -> -ERR string exceeds... \n INCR n -> :4 \n".into(),
         transaction("HSET n a b", "*2 :5 -WRONGTYPE..."),
         "DEL n -> :1 \n".into(),
         transaction("GET n", "*2 :1 $1 1"),
@@ -254,7 +313,7 @@ fn a_transaction_that_gives_no_replies_leaves_its_connection_as_it_was() {
         EXEC            -> *-1 {unchanged}
         MULTI           -> +OK
         DEL stock       -> +QUEUED
-        SETRANGE stock 2000000 x -> +QUEUED {changes}
+        SETRANGE stock 200000000 x -> +QUEUED {changes}
         EXEC            -> -FULL stock... {unchanged}
         WATCH stock     -> +OK
         MULTI           -> +OK
@@ -272,42 +331,41 @@ fn a_transaction_that_gives_no_replies_leaves_its_connection_as_it_was() {
 }
 
 #[test]
-fn the_error_of_a_transaction_names_every_key_that_was_not_written() {
+fn a_transaction_that_fails_names_every_key_and_writes_none() {
     let cluster = TestCluster::start(6);
     let mut talk = Talk::open(cluster.address());
     let transaction = |commands: &[&str], reply: &str| {
         let queued = String::from_iter(commands.iter().map(|it| format!("{it} -> +QUEUED \n")));
         format!("MULTI -> +OK \n {queued} EXEC -> {reply}")
     };
-    let (large, reason) = ("SETRANGE a 2000000 x", "(ERR string exceeds...");
     talk.script("MSET text x lock theirs -> +OK");
-    talk.script(&transaction(&[large], &format!("-FULL a {reason}")));
-    let others = [large, "DEL a", "SETRANGE b 2000000 x", "SET fine 1", "GET lock"];
-    talk.script(&transaction(&others, &format!("-FULL a b {reason}")));
-    let unmet = [large, "INCR text", "SET lock mine NX", "EXPIRE none 9", "DEL absent"];
-    talk.script(&transaction(&unmet, &format!("-FULL a text lock none {reason}")));
-    let malformed =
-        ["SET b 1 EX 0", "INCRBY a x", large, "GETEX text EX 0", "MSET c 1 d", "SET d 1"];
-    talk.script(&transaction(&malformed, &format!("-UNKNOWN d FULL a b text c {reason}")));
-    let moot = [large, "INCR text", "PERSIST text", "INCRBY absent x", "DEL absent"];
-    talk.script(&transaction(&moot, &format!("-FULL a text absent {reason}")));
-    let counter = ["INCR n", "EXPIRE n 999 NX"];
-    let half = [&[large, "SETNX lock mine", "EXPIRE lock 999"][..], &counter, &counter].concat();
-    talk.script(&transaction(&half, &format!("-UNKNOWN lock FULL a {reason}")));
+    let commands =
+        ["INCR text", "SET fine 1", "SETRANGE a 200000000 x", "SET lock mine", "DEL absent"];
+    talk.script(&transaction(
+        &commands,
+        "-FULL text fine a lock absent (command 3: ERR string exceeds...",
+    ));
+    talk.script("MGET text fine a lock -> *4 $1 x $-1 $-1 $6 theirs");
 
-    let mut in_cell = |cell: &str| {
-        let mut names = (0..).map(|number| format!("k{number}"));
-        names.find(|key| talk.ask(&format!("HUDDLE.LOCATE {key}")).ends_with(cell)).unwrap()
-    };
-    let (up, down) = (in_cell(":0"), in_cell(":1"));
+    let [up, down] = keys_in_two_cells(&mut talk);
     talk.script(&format!("SET {up} x -> +OK"));
-    for server in cluster.servers().iter().filter(|server| server["cell"] == 1) {
-        cluster.signal(Process::Server(server["id"].as_u64().unwrap() as u32), Signal::STOP);
-    }
-    let (count, get, keep) =
-        (format!("INCR {up}"), format!("GET {down}"), format!("APPEND {up} y"));
-    let unwritten = format!("-UNAVAILABLE {up} {down} ({up}: ERR value is not an integer...");
-    talk.script(&transaction(&[&count, &get], &unwritten));
-    let in_part = format!("-UNKNOWN {up} UNAVAILABLE {down} ({up}: ERR value is not an integer...");
-    talk.script(&transaction(&[&count, &keep, &get], &in_part));
+    let servers = cluster.servers();
+    let signal = |signal| {
+        for server in servers.iter().filter(|server| server["cell"] == 1) {
+            cluster.signal(Process::Server(server["id"].as_u64().unwrap() as u32), signal);
+        }
+    };
+    signal(Signal::STOP);
+    talk.script(&format!("MULTI -> +OK \n APPEND {up} y -> +QUEUED \n SET {down} y -> +QUEUED"));
+    let error = talk.ask("EXEC");
+    signal(Signal::CONT);
+    let [unknown, unavailable] =
+        ["UNKNOWN", "UNAVAILABLE"].map(|word| error == format!("-{word} {up} {down}"));
+    assert!(unknown || unavailable, "{error}");
+    wait_until("both keys answer", || {
+        let values = talk.ask(&format!("MGET {up} {down}"));
+        let is_whole = values == "*2 $1 x $-1" || unknown && values == "*2 $2 xy $1 y";
+        assert!(is_whole || values.starts_with("-UNAVAILABLE"), "{values} after {error}");
+        is_whole
+    });
 }

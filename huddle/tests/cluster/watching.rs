@@ -37,7 +37,7 @@ fn a_watched_transaction_runs_only_if_its_key_was_left_alone() {
 }
 
 #[test]
-fn a_watch_shows_no_key_and_covers_no_other() {
+fn a_watch_shows_no_key_and_outlasts_a_change_of_database() {
     let cluster = TestCluster::start(3);
     Talk::open(cluster.address()).script(&format!(
         "
@@ -47,13 +47,15 @@ fn a_watch_shows_no_key_and_covers_no_other() {
         DBSIZE          -> :0
         MULTI           -> +OK
         MSET k 1 b 1    -> +QUEUED
-        EXEC            -> -EXECABORT Transaction discarded because of: ERR Huddle can WATCH only one key...
+        EXEC            -> *1 +OK
         WATCH k         -> +OK
-        WATCH b         -> -ERR Huddle can WATCH only one key...
-        {SET_MINE} -EXECABORT...
+        WATCH b         -> +OK
+        DEL b           -> :1
+        {SET_MINE} *-1
         WATCH k         -> +OK
+        DEL k           -> :1
         SELECT 1        -> +OK
-        {SET_MINE} -EXECABORT...
+        {SET_MINE} *-1
         WATCH k         -> +OK
         INCR k          -> :1
         MULTI           -> +OK
@@ -62,7 +64,7 @@ fn a_watch_shows_no_key_and_covers_no_other() {
         WATCH k         -> +OK
         MULTI           -> +OK
         DEL k           -> +QUEUED
-        SETRANGE k 2000000 x -> +QUEUED
+        SETRANGE k 200000000 x -> +QUEUED
         EXEC            -> -FULL k...
         GET k           -> $4 mine
         SELECT 0        -> +OK
@@ -77,7 +79,7 @@ fn after_a_watch_that_failed_the_next_watched_transaction_gives_nil_and_the_one_
     let cluster = TestCluster::start(3);
     let mut talks = [(); 3].map(|()| Talk::open(cluster.address()));
     let signal = |signal| (0..3).for_each(|id| cluster.signal(Process::Server(id), signal));
-    talks[0].script("SET k theirs -> +OK \n WATCH a b -> -ERR...");
+    talks[0].script(&format!("SET k theirs -> +OK \n WATCH {} -> -ERR...", "k".repeat(481)));
     signal(Signal::STOP);
     talks[1].script("WATCH other -> -UNAVAILABLE...");
     talks[2].script("WATCH k -> -UNAVAILABLE...");

@@ -151,27 +151,24 @@ fn commands_errors_and_unsupported_commands_are_counted_by_name() {
 }
 
 #[test]
-fn what_a_script_lacks_and_a_refused_second_key_are_counted_once_for_each_call_and_logged() {
+fn what_a_script_lacks_is_counted_once_for_each_call_and_logged() {
     let cluster = start();
     log_in(&cluster, "low").script(
         r#"
         EVAL "redis.pcall('ZADD', 'k', 1, 'a') return redis.call('INCR', 'k')" 0 -> :1
         EVAL "redis.call('MEMORY', 'DOCTOR')" 1 k       -> -ERR...
-        EVAL "pcall(function() return bit end)" 1 k     -> $-1
+        EVAL "pcall(function() return cjson.new end)" 1 k -> $-1
         EVAL "redis.call('KEYS', '*')" 1 k              -> -ERR...
         EVAL "string.rep('x', 2^27)" 1 k                -> -ERR...
-        EVAL "redis.call('DEL', 'second')" 1 k          -> -ERR...
-        EVAL "redis.call('DEL', 'second')" 2 k other    -> -ERR...
-        WATCH k second                                  -> -ERR...
         "#,
     );
     let (_, metrics) =
         http_get(&cluster.manifest.gateways[0].http, "/metrics", Some("low")).unwrap();
     let log =
         fs::read_to_string(cluster.scratch.path().join("cluster/logs/gateway-0.log")).unwrap();
-    let once = ["zadd", "memory|doctor", "eval|bit", "eval|keys", "eval|limit", "watch|second-key"];
-    for (name, count) in once.map(|name| (name, 1)).into_iter().chain([("eval|second-key", 2)]) {
-        let line = format!("huddle_unsupported_commands_total{{command=\"{name}\"}} {count}");
+    let once = ["zadd", "memory|doctor", "eval|new", "eval|keys", "eval|limit"];
+    for name in once {
+        let line = format!("huddle_unsupported_commands_total{{command=\"{name}\"}} 1");
         assert!(metrics.lines().any(|it| it == line), "no {line}");
         assert_eq!(log.matches(name).count(), 1, "{name} in {log}");
     }

@@ -52,7 +52,8 @@ fn the_verdict_names_the_commands_that_a_gateway_lacks_and_no_others() {
     let others = ["ZADD a 1 b", "LPUSH a b", "LPUSH a c", "MSET {a}b 1 {a}c 2"].map(String::from);
     let report = simulate(pages(10).chain(others), 0.04, "");
     let verdict = report.split("\n\n").next().unwrap();
-    says(verdict, &["lacks some of your commands", "2 LPUSH", "1 ZADD", "1 MSET or MULTI"]);
+    says(verdict, &["lacks some of your commands", "2 LPUSH", "1 ZADD"]);
+    assert!(!verdict.contains("MSET"), "{verdict}");
 
     let names: Vec<String> =
         redis::cmd("COMMAND").arg("LIST").query(&mut TestCluster::start(3).redis()).unwrap();

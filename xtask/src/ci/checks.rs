@@ -16,6 +16,7 @@ const STOCK_TOOLS: &[&str] = &[
     "promtool",
     "python3",
     "redis-cli",
+    "php",
     "redis-server",
     "tclsh",
 ];

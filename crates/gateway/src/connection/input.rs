@@ -6,14 +6,14 @@ use std::task::{Context, Poll};
 
 use bytes::BytesMut;
 use huddle_net::clock;
+use huddle_redis::resp::{Command, Limits, Oversized, Parser, ProtocolError};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::backlog::Backlog;
-use crate::resp::{Command, Limits, Oversized, Parser, ProtocolError};
+use crate::backlog::Backlog;
 
 /// The buffer's size for ordinary commands. Guessed.
 pub const INPUT_BYTES_USUAL: usize = 8 << 10;
-/// The most read at once, which is about the most in a chunk of small commands. Guessed.
+/// The most read at once, which is about the most in a batch of small commands. Guessed.
 pub const READ_BYTES_MAX: usize = 2 << 20;
 
 /// What comes next in the input.
@@ -51,7 +51,7 @@ impl Input {
         wanted_bytes.clamp(INPUT_BYTES_USUAL, limits.bytes_max + INPUT_BYTES_USUAL)
     }
 
-    /// Reads all that has come, within bounds, so that a pipeline makes a large chunk. Gives the
+    /// Reads all that has come, within bounds, so that a pipeline makes a large batch. Gives the
     /// number of bytes, which is zero at the end.
     pub fn poll_read(
         &mut self,
@@ -127,15 +127,9 @@ impl Input {
         self.bytes.is_empty() && !self.is_dropping()
     }
 
-    /// Where the next command begins, in all that the connection has read.
-    pub fn position(&self) -> u64 {
-        self.received_bytes - self.bytes.len() as u64
-    }
-
-    /// How much of what has been parsed since `position` is in the buffer that [`Self::held_bytes`] counts.
-    pub fn kept_since(&self, position: u64) -> usize {
-        let parsed_bytes = self.allocated_bytes.saturating_sub(self.bytes.capacity());
-        parsed_bytes.min((self.position() - position) as usize)
+    /// How much of the buffer that [`Self::held_bytes`] counts has been parsed.
+    pub fn parsed_bytes(&self) -> usize {
+        self.allocated_bytes.saturating_sub(self.bytes.capacity())
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -147,11 +141,6 @@ impl Input {
         let length = self.bytes.len() + READ_BYTES_MAX;
         let fits = length <= self.bytes.capacity();
         if fits { 0 } else { (2 * length).saturating_sub(self.allocated_bytes) }
-    }
-
-    /// How much larger its buffer is than that of any pipeline may be, if it grows by `more_bytes`.
-    pub fn excess_bytes(&self, more_bytes: usize) -> usize {
-        (self.allocated_bytes + more_bytes).saturating_sub(2 * READ_BYTES_MAX)
     }
 
     /// Lets go of a large buffer once little of it is in use.

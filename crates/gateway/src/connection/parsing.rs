@@ -1,21 +1,21 @@
-//! Turns a connection's input into steps: one turn's worth, or refusals for reads that are too old.
+//! Gives a connection's input to its state machine: one turn's worth, with refusals for reads that are too old.
 //!
-//! A connection runs one chunk at a time, and the router admits queries in order. So bounding what
-//! is parsed for one chunk makes busy connections take turns.
+//! A connection runs one batch at a time, and the router admits queries in order. So bounding what
+//! is parsed for one turn makes busy connections take turns.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, Bytes};
+use huddle_commands::words::is;
+use huddle_net::clock;
+use huddle_redis::resp::{Command, Words};
+use huddle_redis::table::Spec;
 
 use super::input::Parsed;
-use super::{Connection, Login, Sent, django_redis, join_budget};
-use crate::command::words::is;
-use crate::failure::name_refused;
-use crate::queue::Room;
-use crate::resp::{Command, Reply};
-use crate::step::{Access, Step};
-use crate::work::NAMED_BYTES_MAX;
+use super::{Login, Shell};
 
+/// The most commands to parse ahead. A query can't be longer. Guessed.
+const COMMANDS_MAX: usize = 4096;
 /// The connections that are busy on one thread share this much memory for parsed commands. Guessed.
 const QUEUE_BYTES_ALL: usize = 4 << 20;
 /// Each may still have this much. Guessed: a pipeline of a thousand `GET`s.
@@ -24,130 +24,140 @@ const QUEUE_BYTES_USUAL: usize = 256 << 10;
 const QUEUE_BYTES_MIN: usize = 32 << 10;
 /// A client that hasn't logged in gets this much. Guessed: the commands of a handshake.
 const STRANGER_QUEUE_BYTES: usize = 1 << 10;
-/// The chunks that work off backlogs on one thread share this many keys to read. Guessed: 20 ms.
+/// The batches that work off backlogs on one thread share this many keys to read. Guessed: 20 ms.
 const TURN_KEYS_ALL: usize = 8192;
 /// Each may still go on until it has this many. Guessed: usually one query.
 const TURN_KEYS_MIN: usize = 64;
 
-impl<S> Connection<'_, S> {
-    /// What the queue may hold.
-    pub(super) fn queue_room(&self) -> Room {
-        if self.session.is_unauthenticated() {
+/// A turn is full once it has reached either of these.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    held_bytes: usize,
+    read_keys: usize,
+}
+
+impl<S> Shell<'_, S> {
+    pub(super) fn room(&self) -> Room {
+        if self.is_stranger {
             return Room { held_bytes: STRANGER_QUEUE_BYTES, read_keys: usize::MAX };
         }
         let gateway = &self.worker.gateway;
-        let held_bytes = gateway.part_for_one_chunk(QUEUE_BYTES_ALL).max(QUEUE_BYTES_USUAL);
-        let turn_keys = gateway.part_for_one_chunk(TURN_KEYS_ALL).max(TURN_KEYS_MIN);
+        let held_bytes = gateway.part_for_one_batch(QUEUE_BYTES_ALL).max(QUEUE_BYTES_USUAL);
+        let turn_keys = gateway.part_for_one_batch(TURN_KEYS_ALL).max(TURN_KEYS_MIN);
         Room {
-            held_bytes: held_bytes.min(gateway.memory.read_ahead_bytes().max(QUEUE_BYTES_MIN)),
-            read_keys: if self.history.is_backlog() { turn_keys } else { usize::MAX },
+            held_bytes: held_bytes.min(gateway.budget.read_ahead_bytes().max(QUEUE_BYTES_MIN)),
+            read_keys: if self.connection.is_backlog() { turn_keys } else { usize::MAX },
         }
     }
 
-    /// Turns the whole commands in the input into steps, for as long as the queue has room. A command
-    /// with a long answer is deferred, unless the connection `has_turn` from the turnstile.
-    pub(super) fn parse_ahead(&mut self, mut has_turn: bool) {
-        let (was_logged_in, room) = (!self.session.is_unauthenticated(), self.queue_room());
+    pub(super) fn is_full(&self, room: Room) -> bool {
+        let queued = self.connection.queued();
+        queued.commands >= COMMANDS_MAX
+            || queued.held_bytes >= room.held_bytes
+            || self.read_keys >= room.read_keys
+    }
+
+    /// Parses the whole commands in the input, for as long as the turn has room. Says whether that was much work.
+    pub(super) fn parse_ahead(&mut self) -> bool {
+        let (room, before) = (self.room(), self.connection.queued());
         let (mut commands, mut reads) = (0, 0);
-        while !self.session.has_ended()
-            && !self.session.awaits_transaction()
-            && !self.queue.is_full(room)
+        if before.commands == 0 {
+            self.read_keys = 0;
+        }
+        while self.connection.takes_commands()
+            && !self.worker.gateway.is_stopping()
+            && !self.is_full(room)
         {
-            let parsed = if let Some(command) = self.deferred.take() {
-                Ok(Some(Parsed::Command(command)))
+            let session = self.connection.session();
+            let (limits, may_drop) = (session.limits(), !session.is_unauthenticated());
+            let read_keys = if self.shed_unparsed() {
+                0
             } else {
-                self.queue.set_position(self.input.position());
-                if self.refuse_unparsed() {
-                    commands += 1;
-                    continue;
-                }
-                self.input.parse(self.session.limits(), !self.session.is_unauthenticated())
-            };
-            match parsed {
-                Ok(None) => break,
-                Ok(Some(Parsed::Oversized(oversized))) => {
-                    commands += 1;
-                    (self.awaits_django_increment, self.sent) = (false, Sent::Other);
-                    self.queue.push(self.session.refuse_oversized(&oversized), Bytes::new(), 0);
-                }
-                Ok(Some(Parsed::Command(Command { name: None, .. }))) => {}
-                Ok(Some(Parsed::Command(Command { name: Some(name), arguments }))) => {
-                    if self.session.answers_at_length(&name, &arguments)
-                        && !std::mem::take(&mut has_turn)
-                    {
-                        self.deferred = Some(Command { name: Some(name), arguments });
+                match self.socket.input.parse(limits, may_drop) {
+                    Ok(None) => break,
+                    Ok(Some(Parsed::Command(Command { name: None, .. }))) => continue,
+                    Ok(Some(Parsed::Command(Command { name: Some(name), arguments }))) => {
+                        self.push(name, arguments)
+                    }
+                    Ok(Some(Parsed::Oversized(oversized))) => {
+                        self.connection.push_oversized(&oversized);
+                        0
+                    }
+                    Err(error) => {
+                        self.worker.gateway.metrics.protocol_errors.inc();
+                        self.connection.push_protocol_error(error);
                         break;
                     }
-                    commands += 1;
-                    self.worker.turnstile().note_command(arguments.len());
-                    self.activity.note_command(&self.session, &name, &arguments);
-                    self.awaits_django_increment = self.queue.is_empty()
-                        && !self.outbox.has_remaining()
-                        && django_redis::is_increment(&name, &arguments);
-                    let is_alone = self.sent == Sent::Nothing && !self.outbox.has_remaining();
-                    self.sent = match is_alone && self.session.may_be_phpredis() {
-                        true => Sent::of(&name, &arguments),
-                        false => Sent::Other,
-                    };
-                    let Self { session, input, queue, worker, .. } = self;
-                    session.interpret(&name, arguments, |mut step, held_bytes| {
-                        if let Step::Access(_, Access::Read { keys, .. }) = &step
-                            && held_bytes <= NAMED_BYTES_MAX
-                        {
-                            if input.backlog.refuse(&worker.gateway.overload, input.bytes.len()) {
-                                step = Step::Refused(name_refused(keys.iter().map(|it| &it[..])));
-                            } else {
-                                input.backlog.note_admitted();
-                            }
-                        }
-                        reads += usize::from(step.is_pipelined_read());
-                        queue.push(step, name.clone(), held_bytes);
-                    });
                 }
-                Err(error) => {
-                    self.worker.gateway.metrics.protocol_errors.inc();
-                    self.session.end();
-                    let step = Step::Reply(Reply::Error(format!("ERR Protocol error: {error}")));
-                    self.queue.push(step, Bytes::new(), 0);
-                }
-            }
+            };
+            (self.read_keys, self.ends_with_read) = (self.read_keys + read_keys, read_keys > 0);
+            (commands, reads) = (commands + 1, reads + usize::from(read_keys > 0));
         }
-        // After `RESET`, it has as long to log in as a new connection.
-        if was_logged_in == self.session.is_unauthenticated() {
-            self.reservation = join_budget(self.worker, &self.session);
-            self.login = Login::from_now();
-        }
+        self.note_rights();
         self.worker.counters().commands.fetch_add(commands, Relaxed);
         if reads > 0 {
-            self.pacing.note_reads(huddle_net::clock::now(), reads);
+            self.pacing.note_reads(clock::now(), reads);
+        }
+        self.connection.queued().held_bytes - before.held_bytes >= QUEUE_BYTES_MIN
+    }
+
+    /// Gives the number of its keys, if it is a read that may be part of a pipeline.
+    #[inline]
+    fn push(&mut self, name: Bytes, words: Words) -> usize {
+        let (gateway, spec, input) =
+            (&self.worker.gateway, Spec::find(&name), &mut self.socket.input);
+        if let Some(spec) = spec {
+            self.activity.note_command(self.connection.session(), spec, &name, &words);
+        }
+        let is_alone = input.is_empty() && !self.socket.outbox.has_remaining();
+        let pushed = self.connection.push(spec, name, words, is_alone);
+        if let Some(name) = pushed
+            .unsupported
+            .filter(|_| !self.is_stranger || !self.connection.session().is_unauthenticated())
+        {
+            gateway.metrics.count_unsupported(&name, self.record.remote);
+        }
+        if pushed.is_read {
+            if input.backlog.refuse(&gateway.overload, input.bytes.len()) {
+                self.worker.counters().reads_shed.fetch_add(1, Relaxed);
+                self.connection.shed_last();
+                return 0;
+            }
+            input.backlog.note_admitted();
+        }
+        pushed.read_keys
+    }
+
+    /// After `RESET`, it has as long to log in as a new connection.
+    fn note_rights(&mut self) {
+        let session = self.connection.session();
+        if self.is_stranger != session.is_unauthenticated() {
+            (self.is_stranger, self.socket.limits) =
+                (session.is_unauthenticated(), session.limits());
+            self.holding = self.worker.gateway.join_budget(self.is_stranger);
+            self.login = Login::from_now();
         }
     }
 
     /// If the next command is a multi-get that is to be refused, does that straight from the input.
-    /// Making a step of it first cost three times as much (`journal/overload.md`).
-    fn refuse_unparsed(&mut self) -> bool {
-        let (input, overload) = (&mut self.input, &self.worker.gateway.overload);
-        if !input.backlog.may_refuse() || !self.session.reads_at_once() || input.is_dropping() {
+    /// Parsing it first cost three times as much (`journal/overload.md`).
+    fn shed_unparsed(&mut self) -> bool {
+        let (input, session) = (&mut self.socket.input, self.connection.session());
+        if !input.backlog.may_refuse() || !session.reads_at_once() || input.is_dropping() {
             return false;
         }
-        let Some((length, mut words)) = input.parser.peek(&input.bytes, self.session.limits())
-        else {
+        let Some((length, mut words)) = input.parser.peek(&input.bytes, session.limits()) else {
             return false;
         };
         let is_multi_get = words.next().is_some_and(|it| is(it, "mget") || is(it, "huddle.fetch"));
-        let unparsed_bytes = input.bytes.len() - length;
-        if !is_multi_get
-            || words.len() == 0
-            || length > NAMED_BYTES_MAX
-            || !input.backlog.refuse(overload, unparsed_bytes)
-        {
+        let (overload, unparsed_bytes) =
+            (&self.worker.gateway.overload, input.bytes.len() - length);
+        if !is_multi_get || words.len() == 0 || !input.backlog.refuse(overload, unparsed_bytes) {
             return false;
         }
-        let error = name_refused(words);
+        self.connection.push_shed(words);
         input.parser.skip(&mut input.bytes);
-        (self.awaits_django_increment, self.sent) = (false, Sent::Other);
-        let held_bytes = error.capacity();
-        self.queue.push(Step::Refused(error), Bytes::new(), held_bytes);
+        self.worker.counters().reads_shed.fetch_add(1, Relaxed);
         true
     }
 }

@@ -1,118 +1,233 @@
-//! Runs one chunk of a connection's queue, once there is memory for it.
+//! Carries out the batch that a connection asks for, once there is memory for it.
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::io;
 use std::task::Poll;
-use std::time::Duration;
 
-use huddle_client::Client;
+use bytes::Buf;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use huddle_base::Time;
+use huddle_client::{Client, CommitError, Error, Pending, Rejected};
+use huddle_commands::Reply;
+use huddle_net::clock;
+use huddle_redis::table::TaskKind;
+use huddle_redis::{Batch, DoubtId, Outcome, Refusal, Task, Work};
+use huddle_script::Unrun;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::SetOnce;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::Connection;
-use super::output::Output;
-use crate::chunk::Chunk;
-use crate::outlet::Outlet;
-use crate::queue::Queue;
-use crate::slow_log::Finished;
-use crate::work::{self, Admission, Verdict};
+use super::{Shell, querying};
+use crate::gateway::Worker;
+use crate::records::slow_log::{Cost, Finished};
+use crate::tasks::{self, Done};
 
-/// The connection holds too much, and must be closed.
-pub(super) enum Greedy {
-    BeforeRunning,
-    /// Some of its commands may have taken effect.
-    WhileRunning,
+/// A batch waits for memory for one part in this many of its deadline. Guessed: the rest is for the cluster.
+const WAIT_DIVISOR: u32 = 2;
+
+const NO_ROOM: &str = "the gateway has no room for this command just now, and did nothing";
+
+/// A connection's writes that ended as unknown, until it is known that they can no longer take effect.
+#[derive(Default)]
+pub(super) struct Doubts {
+    open: Vec<(DoubtId, BoxFuture<'static, ()>)>,
+    count: u64,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
-    pub(super) async fn run_chunk(&mut self, started: Instant) -> Result<(), Greedy> {
-        let gateway = &self.worker.gateway;
-        // The steps' arguments are still in the input's buffer, and both count them.
-        let shared_bytes = self.input.kept_since(self.queue.front_position());
-        let held_bytes = self.held_bytes() - shared_bytes.min(self.queue.parsed_bytes());
-        let make_way =
-            || gateway.clients.iter().filter_map(SetOnce::get).for_each(Client::make_way);
-        let verdict =
-            gateway.work.admit(&self.queue, &self.reservation, held_bytes, make_way).await;
-        let is_refused = matches!(verdict, Verdict::Refuse);
-        let (answered, has_ended) = match verdict {
-            Verdict::Run(admission) => self.run_admitted(admission, started).await?,
-            Verdict::Refuse => {
-                let first = self.queue.iter().next().expect("a chunk has a step");
-                work::refuse(first, &mut self.outbox, self.worker.counters());
-                self.history.note_refused();
-                (1, false)
-            }
-            Verdict::Close => return Err(Greedy::BeforeRunning),
-        };
-        let took = started.elapsed();
-        self.setbacks.note_time(took, self.worker.gateway.deadline());
-        self.worker.gateway.slow_log.observe(&Finished {
-            took,
-            queue: &self.queue,
-            step_count: answered,
-            cost: std::mem::take(&mut self.history.cost),
-            client_address: self.session.record().remote,
-            client_name: self.session.name(),
-        });
-        self.queue.remove(answered);
-        if self.queue.is_empty() {
-            self.session.note_answered();
-        }
-        if has_ended {
-            self.session.end();
-            self.queue = Queue::default();
-        }
-        self.lacks_room = answered == 0;
-        self.activity.note_answered(&self.session, &mut self.outbox, self.queue.is_empty());
-        // Parsing a wide command takes long, and refusing it lets nobody else run.
-        if is_refused && self.queue.is_empty() {
-            if !self.reservation.set(self.held_bytes()) {
-                return Err(Greedy::WhileRunning);
-            }
-            tokio::task::yield_now().await;
-        }
-        Ok(())
+impl Doubts {
+    fn add(&mut self, writes: Vec<Pending>) -> DoubtId {
+        self.count += 1;
+        let resolved =
+            futures_util::future::join_all(writes.into_iter().map(Pending::into_future)).map(drop);
+        self.open.push((DoubtId(self.count), Box::pin(resolved)));
+        DoubtId(self.count)
     }
 
-    /// Says how many steps it has answered, and whether the connection must end with those.
-    async fn run_admitted(
+    async fn next_resolved(&mut self) -> DoubtId {
+        poll_fn(|context| {
+            let place = self.open.iter_mut().position(|it| it.1.as_mut().poll(context).is_ready());
+            place.map_or(Poll::Pending, |place| Poll::Ready(self.open.swap_remove(place).0))
+        })
+        .await
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
+    /// Answers some of the oldest commands. Input that comes after `received_bytes` was sent without
+    /// waiting for those.
+    pub(super) async fn run_batch(&mut self, received_bytes: u64) -> io::Result<()> {
+        while let Some(doubt) = self.doubts.next_resolved().now_or_never() {
+            self.connection.resolve(doubt);
+        }
+        let (gateway, began) = (&self.worker.gateway, Instant::now());
+        if !self.holding.set(self.held_bytes()) {
+            return self.close_for_memory().await;
+        }
+        let mut outcome = None;
+        if let Some(batch) = self.connection.next_batch(clock::now(), &mut self.socket.outbox) {
+            let (_running, commands) = (gateway.begin_batch(), batch.commands);
+            let is_logged = !matches!(&batch.work, Work::Task(task) if tasks::is_instant(task));
+            let mut cost = Cost::default();
+            outcome = Some(self.carry_out(batch, &mut cost).await);
+            if is_logged {
+                let (took, words) = (began.elapsed(), self.connection.oldest_command());
+                let (client_address, settings) =
+                    (self.record.remote, self.connection.session().settings());
+                gateway
+                    .slow_log
+                    .observe(Finished { took, commands, cost, client_address, settings }, words);
+            }
+        } else if !self.is_stranger {
+            let other_bytes = self.command_bytes();
+            self.socket.attend(async {}, &self.holding, other_bytes).await;
+        }
+        if self.socket.input.received_bytes > received_bytes {
+            self.connection.note_backlog();
+        }
+        self.lacks_room = matches!(outcome, Some(Outcome::Postponed));
+        if let Some(outcome) = outcome {
+            self.connection.finish(clock::now(), outcome, &mut self.socket.outbox);
+        }
+        self.activity.note_answered(&self.connection, &mut self.socket.outbox);
+        match self.socket.failure.take() {
+            Some(failure) => Err(failure),
+            None if self.connection.is_broken() => Err(io::ErrorKind::ConnectionAborted.into()),
+            None => Ok(()),
+        }
+    }
+
+    async fn carry_out(&mut self, batch: Batch, cost: &mut Cost) -> Outcome {
+        let task_bytes =
+            if let Work::Task(task) = &batch.work { tasks::work_bytes(task) } else { 0 };
+        let bytes = self.holding.at_most(batch.work_bytes + batch.reply_bytes + task_bytes);
+        if !self.holding.try_reserve(bytes)
+            && let Some(outcome) = Box::pin(self.await_room(&batch, bytes)).await
+        {
+            return outcome;
+        }
+        let (worker, other_bytes) = (self.worker, self.command_bytes());
+        let Batch { work, ends_by, is_hasty, commands, work_bytes, reply_bytes } = batch;
+        let client = async { worker.client(ends_by).await.map(|it| it.hasty(is_hasty)) };
+        let Self { socket, holding, .. } = self;
+        let ended = match work {
+            Work::Queries(queries) => {
+                let asking = async {
+                    let room = querying::Room { holding, work_bytes, can_be_cut: commands > 1 };
+                    querying::ask(worker, client.await, queries, room, cost).await
+                };
+                return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);
+            }
+            Work::Commit(commit) => {
+                let committing = timed(worker, async {
+                    let client =
+                        client.await.map_err(|it| Unrun::Commit(CommitError::Other(it)))?;
+                    let committed = client.commit(commit).await.map_err(Unrun::Commit)?;
+                    let replies = committed.replies.into_iter().map(Reply::decode).collect();
+                    Ok(Outcome::Committed { replies, versions: committed.versions })
+                });
+                socket.attend(committing, holding, other_bytes).await
+            }
+            Work::Program { parts, expected } => {
+                let running = Box::pin(timed(worker, async {
+                    let client =
+                        client.await.map_err(|it| Unrun::Commit(CommitError::Other(it)))?;
+                    let (scripts, deadline) = (&worker.gateway.scripts, clock::instant(ends_by));
+                    let replies =
+                        scripts.run(&client, deadline, parts, expected, reply_bytes).await?;
+                    Ok(Outcome::Committed { replies, versions: Vec::new() })
+                }));
+                socket.attend(running, holding, other_bytes).await
+            }
+            Work::Task(task) => {
+                return Box::pin(self.run_task(task, ends_by, is_hasty, bytes)).await;
+            }
+            Work::AwaitDoubt => return Box::pin(self.await_doubt(ends_by)).await,
+        };
+        ended.unwrap_or_else(|unrun| match unrun {
+            Unrun::Stopped { part, error } => Outcome::Stopped(part, error),
+            Unrun::Commit(CommitError::Uncommitted(uncommitted)) => {
+                Outcome::Uncommitted(uncommitted)
+            }
+            Unrun::Commit(CommitError::Unknown { outcome, .. }) => {
+                Outcome::Unknown(self.doubts.add(vec![outcome]))
+            }
+            Unrun::Commit(CommitError::Other(error)) => Outcome::Refused(refusal(&error)),
+        })
+    }
+
+    /// Gives the batch's outcome, unless it has got its room.
+    async fn await_room(&mut self, batch: &Batch, bytes: usize) -> Option<Outcome> {
+        let (gateway, other_bytes) = (&self.worker.gateway, self.command_bytes());
+        if batch.commands > 1 {
+            return Some(Outcome::Refused(Refusal::TooMany));
+        } else if self.socket.outbox.has_remaining() && !gateway.is_stopping() {
+            return Some(Outcome::Postponed);
+        }
+        let make_way =
+            || gateway.clients.iter().filter_map(SetOnce::get).for_each(Client::make_way);
+        let deadline = batch.ends_by.min(clock::now() + gateway.deadline() / WAIT_DIVISOR);
+        let waiting = self.holding.reserve(bytes, clock::instant(deadline), make_way);
+        let has_room = self.socket.attend(waiting, &self.holding, other_bytes).await;
+        (!has_room).then(|| Outcome::Refused(Refusal::Unavailable(NO_ROOM.into())))
+    }
+
+    async fn await_doubt(&mut self, ends_by: Time) -> Outcome {
+        self.socket.failure = self.socket.send().await.err();
+        let other_bytes = self.command_bytes();
+        let waiting = timeout_at(clock::instant(ends_by), self.doubts.next_resolved());
+        if let Ok(doubt) = self.socket.attend(waiting, &self.holding, other_bytes).await {
+            self.connection.resolve(doubt);
+        }
+        Outcome::Waited
+    }
+
+    async fn run_task(
         &mut self,
-        admission: Admission,
-        started: Instant,
-    ) -> Result<(usize, bool), Greedy> {
-        let chunk = Chunk {
-            worker: self.worker,
-            reservation: &self.reservation,
-            other_bytes: admission.held_bytes,
-            setbacks: &self.setbacks,
-            steps_max: admission.steps_max,
-            waited: if admission.has_waited { started.elapsed() } else { Duration::ZERO },
+        task: Task,
+        ends_by: Time,
+        is_hasty: bool,
+        reserved_bytes: usize,
+    ) -> Outcome {
+        let (worker, record, other_bytes) = (self.worker, self.record, self.command_bytes());
+        if !tasks::is_instant(&task) {
+            self.socket.failure = self.socket.send().await.err();
+        }
+        let holding = &self.holding;
+        let setting = tasks::Setting { worker, record, holding, reserved_bytes, ends_by, is_hasty };
+        let done = match task.kind {
+            TaskKind::FlushDb | TaskKind::FlushAll => {
+                super::flush::run(&task, &setting, &mut self.socket, other_bytes).await
+            }
+            TaskKind::Monitor => {
+                let joined = worker.gateway.monitors.join(record.id);
+                let reply = joined.map(|monitor| self.monitor = Some(monitor)).map(|()| Reply::OK);
+                record.state().is_monitor = reply.is_ok();
+                Done { ends_connection: reply.is_ok(), ..Done::from(Reply::from(reply)) }
+            }
+            _ => self.socket.attend(tasks::run(&task, &setting), holding, other_bytes).await,
         };
-        let output = Output {
-            stream: &mut self.stream,
-            socket_of: self.socket_of,
-            worker: self.worker,
-            is_flushed: &mut self.is_flushed,
-            reads_only_after_sending: &mut self.reads_only_after_sending,
-            written_at: &mut self.written_at,
-            input: &mut self.input,
-            limits: self.session.limits(),
-        };
-        let mut outlet = Outlet::new(output, &mut self.outbox, started);
-        let answered = {
-            let mut running = pin!(chunk.run(&self.queue, &mut self.history, &mut outlet));
-            // Results that don't fit may be sent at once, but may not wait for the rest of their chunk.
-            poll_fn(|context| {
-                match (running.as_mut().poll(context), chunk.reservation.take_overdrawn()) {
-                    (Poll::Pending, true) => Poll::Ready(Err(Greedy::WhileRunning)),
-                    (poll, _) => poll.map(Ok),
-                }
-            })
-            .await?
-        };
-        admission.end();
-        Ok((answered, outlet.has_ended))
+        if done.ends_connection {
+            self.connection.take_no_more();
+        }
+        let doubt = (!done.unknown.is_empty()).then(|| self.doubts.add(done.unknown));
+        Outcome::Replied(done.reply, doubt)
+    }
+}
+
+async fn timed<T>(worker: &Worker, writing: impl Future<Output = T>) -> T {
+    let began = Instant::now();
+    let result = writing.await;
+    worker.observe_write(began.elapsed());
+    result
+}
+
+/// For an error after which nothing was sent.
+pub(super) fn refusal(error: &Error) -> Refusal {
+    match error {
+        Error::Rejected(rejected) if *rejected != Rejected::Overloaded => {
+            Refusal::Invalid(rejected.to_string())
+        }
+        _ => Refusal::Unavailable(error.to_string()),
     }
 }

@@ -11,38 +11,28 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::time::timeout;
 
-use super::{Connection, INPUT_BYTES_USUAL};
+use super::Shell;
+use super::input::INPUT_BYTES_USUAL;
+use super::socket::Socket;
 
 /// How long a client has to read its last replies. Guessed: well within what a supervisor allows.
 pub const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client is taken to have read a reply after this long. Guessed: longer than it stays busy.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
-    /// A transaction that has begun is finished first, even if that takes several chunks.
-    pub(super) fn must_stop(&self) -> bool {
-        self.worker.gateway.is_stopping() && !self.queue.is_inside_command()
-    }
-
-    /// Or the chunk that ends one transaction would begin the next, and so on for ever.
-    pub(super) fn drop_later_commands_if_stopping(&mut self) {
-        if self.worker.gateway.is_stopping() {
-            self.queue.keep_first_command();
-            self.session.end();
-        }
-    }
-
+impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
     /// Writes what is owed, and waits until the client has closed.
     /// Input is dropped all along, since a client may read only once it has sent everything.
     pub(super) async fn send_last_replies(&mut self) -> io::Result<()> {
-        (self.input, self.deferred, self.queue) = Default::default();
-        self.session.forget_transaction();
+        self.connection.end();
+        let socket = &mut self.socket;
+        socket.input = Default::default();
         // An idle connection is not waited for: a pool may not notice for long that it was closed.
-        let is_idle = self.is_written()
-            && self.written_at.elapsed() >= IDLE_AFTER
-            && !(self.socket_of)(&self.stream)
+        let is_idle = socket.is_written()
+            && socket.written_at.elapsed() >= IDLE_AFTER
+            && !(socket.socket_of)(&socket.stream)
                 .is_some_and(|it| huddle_net::has_undelivered_bytes(it.as_raw_fd()));
-        let Self { stream, outbox, .. } = self;
+        let Socket { stream, outbox, .. } = socket;
         let ((mut reader, mut writer), mut dropped) = (split(stream), vec![0; INPUT_BYTES_USUAL]);
         let sending = async {
             let write = async {

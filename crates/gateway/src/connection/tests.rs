@@ -1,7 +1,9 @@
 use tokio::io::{AsyncReadExt, BufWriter, DuplexStream};
 use tokio::time::sleep;
 
+use super::socket::TLS_UNSENT_BYTES_MAX;
 use super::*;
+use crate::budget::Budget;
 use crate::gateway::Gateway;
 
 /// What a connection is charged while its client reads nothing. Its stream takes the whole reply, as TLS does.
@@ -11,12 +13,12 @@ async fn charge_for_an_unread_reply(has_tls: bool) -> usize {
     let worker = Worker { gateway: Arc::new(gateway), index: 0 };
     let (near, mut far) = tokio::io::duplex(64);
     let stream = BufWriter::with_capacity(TLS_UNSENT_BYTES_MAX, near);
-    let mut connection =
-        Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
+    let record = Record::without_socket();
+    let mut connection = Shell::new(stream, &record, Login::from_now(), &worker);
     far.write_all(b"COMMAND INFO get set\r\n").await.unwrap();
     timeout(Duration::from_secs(1), connection.run()).await.unwrap_err();
-    assert!(!connection.outbox.has_remaining() && !connection.is_flushed);
-    worker.gateway.memory.held_bytes()
+    assert!(!connection.socket.outbox.has_remaining() && !connection.socket.is_flushed);
+    worker.gateway.budget.held_bytes()
 }
 
 #[tokio::test(start_paused = true)]
@@ -70,20 +72,11 @@ async fn a_gateway_that_stops_sends_the_replies_that_it_owes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun() {
-    let input = "MULTI\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\nSELECT 2\r\nSET c 1\r\n";
+async fn a_gateway_that_stops_finishes_a_transaction_that_has_begun_and_begins_nothing_else() {
+    let input = "MULTI\r\nDBSIZE\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\n\
+        MULTI\r\nSET c 1\r\nEXEC\r\n";
     let (_, replies) = stop_beside(input, read_all).await;
-    let has = |key| replies.contains(&format!("-UNAVAILABLE {key}"));
-    assert_eq!(["a", "b", "c"].map(has), [true, true, false], "{replies}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_gateway_that_stops_begins_no_transaction_beside_the_end_of_another() {
-    let input = "MULTI\r\nSET a 1\r\nSELECT 1\r\nSET b 1\r\nEXEC\r\n\
-        MULTI\r\nSET c 1\r\nSELECT 2\r\nSET d 1\r\nEXEC\r\n";
-    let (_, replies) = stop_beside(input, read_all).await;
-    let has = |key| replies.contains(&format!("-UNAVAILABLE {key}"));
-    assert_eq!(["a", "b", "c", "d"].map(has), [true, true, false, false], "{replies}");
+    assert!(replies.lines().last().unwrap().starts_with("-UNAVAILABLE a b "), "{replies}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -104,9 +97,9 @@ async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
     while socket.write(&[0; 1 << 16]).is_ok() {}
     let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
     let socket = tokio::net::TcpStream::from_std(socket).unwrap();
-    let mut connection =
-        Connection::new(socket, &Record::without_socket(), Login::from_now(), &worker);
-    connection.socket_of = |it| Some(it.as_fd());
+    let record = Record::without_socket();
+    let mut connection = Shell::new(socket, &record, Login::from_now(), &worker);
+    connection.socket.socket_of = |it| Some(it.as_fd());
     sleep(Duration::from_secs(60)).await;
 
     let began = Instant::now();
@@ -118,18 +111,18 @@ async fn a_gateway_that_stops_waits_for_replies_that_its_kernel_still_holds() {
 async fn may_shed_a_sender(socket_of: SocketOf<DuplexStream>) -> bool {
     let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
     let (near, mut far) = tokio::io::duplex(64);
-    let mut connection =
-        Connection::new(near, &Record::without_socket(), Login::from_now(), &worker);
-    connection.socket_of = socket_of;
+    let record = Record::without_socket();
+    let mut connection = Shell::new(near, &record, Login::from_now(), &worker);
+    connection.socket.socket_of = socket_of;
     far.write_all(b"COMMAND INFO get set\r\n").await.unwrap();
     timeout(Duration::from_secs(1), connection.run()).await.unwrap_err();
     for seconds in [0, 5] {
         let now = huddle_net::clock::now() + Duration::from_secs(seconds);
-        connection.input.backlog.note_read(now, 9);
+        connection.socket.input.backlog.note_read(now, 9);
         let mut context = Context::from_waker(std::task::Waker::noop());
-        assert!(connection.poll_write(&mut context).is_pending());
+        assert!(connection.socket.poll_write(&mut context).is_pending());
     }
-    connection.input.backlog.may_refuse()
+    connection.socket.input.backlog.may_refuse()
 }
 
 #[tokio::test(start_paused = true)]
@@ -159,7 +152,7 @@ async fn no_client_keeps_a_gateway_from_stopping() {
 /// What a client gets for `input` from a gateway that has no memory.
 async fn replies_in_a_shortage(input: &str) -> String {
     let mut gateway = Gateway::without_cluster();
-    gateway.memory = crate::memory_budget::Memory::new(2);
+    gateway.budget = Budget::new(2);
     let worker = Worker { gateway: Arc::new(gateway), index: 0 };
     let (near, mut far) = tokio::io::duplex(1 << 20);
     far.write_all(input.as_bytes()).await.unwrap();
@@ -167,7 +160,7 @@ async fn replies_in_a_shortage(input: &str) -> String {
     tokio::join!(serving, read_all(&mut far)).1
 }
 
-/// After an error it would send `GET` and `SET`, and so lose others' increments (bug 134).
+/// After an error it would send `GET` and `SET`, and so lose others' increments.
 #[tokio::test(start_paused = true)]
 async fn a_shortage_gives_no_error_to_what_may_be_an_increment_of_django_redis() {
     let script = format!("\n{0}return redis.call('INCRBY', KEYS[1], ARGV[1])\n{0}", " ".repeat(20));
@@ -180,54 +173,35 @@ async fn a_shortage_gives_no_error_to_what_may_be_an_increment_of_django_redis()
     assert_eq!(replies_in_a_shortage(&large).await, format!("-{OVERLOADED}\r\n"));
 }
 
-#[tokio::test(start_paused = true)]
-async fn slow_pipelines_keep_nobody_else_from_reading_ahead() {
-    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
-    let mut connections = Vec::new();
-    for _ in 0..4 {
-        let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
-        let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
-        it.input.backlog.set_held_back(true);
-        wait_until_its_sender_waits(&it);
-        it.read_on_if_slow().await.unwrap();
-        connections.push(it);
-    }
-    assert!(connections[0].input.bytes.len() > 16 << 20);
-    assert_eq!(worker.gateway.memory.read_ahead_bytes(), usize::MAX);
-}
-
-/// Without a cluster, its writes wait out their deadline.
-#[tokio::test(start_paused = true)]
-async fn a_slow_chunk_reads_on_between_its_phases() {
-    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+/// Has a socket whose client sends without end wait for a second.
+async fn read_ahead(worker: &Worker, holding: &Holding<'_>, is_flush: bool) -> usize {
     let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
-    let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
-    it.queue = crate::chunk::tests::queue_of("INCR a, GET a");
-    it.input.backlog.set_held_back(true);
-    wait_until_its_sender_waits(&it);
-    assert!(it.run_chunk(Instant::now()).await.is_ok());
-    assert!(it.input.bytes.len() > 16 << 20, "its sender waited for the whole chunk");
-    assert!(worker.gateway.memory.held_bytes() >= it.input.held_bytes());
-    assert_eq!(worker.gateway.memory.read_ahead_bytes(), usize::MAX);
+    let limits = worker.gateway.open_connection(&Record::without_socket()).session().limits();
+    let mut socket = Socket::new(stream, worker, 1, limits);
+    socket.watches_for_end = is_flush;
+    socket.attend(tokio::time::sleep(2 * SLOW), holding, 0).await;
+    socket.input.bytes.len()
 }
 
-/// The backlog's clock is the real one.
-fn wait_until_its_sender_waits<S>(connection: &Connection<S>) {
-    while !connection.input.backlog.keeps_sender_waiting(huddle_net::clock::now) {
-        std::thread::sleep(Duration::from_millis(10));
+#[tokio::test]
+async fn slow_pipelines_are_read_while_a_batch_runs_and_keep_nobody_else_from_reading_ahead() {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let (budget, mut lengths) = (&worker.gateway.budget, Vec::new());
+    let holdings = [(); 4].map(|()| budget.join());
+    for holding in &holdings {
+        lengths.push(read_ahead(&worker, holding, false).await);
     }
+    assert!(lengths[0] > 16 << 20, "its sender waited for the whole batch");
+    assert!(budget.held_bytes() >= lengths.iter().sum());
+    assert_eq!(budget.read_ahead_bytes(), usize::MAX);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flush_reads_on_until_memory_is_tight() {
     for (eighths_held, reads_on) in [(3, true), (5, false)] {
         let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
-        let others = Vec::from_iter((0..500).map(|_| worker.gateway.memory.join()));
-        others[0].set(worker.gateway.args.buffer_bytes / 8 * eighths_held);
-        let stream = tokio::io::join(tokio::io::repeat(b'x'), tokio::io::sink());
-        let mut it = Connection::new(stream, &Record::without_socket(), Login::from_now(), &worker);
-        let (mut link, _) = it.output();
-        poll_fn(|context| link.poll_read(context)).await.unwrap();
-        assert_eq!(!link.is_input_full(), reads_on);
+        let holdings = Vec::from_iter((0..500).map(|_| worker.gateway.budget.join()));
+        holdings[0].set(worker.gateway.args.buffer_bytes / 8 * eighths_held);
+        assert_eq!(read_ahead(&worker, &holdings[1], true).await > 4 << 20, reads_on);
     }
 }

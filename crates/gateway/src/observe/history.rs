@@ -7,9 +7,9 @@ use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use super::metrics::Routers;
-use super::thread_counters::Latencies;
-use crate::failure::Failure;
 use crate::gateway::Gateway;
+use crate::records::Latencies;
+use huddle_redis::failure::Failure;
 
 /// Derived: ten minutes, at one point a second.
 const POINTS_MAX: usize = 600;

@@ -1,21 +1,14 @@
 //! The gateway's Prometheus metrics. Routers count for themselves, and are read at each scrape.
 
-use std::net::SocketAddr;
-use std::time::Duration;
-
 use huddle_client::Counters;
+use huddle_redis::failure::WORDS;
 use huddle_wire::usage::Accounts;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use super::name_counts::NameCounts;
-use crate::failure::WORDS;
 use crate::gateway::Gateway;
-
-const FANOUT_BUCKETS: [u8; 15] = [0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96, 128];
 
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
@@ -55,60 +48,6 @@ const ROUTER_GAUGES: [RouterMetric; 7] = [
     ("in_flight_limit_bytes", "What running queries may ask for", |all| all.in_flight_limit_bytes),
 ];
 
-/// What the gateway itself counts.
-#[derive(Debug)]
-pub struct Metrics {
-    query_fanout: Histogram,
-    query_seconds: Histogram,
-    write_seconds: Histogram,
-    pub protocol_errors: Counter,
-    pub script_conflicts: Counter,
-    pub connections_accepted: Counter,
-    pub connections_refused: Counter,
-    unsupported_commands: NameCounts,
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        let seconds = || Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
-        Self {
-            query_fanout: Histogram::new(FANOUT_BUCKETS.map(f64::from)),
-            query_seconds: seconds(),
-            write_seconds: seconds(),
-            protocol_errors: Counter::default(),
-            script_conflicts: Counter::default(),
-            connections_accepted: Counter::default(),
-            connections_refused: Counter::default(),
-            unsupported_commands: NameCounts::default(),
-        }
-    }
-}
-
-impl Metrics {
-    pub fn observe_query(&self, fanout: u32, took: Duration) {
-        self.query_fanout.observe(fanout.into());
-        self.query_seconds.observe(took.as_secs_f64());
-    }
-
-    /// Many libraries swallow the error, so each name is also logged once.
-    pub fn count_unsupported(&self, name: &str, client: SocketAddr) {
-        if let Some(command) = self.unsupported_commands.add(name, 1) {
-            tracing::warn!(command, %client, "a client sent a command that Huddle doesn't have");
-        }
-    }
-
-    /// The same for what a script asked for.
-    pub fn count_unsupported_in_script(&self, name: &str, digest: &str) {
-        if let Some(command) = self.unsupported_commands.add(name, 1) {
-            tracing::warn!(command, script = digest, "a script needs what Huddle doesn't have");
-        }
-    }
-
-    pub fn observe_write(&self, took: Duration) {
-        self.write_seconds.observe(took.as_secs_f64());
-    }
-}
-
 /// Every router's counters, at about one moment.
 pub struct Routers(Vec<Counters>);
 
@@ -136,7 +75,7 @@ impl Routers {
 /// Everything, as it is now. `cluster` is its moves and its accounts, if those are known.
 pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry {
     let mut registry = Registry::with_prefix("huddle");
-    let Gateway { metrics, memory, .. } = gateway;
+    let Gateway { metrics, budget, .. } = gateway;
     for (name, help, histogram) in [
         ("query_fanout", "Servers contacted for one query", &metrics.query_fanout),
         ("query_duration_seconds", "Time to answer one query", &metrics.query_seconds),
@@ -188,7 +127,7 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),
         ("connections", "Clients connected", gateway.connection_count() as u64),
         ("mirror_width", "Mirrors that reads are spread over", routers.mirror_width()),
-        ("buffer_bytes", "Memory in clients' buffers", memory.held_bytes() as u64),
+        ("buffer_bytes", "Memory in clients' buffers", budget.held_bytes() as u64),
     ];
     for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {
         registry.register(name, help, ConstGauge::new(level as i64));

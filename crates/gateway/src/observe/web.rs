@@ -17,8 +17,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::history::History;
 use super::{Status, metrics};
-use crate::command::Right;
 use crate::gateway::Gateway;
+use huddle_redis::Right;
 
 /// How often the history gains a point, and the most often that servers are asked for the page.
 /// Guessed.

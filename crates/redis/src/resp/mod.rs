@@ -12,10 +12,10 @@ mod reply;
 use bytes::{Bytes, BytesMut};
 
 pub use inline::{push_word, split_words};
-pub use outbox::{Outbox, Protocol};
+pub use outbox::{ERROR_BYTES_MAX, Outbox, Protocol};
 pub use oversized::Oversized;
 pub use parser::{Command, Limits, Parser, ProtocolError, Words};
-pub use reply::Reply;
+pub use reply::{encoded_bytes, map, reply_bytes, text};
 
 /// The commands in `stream` when it comes `piece_bytes` at a time, and the error after them. It is
 /// for fuzzers, which check that the result doesn't depend on the size of the pieces.

@@ -10,8 +10,11 @@ use bytes::{Buf, Bytes};
 use huddle_wire::codec::SendBuffer;
 use huddle_wire::limits::{REPLY_BYTES_MAX, WAITING_VALUE_BYTES_MIN};
 
+/// No error is longer. Measured: phpredis reads 4,094 bytes of one, and takes the rest for the next reply.
+pub const ERROR_BYTES_MAX: usize = 4000;
+
 /// The version of the protocol that a connection has chosen.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
     /// Where every connection starts.
     #[default]
@@ -32,39 +35,24 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// A status, such as `OK`.
-    pub fn simple(&mut self, status: &str) {
-        self.line(b'+', status);
-    }
-
-    /// A status that a script made, of any bytes.
-    pub fn simple_bytes(&mut self, status: &[u8]) {
-        self.line(b'+', on_one_line(status));
-    }
-
-    /// An error. `message` starts with a word in capitals.
-    pub fn error(&mut self, message: &str) {
-        self.error_bytes(message.as_bytes());
-    }
-
-    /// The same, of any bytes.
-    pub fn error_bytes(&mut self, message: &[u8]) {
-        let word = message.split(|&it| it == b' ').next().unwrap_or_default();
-        let word = String::from_utf8_lossy(word);
+    /// An error. `message` starts with a word in capitals, and is cut at [`ERROR_BYTES_MAX`].
+    pub fn error(&mut self, message: impl AsRef<[u8]>) {
+        let message = message.as_ref();
+        let message = &message[..message.len().min(ERROR_BYTES_MAX)];
+        let word =
+            String::from_utf8_lossy(message.split(|&it| it == b' ').next().unwrap_or_default());
         match self.errors.last_mut() {
             Some((last, count)) if *last == word => *count += 1,
-            _ => self.errors.push((word.into_owned(), 1)),
+            _ => self.errors.push((word.into(), 1)),
         }
         self.line(b'-', on_one_line(message));
     }
 
-    /// A number.
-    pub fn integer(&mut self, number: impl itoa::Integer) {
-        self.header(b':', number);
+    pub(crate) fn status(&mut self, word: &[u8]) {
+        self.line(b'+', on_one_line(word));
     }
 
-    /// Nothing.
-    pub fn null(&mut self) {
+    pub(crate) fn null(&mut self) {
         self.buffer.put(match self.protocol {
             Protocol::Resp2 => b"$-1\r\n",
             Protocol::Resp3 => b"_\r\n",
@@ -72,57 +60,23 @@ impl Outbox {
     }
 
     /// Starts an array. The caller adds `length` replies.
-    pub fn array(&mut self, length: usize) {
+    pub(crate) fn array(&mut self, length: usize) {
         self.header(b'*', length);
     }
 
-    /// Starts a map. The caller adds a name and a reply, `length` times.
-    pub fn map(&mut self, length: usize) {
-        match self.protocol {
-            Protocol::Resp2 => self.array(length * 2),
-            Protocol::Resp3 => self.header(b'%', length),
-        }
-    }
-
-    /// Starts a set. The caller adds `length` replies.
-    pub fn set(&mut self, length: usize) {
-        self.header(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, length);
-    }
-
     /// Nothing, where an array was expected.
-    pub fn null_array(&mut self) {
+    pub(crate) fn null_array(&mut self) {
         if self.protocol == Protocol::Resp2 { self.header(b'*', -1) } else { self.null() }
     }
 
-    /// A whole reply that another outbox of the same protocol has made.
-    pub fn encoded(&mut self, reply: &[u8]) {
-        match reply {
-            [b'-', message @ .., b'\r', b'\n'] => self.error_bytes(message),
-            _ => self.buffer.put(reply),
-        }
-    }
-
-    /// A string, copied.
-    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
-        self.header(b'$', bytes.as_ref().len());
-        self.buffer.put(bytes.as_ref());
-        self.buffer.put(b"\r\n");
-    }
-
-    /// A string meant for people.
-    pub fn text(&mut self, text: &str) {
-        if self.protocol == Protocol::Resp2 {
-            return self.bulk(text);
-        }
-        self.header(b'=', "txt:".len() + text.len());
-        self.buffer.put(format!("txt:{text}\r\n").as_bytes());
-    }
-
-    /// A stored value, or the lack of one.
     #[inline]
-    pub fn value(&mut self, value: Option<Bytes>) {
-        let Some(value) = value else { return self.null() };
-        self.header(b'$', value.len());
+    pub(crate) fn value(&mut self, value: Bytes) {
+        self.string(b'$', value);
+    }
+
+    #[inline]
+    pub(super) fn string(&mut self, marker: u8, value: Bytes) {
+        self.header(marker, value.len());
         self.buffer.put_value(value);
         self.buffer.put(b"\r\n");
     }
@@ -147,14 +101,14 @@ impl Outbox {
         }
     }
 
-    fn line(&mut self, marker: u8, text: impl AsRef<[u8]>) {
+    pub(super) fn line(&mut self, marker: u8, text: impl AsRef<[u8]>) {
         self.buffer.put(&[marker]);
         self.buffer.put(text.as_ref());
         self.buffer.put(b"\r\n");
     }
 
     #[inline]
-    fn header(&mut self, marker: u8, number: impl itoa::Integer) {
+    pub(super) fn header(&mut self, marker: u8, number: impl itoa::Integer) {
         self.line(marker, itoa::Buffer::new().format(number));
     }
 }
@@ -191,7 +145,7 @@ mod tests {
     #[test]
     fn a_reply_that_is_nearly_sent_still_counts() {
         let mut outbox = Outbox::default();
-        outbox.bulk(vec![0; 1 << 20]);
+        outbox.status(&vec![0; 1 << 20]);
         outbox.advance(outbox.remaining() - 1);
         assert!(outbox.held_bytes() > 1 << 20);
     }
@@ -205,7 +159,7 @@ mod tests {
             let mut outbox = Outbox::default();
             outbox.array(4);
             for value in [Some(large.clone()), Some(large.clone()), None, Some("x".into())] {
-                outbox.value(value.map(Bytes::from));
+                outbox.reply(value.map(Bytes::from).into());
             }
             outbox.error("ERR a\nb");
             let mut written: Vec<u8> = Vec::new();

@@ -106,7 +106,7 @@ impl Parser {
         &'a mut self,
         input: &'a [u8],
         limits: Limits,
-    ) -> Option<(usize, impl ExactSizeIterator<Item = &'a [u8]> + use<'a>)> {
+    ) -> Option<(usize, impl ExactSizeIterator<Item = &'a [u8]> + Clone + use<'a>)> {
         let is_whole = input.first() == Some(&b'*') && self.scan_array(input, limits) == Ok(true);
         let word = |range: &Range<u32>| &input[range.start as usize..range.end as usize];
         is_whole.then(|| (self.position, self.arguments.iter().map(word)))

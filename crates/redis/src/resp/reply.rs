@@ -1,81 +1,93 @@
-//! Replies that are built whole, and wait for earlier commands to be answered. Stored values never
-//! take this form.
+//! Writing whole replies, and making those that the gateway gives itself.
 
 use bytes::Bytes;
+use huddle_commands::Reply;
 
 use super::{Outbox, Protocol};
 
-/// A whole reply.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Reply {
-    /// A status, such as `OK`.
-    Simple(&'static str),
-    /// An error, starting with a word in capitals.
-    Error(String),
-    /// A number.
-    Integer(i64),
-    /// Nothing.
-    Null,
-    /// A string.
-    Bulk(Bytes),
-    /// A string meant for people, such as `INFO`'s.
-    Text(String),
-    /// The start of a list, whose elements are this many of the replies that follow.
-    ArrayStart(usize),
-    /// A list.
-    Array(Vec<Reply>),
-    /// Named replies.
-    Map(Vec<(&'static str, Reply)>),
-    /// A reply that, like all after it, is written in this protocol.
-    Switch(Protocol, Box<Reply>),
+/// Derived: a marker, a short length and two line endings.
+const FRAMING_BYTES: usize = 8;
+
+/// A string meant for people, such as `INFO`'s.
+pub fn text(text: String) -> Reply {
+    Reply::Verbatim(*b"txt", text.into())
 }
 
-impl Reply {
-    /// The usual sign of success.
-    pub const OK: Self = Self::Simple("OK");
+/// Named replies.
+pub fn map(pairs: impl IntoIterator<Item = (&'static str, Reply)>) -> Reply {
+    Reply::Map(pairs.into_iter().map(|(name, reply)| (Reply::bulk(name), reply)).collect())
+}
 
-    /// A string.
-    pub fn bulk(text: impl Into<Bytes>) -> Self {
-        Self::Bulk(text.into())
-    }
+/// About the memory that a reply keeps, beside its own size.
+pub fn reply_bytes(reply: &Reply) -> usize {
+    weigh(reply, size_of::<Reply>())
+}
 
-    /// About the memory that it keeps, apart from strings that it shares with its command.
-    pub fn held_bytes(&self) -> usize {
-        let element_bytes = |reply: &Self| size_of::<Self>() + reply.held_bytes();
-        match self {
-            Self::Error(text) | Self::Text(text) => text.len(),
-            Self::Array(replies) => replies.iter().map(element_bytes).sum(),
-            Self::Map(pairs) => pairs.iter().map(|(_, reply)| element_bytes(reply)).sum(),
-            Self::Switch(_, reply) => element_bytes(reply),
-            _ => 0,
+/// About what it takes in an outbox.
+pub fn encoded_bytes(reply: &Reply) -> usize {
+    FRAMING_BYTES + weigh(reply, FRAMING_BYTES)
+}
+
+fn weigh(reply: &Reply, overhead_bytes: usize) -> usize {
+    let element_bytes = |reply: &Reply| overhead_bytes + weigh(reply, overhead_bytes);
+    match reply {
+        Reply::Bulk(bytes) | Reply::Verbatim(_, bytes) => bytes.len(),
+        Reply::Error(huddle_commands::Error::Other(text)) => text.len(),
+        Reply::Array(replies) | Reply::Set(replies) => replies.iter().map(element_bytes).sum(),
+        Reply::Map(pairs) | Reply::Pairs(pairs) => {
+            pairs.iter().map(|pair| element_bytes(&pair.0) + element_bytes(&pair.1)).sum()
         }
+        _ => 0,
     }
+}
 
-    /// Adds the reply to `outbox`.
-    pub fn write(&self, outbox: &mut Outbox) {
-        match self {
-            Self::Simple(status) => outbox.simple(status),
-            Self::Error(message) => outbox.error(message),
-            Self::Integer(number) => outbox.integer(*number),
-            Self::Null => outbox.null(),
-            Self::Bulk(bytes) => outbox.value(Some(bytes.clone())),
-            Self::Text(text) => outbox.text(text),
-            Self::ArrayStart(length) => outbox.array(*length),
-            Self::Array(replies) => {
-                outbox.array(replies.len());
-                replies.iter().for_each(|reply| reply.write(outbox));
+impl Outbox {
+    /// Adds a reply. Its strings aren't copied.
+    pub fn reply(&mut self, reply: Reply) {
+        let is_resp2 = self.protocol == Protocol::Resp2;
+        match reply {
+            Reply::Null => self.null(),
+            Reply::Status(word) => self.status(&word),
+            Reply::Error(error) => self.error(error.to_bytes()),
+            Reply::Integer(number) => self.header(b':', number),
+            Reply::Bulk(string) => self.value(string),
+            Reply::Array(replies) => self.list(b'*', replies),
+            Reply::Set(replies) => self.list(if is_resp2 { b'*' } else { b'~' }, replies),
+            Reply::Map(pairs) | Reply::Pairs(pairs) if is_resp2 => {
+                self.array(2 * pairs.len());
+                pairs.into_iter().for_each(|pair| self.pair(pair));
             }
-            Self::Map(pairs) => {
-                outbox.map(pairs.len());
-                for (name, reply) in pairs {
-                    outbox.bulk(name);
-                    reply.write(outbox);
+            Reply::Map(pairs) => {
+                self.header(b'%', pairs.len());
+                pairs.into_iter().for_each(|pair| self.pair(pair));
+            }
+            Reply::Pairs(pairs) => {
+                self.array(pairs.len());
+                for pair in pairs {
+                    self.array(2);
+                    self.pair(pair);
                 }
             }
-            Self::Switch(protocol, reply) => {
-                outbox.protocol = *protocol;
-                reply.write(outbox);
+            Reply::Boolean(is_true) if is_resp2 => self.header(b':', u8::from(is_true)),
+            Reply::Boolean(is_true) => self.line(b'#', if is_true { "t" } else { "f" }),
+            Reply::Double(text) | Reply::BigNumber(text) | Reply::Verbatim(_, text) if is_resp2 => {
+                self.value(text);
+            }
+            Reply::Double(text) => self.line(b',', text),
+            Reply::BigNumber(digits) => self.line(b'(', digits),
+            Reply::Verbatim(format, text) => {
+                self.string(b'=', Bytes::from([&format[..], b":", &text].concat()));
             }
         }
+    }
+
+    fn list(&mut self, marker: u8, replies: Vec<Reply>) {
+        self.header(marker, replies.len());
+        replies.into_iter().for_each(|reply| self.reply(reply));
+    }
+
+    fn pair(&mut self, (name, value): (Reply, Reply)) {
+        self.reply(name);
+        self.reply(value);
     }
 }

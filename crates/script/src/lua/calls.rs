@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::words::{echoed, integer, is};
-use huddle_commands::{Command, Error, Reply};
+use huddle_commands::{Command, Error, KeyPlaces, Reply};
 use huddle_wire::keyspace::Database;
 use mlua::{Lua, MultiValue, Value};
 
@@ -153,8 +153,16 @@ impl State<'_, '_> {
         if row.writes && !self.may_write {
             return Err("ERR Write commands are not allowed from read-only scripts.".into());
         }
+        let verb = words
+            .first()
+            .filter(|_| row.keys == KeyPlaces::Second)
+            .map(|it| format!("{}|{}", row.name, echoed(it)));
         let command = match Command::new(row, self.database, words) {
             Err(limit @ Error::Limit(_)) => return Err(self.stop(limit)),
+            Err(error) if let Some(verb) = verb => {
+                self.note_lack("command", verb.as_bytes(), &verb);
+                return Err(error);
+            }
             command => command?,
         };
         self.overlay.keys.renew_allowance();

@@ -77,9 +77,10 @@ fn is_a_commands(error: &Error) -> bool {
     error.chain().any(|cause| cause.is::<Raised>())
 }
 
-/// An error of a library's function, with the script's line before it, as Lua's own have.
+/// An error of a library's function. If the script has called that itself, its line comes first.
 pub fn failure(lua: &Lua, message: impl std::fmt::Display) -> Error {
-    Error::runtime(format!("user_script:{}: {message}", script_line(lua).unwrap_or(0)))
+    let place = line_at(lua, 1).flatten().map(|line| format!("user_script:{line}: "));
+    Error::runtime(format!("{}{message}", place.unwrap_or_default()))
 }
 
 /// The reply for an error that nothing caught.
@@ -96,12 +97,14 @@ pub fn describe(lua: &Lua, error: &Value, digest: &str) -> mlua::Result<String> 
 
 /// The line that the script itself has reached.
 fn script_line(lua: &Lua) -> Option<usize> {
-    let line = |level| {
-        lua.inspect_stack(level, |frame| {
-            frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
-        })
-    };
-    (0..).map_while(line).flatten().next()
+    (0..).map_while(|level| line_at(lua, level)).flatten().next()
+}
+
+/// None if the stack isn't so deep. The inner none is for a function that isn't the script's.
+fn line_at(lua: &Lua, level: usize) -> Option<Option<usize>> {
+    lua.inspect_stack(level, |frame| {
+        frame.current_line().filter(|_| frame.source().source.as_deref() == Some(CHUNK_NAME))
+    })
 }
 
 fn innermost(error: &Error) -> String {

@@ -56,8 +56,7 @@ fn scan(redis: &mut [Connection]) -> (Vec<Vec<u8>>, usize) {
         let (next, keys): (i64, Vec<Vec<u8>>) =
             eventually("a step", || step.query(&mut redis[turn]).ok());
         assert!(next.abs() < 1 << 53, "a double can't hold {next}");
-        // It refuses a negative one, and lists from any other below this.
-        assert!(next < 1 << 48, "a gateway before 0.5 takes {next} for the end");
+        assert!(next >= 0, "phpredis takes {next} for the end");
         (cursor, most) = (next, most.max(keys.len()));
         all.extend(keys);
         if cursor == 0 {

@@ -31,15 +31,13 @@ pub fn effect<'a>(command: &'a Command) -> Effect<'a> {
             Effect::Writes(first.iter().collect())
         }
         "DEL" | "UNLINK" => Effect::Writes(all.iter().collect()),
-        "MSET" => Effect::Writes(all.iter().step_by(2).collect()),
-        "EVAL" | "EVALSHA" | "EVAL_RO" | "EVALSHA_RO" => match all {
-            [_, count, key, ..] if count == b"1" && !name.ends_with("_RO") => {
-                Effect::Writes(vec![key])
-            }
-            [_, count, ..] if count == b"0" || count == b"1" => Effect::Nothing,
-            _ => Effect::Lacking(format!("{name} of several keys")),
-        },
-        "WATCH" if all.len() > 1 => Effect::Lacking("WATCH of several keys".into()),
+        "RENAME" | "RENAMENX" | "COPY" | "SMOVE" => Effect::Writes(all.iter().take(2).collect()),
+        "MSET" | "MSETNX" => Effect::Writes(all.iter().step_by(2).collect()),
+        "EVAL" | "EVALSHA" => {
+            let count = all.get(1).and_then(|count| str::from_utf8(count).ok()?.parse().ok());
+            Effect::Writes(all.iter().skip(2).take(count.unwrap_or(0)).collect())
+        }
+        "EVAL_RO" | "EVALSHA_RO" => Effect::Nothing,
         "MULTI" => Effect::Begins,
         "EXEC" | "DISCARD" | "RESET" => Effect::Ends,
         "PING" | "ECHO" | "SELECT" | "AUTH" | "HELLO" | "CLIENT" | "COMMAND" | "INFO" | "QUIT"

@@ -5,17 +5,14 @@ use std::io::BufRead;
 use std::ops::Range;
 
 use huddle_wire::limits::KEY_BYTES_MAX;
-use huddle_wire::redis_cluster::{redis_slot, tag};
+use huddle_wire::redis_cluster::redis_slot;
 use indexmap::{IndexMap, IndexSet};
-use rustc_hash::FxHashMap;
 
 use super::effect::{Effect, effect};
 use super::line::{Command, parse};
 use crate::Item;
 use crate::input::builder::Builder;
 use crate::input::{LineError, TraceError, printable};
-
-const SHARED_TAG: &str = "MSET or MULTI that changes several keys with one {tag} atomically";
 
 /// One command that reads.
 pub struct Read {
@@ -40,7 +37,6 @@ pub struct Connection {
 #[derive(Default)]
 struct Transaction {
     has_read: bool,
-    written_keys: Vec<Vec<u8>>,
 }
 
 /// What all the captures hold. Each capture is of one *node*.
@@ -89,10 +85,7 @@ impl Recording {
             Effect::Reads(keys) => self.add_read(command, keys)?,
             Effect::Writes(keys) => self.add_writes(command, &keys)?,
             Effect::Begins => self.connection(command).transaction = Some(Transaction::default()),
-            Effect::Ends => {
-                let transaction = self.connection(command).transaction.take();
-                self.check_tags(transaction.iter().flat_map(|it| &it.written_keys));
-            }
+            Effect::Ends => self.connection(command).transaction = None,
             Effect::Nothing => {}
         }
         Ok(())
@@ -121,19 +114,7 @@ impl Recording {
         let items = self.items(command, keys.iter().copied())?;
         let connection = self.connection(command);
         connection.writes.extend(items.into_iter().map(|item| (command.micros, item)));
-        if let Some(transaction) = &mut connection.transaction {
-            transaction.written_keys.extend(keys.iter().map(|&key| key.clone()));
-        } else if command.name == "MSET" {
-            self.check_tags(keys.iter().copied());
-        }
         Ok(())
-    }
-
-    fn check_tags<'a>(&mut self, mut written_keys: impl Iterator<Item = &'a Vec<u8>>) {
-        let mut first_keys = FxHashMap::default();
-        if written_keys.any(|key| *first_keys.entry(tag(key)).or_insert(key) != key) {
-            self.lack(SHARED_TAG.into());
-        }
     }
 
     fn items<'a>(

@@ -1,0 +1,246 @@
+//! `SLOWLOG`: the gateway's latest slow batches, and what each waited for.
+//!
+//! Commands that were sent together are carried out together, so they make one entry, under the
+//! first of them. An entry has exactly Redis's six fields, since some clients fail on more. What
+//! Huddle adds follows the client's name, which can't contain a space.
+//!
+//! Only names and keys are kept: never a value or a password. The log's memory is bounded.
+
+use std::collections::VecDeque;
+use std::fmt::Write;
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use huddle_client::{LongestWait, Waits};
+use huddle_commands::words::{integer, is, unknown_subcommand};
+use huddle_commands::{Error, Reply};
+use huddle_redis::Settings;
+
+/// The names of the two settings.
+const THRESHOLD: &str = "slowlog-log-slower-than";
+const LENGTH: &str = "slowlog-max-len";
+/// These five are as in Redis.
+const DEFAULT_THRESHOLD_MICROS: i64 = 10_000;
+const DEFAULT_LENGTH: usize = 128;
+const DEFAULT_COUNT: usize = 10;
+const WORDS_MAX: usize = 32;
+const WORD_BYTES_MAX: usize = 128;
+/// Derived: the log then takes at most 64 MB.
+const LENGTH_MAX: usize = 10_000;
+
+const HELP: [&str; 10] = [
+    "SLOWLOG <subcommand> [<arg> ...]. Subcommands are:",
+    "GET [<count>]",
+    "    This gateway's latest <count> slow commands (10 by default; -1 for all). Each has an id,",
+    "    a time, microseconds, the command and its keys, the client's address, and its name",
+    "    followed by the fan-out and the server that was waited for longest.",
+    "LEN",
+    "    The number of entries.",
+    "RESET",
+    "    Forgets all entries.",
+    "HELP",
+];
+
+/// What a batch's queries cost. Of several, it has the waits of the one that waited longest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    fanout: usize,
+    waits: Waits,
+}
+
+/// A batch that has just been answered.
+pub struct Finished<'a> {
+    pub took: Duration,
+    pub commands: usize,
+    pub cost: Cost,
+    pub client_address: SocketAddr,
+    pub settings: &'a Settings,
+}
+
+/// One gateway's log, which all its threads share.
+pub struct SlowLog {
+    /// A negative one turns the log off.
+    threshold_micros: AtomicI64,
+    length_max: AtomicUsize,
+    entries: Mutex<Entries>,
+}
+
+#[derive(Default)]
+struct Entries {
+    next_id: i64,
+    newest_first: VecDeque<Entry>,
+}
+
+/// A full gateway logs nearly every batch, and few entries are ever read. So an entry takes few
+/// allocations, and becomes a reply only when it is asked for.
+struct Entry {
+    id: i64,
+    unix_seconds: i64,
+    micros: i64,
+    words: ShownWords,
+    client_address: SocketAddr,
+    details: String,
+}
+
+/// The start of each of a command's first words. They are copied, since a slice would keep the
+/// connection's whole buffer alive.
+struct ShownWords {
+    /// One after another.
+    starts: Vec<u8>,
+    /// The whole length of each.
+    lengths: Vec<usize>,
+    omitted: usize,
+}
+
+impl Default for SlowLog {
+    fn default() -> Self {
+        Self {
+            threshold_micros: DEFAULT_THRESHOLD_MICROS.into(),
+            length_max: DEFAULT_LENGTH.into(),
+            entries: Mutex::default(),
+        }
+    }
+}
+
+impl SlowLog {
+    /// `SLOWLOG`
+    pub fn answer(&self, words: &[Bytes]) -> Result<Reply, Error> {
+        let entries = &mut self.entries().newest_first;
+        let newest = |count| Reply::Array(entries.iter().take(count).map(Entry::reply).collect());
+        Ok(match words {
+            [verb] if is(verb, "get") => newest(DEFAULT_COUNT),
+            [verb, count] if is(verb, "get") => match integer(count) {
+                Ok(count @ -1..) => newest(count.try_into().unwrap_or(usize::MAX)),
+                _ => return Err("ERR count should be greater than or equal to -1".into()),
+            },
+            [verb] if is(verb, "len") => Reply::count(entries.len()),
+            [verb] if is(verb, "reset") => {
+                *entries = VecDeque::new();
+                Reply::OK
+            }
+            [verb] if is(verb, "help") => Reply::Array(HELP.map(Reply::status).into()),
+            _ => return Err(unknown_subcommand("SLOWLOG", &words[0])),
+        })
+    }
+
+    /// For `CONFIG GET`.
+    pub fn settings(&self) -> [(&'static str, String); 2] {
+        [
+            (THRESHOLD, self.threshold_micros.load(Relaxed).to_string()),
+            (LENGTH, self.length_max.load(Relaxed).to_string()),
+        ]
+    }
+
+    /// Checks one pair of a `CONFIG SET`. None if the setting isn't the log's.
+    pub fn check_setting(name: &[u8], value: &[u8]) -> Option<Result<i64, Error>> {
+        let ranges = [(THRESHOLD, -1..=i64::MAX), (LENGTH, 0..=LENGTH_MAX as i64)];
+        let (name, range) = ranges.into_iter().find(|(known, _)| is(name, known))?;
+        let (least, most) = (range.start(), range.end());
+        let refusal = format!("ERR CONFIG SET failed: '{name}' must be from {least} to {most}");
+        Some(integer(value).ok().filter(|value| range.contains(value)).ok_or(refusal.into()))
+    }
+
+    /// Takes one pair of a `CONFIG SET`, if it is a valid setting of the log's.
+    pub fn set(&self, name: &[u8], value: &[u8]) {
+        let Some(Ok(value)) = Self::check_setting(name, value) else { return };
+        if is(name, THRESHOLD) {
+            self.threshold_micros.store(value, Relaxed);
+        } else {
+            self.length_max.store(value as usize, Relaxed);
+            self.entries().newest_first.truncate(value as usize);
+        }
+    }
+
+    /// Logs a batch if it was slow. `words` are the name and the keys of its first command.
+    pub fn observe(&self, batch: Finished, words: impl Iterator<Item = Bytes>) {
+        let micros = batch.took.as_micros() as i64;
+        if !(0..=micros).contains(&self.threshold_micros.load(Relaxed)) {
+            return;
+        }
+        let (words, details) = (ShownWords::new(words.collect()), details(&batch));
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+
+        let mut entries = self.entries();
+        let (id, unix_seconds) = (entries.next_id, now.as_secs() as i64);
+        let client_address = batch.client_address;
+        entries.next_id += 1;
+        entries.newest_first.push_front(Entry {
+            id,
+            unix_seconds,
+            micros,
+            words,
+            client_address,
+            details,
+        });
+        entries.newest_first.truncate(self.length_max.load(Relaxed));
+    }
+
+    fn entries(&self) -> MutexGuard<'_, Entries> {
+        self.entries.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Cost {
+    pub fn add_query(&mut self, fanout: usize, waits: Waits) {
+        let longest = |waits: Waits| waits.longest.map(|wait| wait.duration);
+        self.fanout += fanout;
+        if longest(waits) > longest(self.waits) {
+            self.waits = waits;
+        }
+    }
+}
+
+impl Entry {
+    fn reply(&self) -> Reply {
+        let numbers = [self.id, self.unix_seconds, self.micros].map(Reply::Integer);
+        let texts = [self.client_address.to_string(), self.details.clone()].map(Reply::bulk);
+        Reply::Array(numbers.into_iter().chain([self.words.reply()]).chain(texts).collect())
+    }
+}
+
+impl ShownWords {
+    fn new(words: Vec<Bytes>) -> Self {
+        let shown = &words[..if words.len() > WORDS_MAX { WORDS_MAX - 1 } else { words.len() }];
+        let starts = Vec::from_iter(shown.iter().map(|it| &it[..it.len().min(WORD_BYTES_MAX)]));
+        Self {
+            starts: starts.concat(),
+            lengths: shown.iter().map(|word| word.len()).collect(),
+            omitted: words.len() - shown.len(),
+        }
+    }
+
+    /// Says what was left out, as Redis does.
+    fn reply(&self) -> Reply {
+        let mut rest = &self.starts[..];
+        let shortened = |&length: &usize| {
+            let start;
+            (start, rest) = rest.split_at(length.min(WORD_BYTES_MAX));
+            let mut shown = start.to_vec();
+            if length > start.len() {
+                shown.extend(format!("... ({} more bytes)", length - start.len()).bytes());
+            }
+            Reply::bulk(shown)
+        };
+        let more = (self.omitted > 0)
+            .then(|| Reply::bulk(format!("... ({} more arguments)", self.omitted)));
+        Reply::Array(self.lengths.iter().map(shortened).chain(more).collect())
+    }
+}
+
+fn details(batch: &Finished) -> String {
+    let commands = batch.commands;
+    let Cost { fanout, waits: Waits { rounds, longest } } = batch.cost;
+    let name = String::from_utf8_lossy(batch.settings.name.as_deref().unwrap_or_default());
+    let space = if name.is_empty() { "" } else { " " };
+    let mut details = format!("{name}{space}commands={commands} fanout={fanout} rounds={rounds}");
+    if let Some(LongestWait { server, leads, duration }) = longest {
+        let (role, micros) = (if leads { "leader" } else { "follower" }, duration.as_micros());
+        write!(details, " server={} role={role} waited_micros={micros}", server.0)
+            .expect("a string takes anything");
+    }
+    details
+}

@@ -1,0 +1,105 @@
+//! `HUDDLE.DUMP` and `HUDDLE.LOAD`, by which `huddle backup`, `restore` and `import` carry whole
+//! items of every database. Each is bounded work, and the gateway keeps nothing between two calls.
+
+use bytes::Bytes;
+use huddle_client::{Client, Error};
+use huddle_commands::Reply;
+use huddle_commands::words::{is, number};
+use huddle_wire::dump::{
+    Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
+    entries,
+};
+use huddle_wire::keyspace::Cursor;
+
+use super::{Done, Replied, Setting, describe};
+
+/// A page is cut once its values pass this. Derived: one reply of a server.
+const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
+
+/// `HUDDLE.DUMP from to count [after]` replies with the next cursor, the entries before it, and perhaps the key to
+/// go on after.
+pub async fn page(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
+    let (from, to) = (Cursor(number(&words[0])?), Cursor(number(&words[1])?));
+    if from >= to || to > Cursor::END {
+        return Err("ERR HUDDLE.DUMP takes two rising cursors, of at most 2^48".into());
+    } else if words.len() > 4 {
+        return Err(huddle_commands::Error::Syntax);
+    }
+    // Short of memory, it goes on with one item at a time.
+    let count = number::<usize>(&words[2])?.min(if setting.has_room(PAGE_BYTES_MAX) {
+        usize::MAX
+    } else {
+        1
+    });
+    let page = client.dump(from..to, words.get(3), count, PAGE_BYTES_MAX).await;
+    let (page, mut encoded) = (page.map_err(|it| describe(&it))?, Vec::new());
+    page.entries.iter().for_each(|entry| entry.encode(&mut encoded));
+    let parts = [Reply::Integer(page.next.0 as i64), Reply::Bulk(encoded.into())];
+    Ok(Reply::Array(parts.into_iter().chain(page.after.map(Reply::Bulk)).collect()))
+}
+
+/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD REPLACE|KEEP entries [versions]`
+pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Done {
+    let if_exists =
+        [IfExists::Replace, IfExists::Keep].into_iter().find(|it| is(&words[0], it.word()));
+    let done = match (words, if_exists) {
+        ([mode, entries], _) if is(mode, "watch") => {
+            prepare_load(client, entries).await.map(Done::from)
+        }
+        ([mode, entries], _) if is(mode, "digest") => {
+            digests(setting, client, entries).await.map(Done::from)
+        }
+        ([_, entries] | [_, entries, _], Some(if_exists)) => {
+            store(client, entries, words.get(2), if_exists).await
+        }
+        _ => Ok(Reply::Error(huddle_commands::Error::Syntax).into()),
+    };
+    done.unwrap_or_else(|error| Reply::Error(describe(&error)).into())
+}
+
+/// Replies with one byte for each entry, and with their keys' versions.
+async fn prepare_load(client: &Client, encoded: &Bytes) -> Result<Reply, Error> {
+    let found = client.prepare_load(decode(encoded)?).await?;
+    let outcomes = found.iter().map(|it| it.err().unwrap_or(Loaded::Written) as u8).collect();
+    let versions = encode_versions(found.iter().map(|it| it.ok()));
+    Ok(Reply::Array(vec![Reply::Bulk(outcomes), Reply::Bulk(versions.into())]))
+}
+
+/// Replies with the digests of what the first entries' keys hold.
+async fn digests(setting: &Setting<'_>, client: &Client, encoded: &Bytes) -> Result<Reply, Error> {
+    let mut entries = decode(encoded)?;
+    if !setting.has_room(4 * PAGE_BYTES_MAX) {
+        entries.truncate(1);
+    }
+    Ok(Reply::Bulk(client.digests(&entries, PAGE_BYTES_MAX).await?.concat().into()))
+}
+
+/// Replies with one byte for each entry.
+async fn store(
+    client: &Client,
+    encoded: &Bytes,
+    versions: Option<&Bytes>,
+    if_exists: IfExists,
+) -> Result<Done, Error> {
+    let entries = decode(encoded)?;
+    let versions = match versions {
+        Some(encoded) => decode_versions(encoded, entries.len())
+            .map_err(|_| Error::Refused("these aren't the versions of those entries".into()))?,
+        None => vec![None; entries.len()],
+    };
+    let (outcomes, unknown) =
+        client.load(entries.into_iter().zip(versions).collect(), if_exists).await?;
+    let reply = Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect());
+    Ok(Done { unknown, ..reply.into() })
+}
+
+fn decode(encoded: &Bytes) -> Result<Vec<Entry>, Error> {
+    let too_many = || Error::Refused("too many entries at once".into());
+    if encoded.len() > LOAD_BYTES_MAX {
+        return Err(too_many());
+    }
+    let entries =
+        entries(encoded.clone()).take(LOAD_ENTRIES_MAX + 1).collect::<Result<Vec<_>, _>>();
+    let entries = entries.map_err(|error| Error::Refused(error.to_string()))?;
+    if entries.len() > LOAD_ENTRIES_MAX { Err(too_many()) } else { Ok(entries) }
+}

@@ -1,0 +1,66 @@
+//! Huddle's own commands for operators.
+
+use bytes::Bytes;
+use huddle_admin::{Effect, Order};
+use huddle_client::{CellId, Client, Error, ServerId};
+use huddle_commands::Reply;
+use huddle_commands::words::{is, number};
+use huddle_redis::failure::Failure;
+
+use super::{Replied, Setting, check_keys, describe};
+
+/// `HUDDLE.MOVE cell key...`
+pub async fn move_keys(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
+    let (target, keys) = (CellId(number(&words[0])?), &words[1..]);
+    check_keys(keys)?;
+    match setting.bound(huddle_admin::move_to(client, target, keys.to_vec()), Error::Unknown).await
+    {
+        Ok(moved) => Ok(Reply::Integer(moved as i64)),
+        Err(Error::Unknown(reason)) => {
+            Err(Failure::Unknown.for_all(keys.iter().map(|it| &it[..]), &reason).into())
+        }
+        Err(error) => Err(describe(&error)),
+    }
+}
+
+/// `HUDDLE.ADMIN verb...`
+pub async fn give(words: &[Bytes], client: &Client) -> Replied {
+    let order = match words {
+        [verb, word] if is(verb, "budget") && is(word, "auto") => Order::SetAutomaticMoveBudget,
+        [verb, items] if is(verb, "budget") => Order::SetMoveBudget(number(items)?),
+        [verb, bytes] if is(verb, "capacity") => Order::SetCapacity(number(bytes)?),
+        [verb, limit] if is(verb, "read-limit") => {
+            let limit = String::from_utf8_lossy(limit).parse();
+            Order::SetReadLimit(limit.map_err(|problem| format!("ERR {problem}"))?)
+        }
+        [verb, price] if is(verb, "move-price") => {
+            let price = String::from_utf8_lossy(price).parse();
+            Order::SetMovePrice(price.map_err(|problem| format!("ERR {problem}"))?)
+        }
+        [verb] if is(verb, "pause") => Order::PauseMoves(true),
+        [verb] if is(verb, "resume") => Order::PauseMoves(false),
+        [verb] if is(verb, "add-cell") => Order::AddCell,
+        [verb, cell] if is(verb, "drain") => Order::DrainCell(CellId(number(cell)?)),
+        [verb, cell] if is(verb, "cancel-drain") => Order::CancelDrain(CellId(number(cell)?)),
+        [verb, ..] if is(verb, "write-off") || is(verb, "rebuild-coordinator") => {
+            return Err(
+                "ERR `huddle recover --seeds HOST:PEER_PORT` has taken this order's place. \
+                It prints a plan, and changes nothing until that is confirmed"
+                    .into(),
+            );
+        }
+        [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
+        _ => {
+            return Err(
+                "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
+                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell \
+                or REPLACE server"
+                    .into(),
+            );
+        }
+    };
+    let result = huddle_admin::order(client, order.clone()).await;
+    tracing::info!(?order, ?result, "passed on an operator's order");
+    let effect = result.map_err(|it| describe(&it))?;
+    Ok(if effect == Effect::Pending { Reply::status("PENDING") } else { Reply::OK })
+}

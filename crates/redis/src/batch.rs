@@ -1,0 +1,130 @@
+//! What a connection asks its caller to do, and what the caller reports. All keys are qualified.
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_commands::{Error, Reply};
+use huddle_router::Uncommitted;
+use huddle_script::Part;
+use huddle_wire::ServerId;
+use huddle_wire::commit::Commit;
+use huddle_wire::guard::Version;
+use huddle_wire::step::Step;
+
+use crate::request::Task;
+
+/// The work for some of a connection's oldest commands.
+#[derive(Debug)]
+pub struct Batch {
+    /// What is to be done.
+    pub work: Work,
+    /// When it must have ended.
+    pub ends_by: Time,
+    /// Whether its pipeline has waited in vain already, so that it should wait for no cell that is down.
+    pub is_hasty: bool,
+    /// How many commands it is for. A transaction counts as one.
+    pub commands: usize,
+    /// About the memory that it takes while it runs, beside its commands and their replies.
+    pub work_bytes: usize,
+    /// The room to reserve for its replies. A write whose replies need more does nothing.
+    pub reply_bytes: usize,
+}
+
+/// What is to be done for a batch.
+#[derive(Debug)]
+pub enum Work {
+    /// These queries, side by side. It ends as [`Outcome::Answered`].
+    Queries(Vec<Asked>),
+    /// It ends as [`Outcome::Committed`], [`Outcome::Uncommitted`] or [`Outcome::Unknown`].
+    Commit(Commit),
+    /// To run commands beside the gateway, and commit them together. It ends as a commit does.
+    Program {
+        /// In order. A limit's step is a place among these.
+        parts: Vec<Part>,
+        /// The versions that must still hold.
+        expected: Vec<(Bytes, Version)>,
+    },
+    /// It ends as [`Outcome::Replied`].
+    Task(Task),
+    /// To wait until some doubt is resolved, or the time is up. It ends as [`Outcome::Waited`].
+    AwaitDoubt,
+}
+
+/// What one query asks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Asked {
+    /// Each key's string, as `GET` gives it.
+    Strings(Vec<Bytes>),
+    /// The number of each key's cell.
+    Cells(Vec<Bytes>),
+    /// The reply of each step. None of them writes.
+    Steps(Vec<Step>),
+}
+
+/// Names a write whose outcome is unknown, until the caller says that it is resolved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DoubtId(pub u64);
+
+/// How a batch ended.
+#[derive(Debug)]
+pub enum Outcome {
+    /// One for each query.
+    Answered(Vec<Answered>),
+    /// It took effect.
+    Committed {
+        /// One for each step or part.
+        replies: Vec<Reply>,
+        /// One for each key that was to be watched.
+        versions: Vec<Version>,
+    },
+    /// It did nothing, and never will.
+    Uncommitted(Uncommitted),
+    /// It did nothing, since the part at this place did what Huddle doesn't allow.
+    Stopped(usize, Error),
+    /// It took effect whole or not at all, or yet may. The caller resolves the doubt once it no longer can.
+    Unknown(DoubtId),
+    /// A task's reply, and its doubt if one of its writes may yet take effect.
+    Replied(Reply, Option<DoubtId>),
+    /// The wait has ended.
+    Waited,
+    /// Any work may end so. It did nothing, and never will.
+    Refused(Refusal),
+    /// It wasn't begun, and waits for its client to read. That time doesn't count toward its deadline.
+    Postponed,
+}
+
+/// Why some work did nothing. If it was for several commands, a smaller batch is tried.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// For this reason, which may pass.
+    Unavailable(String),
+    /// It passes this limit, and always will.
+    Invalid(String),
+    /// A query's values took at least so many bytes, for which there was no room.
+    Overflow(usize),
+    /// There is no room for a batch of several commands.
+    TooMany,
+}
+
+/// How one query ended.
+#[derive(Debug)]
+pub struct Answered {
+    /// One for each key or step. None for one that couldn't be reached.
+    pub values: Result<Vec<Option<Reply>>, Refusal>,
+    /// The memory that those take.
+    pub value_bytes: usize,
+    /// Whether its values held when it began. If not, the queries behind it may have seen an earlier state.
+    pub held_at_start: bool,
+    /// The distinct servers that it contacted, failed or not.
+    pub servers: Vec<ServerId>,
+}
+
+impl Asked {
+    /// The keys, in order.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> + Clone {
+        let (keys, steps) = match self {
+            Self::Strings(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
+            Self::Steps(steps) => (&[][..], &steps[..]),
+        };
+        keys.iter().chain(steps.iter().map(|step| &step.key))
+    }
+}

@@ -1,0 +1,225 @@
+//! Taking the next batch from the front of the queue.
+//!
+//! - Consecutive reads are queries: one, unless the client means them to be several.
+//! - Consecutive writes are one commit, with any few reads that come between them.
+//! - Consecutive commands that run beside the gateway are one commit too.
+//! - A task, a `WATCH`, and a transaction that has a watch or a task, each run alone.
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_wire::commit::Commit;
+use huddle_wire::step::{Action, Call, Step};
+
+use super::{Connection, Entry, Kind, Running};
+use crate::batch::{Asked, Batch, Work};
+use crate::request::{Data, Form, Member, Request, Task};
+use crate::table::TaskKind;
+
+/// A batch of several commands has at most this many keys. Derived: one request to one server.
+pub(super) const KEYS_MAX: usize = huddle_wire::limits::REQUEST_KEYS_MAX;
+/// And at most this many bytes of commands. Derived: less than a cell takes for one key.
+const BYTES_MAX: usize = 2 << 20;
+/// Reads of more keys than this end a commit. Guessed: fewer teach placement little, and a query of their own
+/// would make the writes behind them wait for another sync.
+const JOINED_READ_KEYS_MAX: usize = 8;
+/// A command that has lost its time to others gets one part in this many of a deadline more. Derived: by default,
+/// that is still within the 5 s that redis-py waits.
+const GRACE_DIVISOR: u32 = 3;
+/// Measured: the search, the request and the result of one key.
+const READ_KEY_BYTES: usize = 320;
+const WRITTEN_KEY_BYTES: usize = 560;
+
+const IN_DOUBT: &str = "an earlier write of this connection may yet be applied";
+const TIME_IS_UP: &str = "its time ran out";
+const EARLIER_MOVE_FAILED: &str = "an earlier command of this pipeline ran out of time";
+
+/// How a request may share a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sharing {
+    /// It needs no work.
+    Ready,
+    Read,
+    Write,
+    Beside,
+    Alone,
+}
+
+impl Connection {
+    /// The oldest request must need work. If it can't have any, this says why.
+    pub(super) fn cut(&mut self, now: Time) -> Result<Batch, &'static str> {
+        let (since, deadline) = (*self.waiting_since.get_or_insert(now), self.bounds.deadline);
+        let (due, grace) = (since + deadline, deadline / GRACE_DIVISOR);
+        let (oldest, is_hasty) = (&self.queue[0].request, self.pipeline.is_late);
+        let mut batch = Batch {
+            work: Work::AwaitDoubt,
+            ends_by: due,
+            is_hasty,
+            commands: 1,
+            work_bytes: 0,
+            reply_bytes: 0,
+        };
+        if self.doubts.hold_back(oldest) {
+            return if is_hasty || now >= due { Err(IN_DOUBT) } else { Ok(batch) };
+        } else if now >= due + grace {
+            return Err(TIME_IS_UP);
+        }
+        batch.ends_by = due.max((now + grace).min(due + grace));
+        let (kind, span) = match (oldest.next_task(), sharing(oldest), data(oldest)) {
+            (Some(task), ..) if is_hasty && task.kind == TaskKind::Move => {
+                return Err(EARLIER_MOVE_FAILED);
+            }
+            (Some(task), ..) => {
+                self.give_task(task.clone(), &mut batch);
+                (Kind::Task, 1)
+            }
+            (None, Sharing::Read, _) => (Kind::Queries, self.span(Sharing::Read)),
+            (None, sharing, Some(Data::Parts(_))) => (Kind::Program, self.span(sharing)),
+            (None, sharing, _) => (Kind::Commit, self.span(sharing)),
+        };
+        if kind != Kind::Task {
+            self.give_data(kind, span, &mut batch);
+        }
+        let Batch { commands, reply_bytes, .. } = batch;
+        self.running = Some(Running { span, commands, kind, began_at: now, reply_bytes });
+        Ok(batch)
+    }
+
+    /// The protocol can't say that a reply is coming, and a client that gives up may send its writes again. So a
+    /// task that may take long has a deadline only behind a write.
+    fn give_task(&mut self, task: Task, batch: &mut Batch) {
+        let may_take_long =
+            task.kind.is_walk() || matches!(task.kind, TaskKind::Move | TaskKind::Scan);
+        if !(may_take_long && self.pipeline.has_written) {
+            batch.ends_by = Time::NEVER;
+        }
+        self.pipeline.has_written |= task.kind == TaskKind::Load;
+        batch.work = Work::Task(task);
+    }
+
+    /// How many of the oldest requests go together. The last of them is of the same kind as the first.
+    fn span(&self, first: Sharing) -> usize {
+        let (keys_max, commands_max) = match first {
+            Sharing::Read => (self.sizes.read_keys_max, usize::MAX),
+            Sharing::Write => (KEYS_MAX, self.sizes.writes_max),
+            Sharing::Beside => (KEYS_MAX, self.sizes.programs_max),
+            Sharing::Ready | Sharing::Alone => return 1,
+        };
+        let (mut span, mut commands, mut keys, mut bytes, mut joined_keys) = (1, 0, 0, 0, 0);
+        for (place, Entry { request, held_bytes, .. }) in self.queue.iter().enumerate() {
+            let (own, count) = (sharing(request), request.key_count());
+            if own == Sharing::Ready
+                && (first == Sharing::Read || !matches!(request, Request::Last))
+            {
+                continue;
+            }
+            (commands, keys, bytes) = (commands + 1, keys + count, bytes + held_bytes);
+            joined_keys = if own == first { 0 } else { joined_keys + count };
+            let may_join = (first, own) == (Sharing::Write, Sharing::Read)
+                && joined_keys <= JOINED_READ_KEYS_MAX
+                && !matches!(request, Request::Plain(Form::Fetch | Form::Locate, _));
+            let fits = commands <= commands_max && keys <= keys_max && bytes <= BYTES_MAX;
+            if !(fits && (own == first || may_join)) || self.doubts.hold_back(request) {
+                break;
+            } else if own == first {
+                span = place + 1;
+            }
+        }
+        span
+    }
+
+    fn give_data(&mut self, kind: Kind, span: usize, batch: &mut Batch) {
+        let entries = || self.queue.range(..span).filter(|entry| !entry.request.is_ready());
+        let keys = entries().map(|entry| entry.request.key_count()).sum::<usize>();
+        let expected = || match &self.queue[0].request {
+            Request::Unit(unit) => unit.expected.clone(),
+            _ => Vec::new(),
+        };
+        batch.commands = entries().count();
+        batch.work_bytes =
+            keys * if kind == Kind::Queries { READ_KEY_BYTES } else { WRITTEN_KEY_BYTES };
+        batch.reply_bytes = self.sizes.reply_bytes(kind, keys).min(self.bounds.reply_bytes_max);
+        batch.work = match (kind, &self.queue[0].request) {
+            (Kind::Queries, _) => Work::Queries(queries(entries())),
+            (Kind::Program, _) => {
+                let parts = entries().flat_map(|entry| match data(&entry.request) {
+                    Some(Data::Parts(parts)) => &parts[..],
+                    _ => &[],
+                });
+                Work::Program { parts: parts.cloned().collect(), expected: expected() }
+            }
+            (_, first) => {
+                let (mut commit, reply_bytes_max) = (Commit::default(), batch.reply_bytes);
+                match first {
+                    Request::Watch(keys) => commit.watched = keys.clone(),
+                    _ => entries().for_each(|entry| add_steps(&entry.request, &mut commit.steps)),
+                }
+                Work::Commit(Commit { expected: expected(), reply_bytes_max, ..commit })
+            }
+        };
+        self.pipeline.has_written |= self.queue[0].request.writes();
+    }
+}
+
+#[inline]
+fn sharing(request: &Request) -> Sharing {
+    match request {
+        Request::Plain(..) => Sharing::Read,
+        _ if request.is_ready() => Sharing::Ready,
+        Request::Unit(unit)
+            if unit.expected.is_empty()
+                && !unit.members.iter().any(|(_, it)| matches!(it, Member::Task { .. })) =>
+        {
+            match unit.data {
+                Some(Data::Parts(_)) => Sharing::Beside,
+                _ if unit.writes => Sharing::Write,
+                _ => Sharing::Read,
+            }
+        }
+        _ => Sharing::Alone,
+    }
+}
+
+fn data(request: &Request) -> Option<&Data> {
+    if let Request::Unit(unit) = request { unit.data.as_ref() } else { None }
+}
+
+/// One for each run of requests with the same number. One that only asks for strings needs no steps.
+fn queries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Asked> {
+    let (mut queries, mut number) = (Vec::new(), None);
+    for Entry { request, query, .. } in entries {
+        if number.replace(query) != Some(query) {
+            let locates = matches!(request, Request::Plain(Form::Locate, _));
+            queries.push(if locates {
+                Asked::Cells(Vec::new())
+            } else {
+                Asked::Strings(Vec::new())
+            });
+        }
+        match (queries.last_mut().expect("one has been begun"), request) {
+            (Asked::Strings(all) | Asked::Cells(all), Request::Plain(_, keys)) => {
+                all.extend_from_slice(keys);
+            }
+            (Asked::Steps(steps), _) => add_steps(request, steps),
+            (asked, _) => {
+                let mut steps = Vec::from_iter(asked.keys().map(get));
+                add_steps(request, &mut steps);
+                *asked = Asked::Steps(steps);
+            }
+        }
+    }
+    queries
+}
+
+fn add_steps(request: &Request, steps: &mut Vec<Step>) {
+    match (request, data(request)) {
+        (Request::Plain(_, keys), _) => steps.extend(keys.iter().map(get)),
+        (_, Some(Data::Steps(own))) => steps.extend_from_slice(own),
+        _ => {}
+    }
+}
+
+pub(super) fn get(key: &Bytes) -> Step {
+    let command = huddle_commands::find(b"get").and_then(|row| row.number());
+    let call = Call { command: command.expect("cells run GET"), words: Vec::new() };
+    Step { key: key.clone(), action: Action::Call(call) }
+}

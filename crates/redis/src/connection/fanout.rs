@@ -1,0 +1,66 @@
+//! Which reads are one query, as the client sees it, and how many servers that has contacted.
+//!
+//! A query may be sent in several batches, and some of those may be dropped. The servers of them all count.
+
+use std::collections::BTreeSet;
+
+use huddle_wire::ServerId;
+
+use crate::request::{Form, Request};
+
+#[derive(Default)]
+pub(super) struct Fanout {
+    /// The query that the next read joins.
+    open: u64,
+    /// The last one that was answered, and the distinct servers that it contacted.
+    answered: u64,
+    servers: Vec<ServerId>,
+    /// The servers of tries that were dropped, by query.
+    dropped: BTreeSet<(u64, ServerId)>,
+}
+
+impl Fanout {
+    /// The query of the next request. In a backlog, each read of several keys has its own caller.
+    #[inline]
+    pub fn number(&mut self, request: &Request, is_backlog: bool) -> u64 {
+        let is_own_query = match request {
+            Request::Plain(Form::Fetch | Form::Locate, _) | Request::Last => true,
+            Request::Plain(_, keys) => is_backlog && keys.len() > 1,
+            Request::Unit(unit) => is_backlog && !unit.writes && unit.data_len() > 1,
+            _ => false,
+        };
+        self.open += 2 * u64::from(is_own_query);
+        self.open - u64::from(is_own_query)
+    }
+
+    pub fn end_query(&mut self) {
+        self.open += 1;
+        self.dropped.clear();
+    }
+
+    pub fn note_answered(&mut self, number: u64, servers: &[ServerId]) {
+        if std::mem::replace(&mut self.answered, number) != number {
+            self.servers.clear();
+        }
+        self.servers.extend(servers);
+        while let Some(&(query, server)) = self.dropped.first().filter(|it| it.0 <= number) {
+            self.servers.extend((query == number).then_some(server));
+            self.dropped.pop_first();
+        }
+        self.servers.sort_unstable();
+        self.servers.dedup();
+    }
+
+    pub fn note_dropped(&mut self, number: u64, servers: &[ServerId]) {
+        self.dropped.extend(servers.iter().map(|&server| (number, server)));
+    }
+
+    /// A read has been refused, and contacted no server.
+    pub fn note_shed(&mut self) {
+        self.servers.clear();
+    }
+
+    pub fn last(&self) -> usize {
+        self.servers.len()
+    }
+}

@@ -1,0 +1,484 @@
+//! A connection's queue of requests, and the one batch that runs for them.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `cutting` | takes the next batch from the front of the queue |
+//! | `sizes` | learns how large batches and their replies should be |
+//! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
+//! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
+//! | `fanout` | counts each query's servers, however many batches it takes |
+//! | `quirks` | the errors that two client libraries would misread |
+//!
+//! A batch that fails does nothing, or else ends as unknown. The commands that are to blame get their errors, and
+//! the others go again. One timer bounds all that: the oldest command has one deadline, from the last reply. If it has
+//! spent that on the other commands of its batch, it gets a third of one more. So a client is never left without a
+//! reply for so long that it would send its pipeline again. Only a task that follows no write is exempt.
+
+mod answering;
+mod committing;
+mod cutting;
+mod doubts;
+mod fanout;
+mod quirks;
+mod sizes;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_commands::{Error, Reply};
+use huddle_wire::keyspace::unqualified;
+
+use crate::batch::{Batch, DoubtId, Outcome, Refusal};
+use crate::failure::{self, Failure};
+use crate::request::{Form, Member, Request};
+use crate::resp::{Outbox, Oversized, Protocol, ProtocolError, Words, reply_bytes};
+use crate::session::{Host, Session, TRANSACTION_BYTES_MAX, aborted, held_bytes_of};
+use crate::table::{Spec, TaskKind};
+use doubts::Doubts;
+use fanout::Fanout;
+pub use quirks::INCREMENT_BYTES_MAX;
+use quirks::{Quirk, Telling};
+use sizes::Sizes;
+
+/// An empty queue keeps room for this many requests. Guessed.
+const KEPT_REQUESTS_MAX: usize = 128;
+/// A pipeline is late once a batch has failed after one part in this many of a deadline. Derived: by default, a
+/// cell gives up a move to a silent one later than that.
+const LATE_DIVISOR: u32 = 3;
+
+/// What a connection keeps within.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    /// How long a command may take, once its turn has come.
+    pub deadline: Duration,
+    /// The most that one command's reply may take.
+    pub reply_bytes_max: usize,
+}
+
+/// One client's connection.
+///
+/// Its caller [pushes](Self::push) commands, takes the [next batch](Self::next_batch), carries that out, and
+/// [finishes](Self::finish) it. Nothing may be pushed between the last two.
+pub struct Connection {
+    session: Session,
+    bounds: Bounds,
+    queue: VecDeque<Entry>,
+    queued: Queued,
+    /// Whether the meaning of the next command depends on how the last one ends.
+    awaits_outcome: bool,
+    running: Option<Running>,
+    /// When the oldest request had its first try.
+    waiting_since: Option<Time>,
+    /// How many of the oldest requests may have taken effect.
+    begun: usize,
+    pipeline: Pipeline,
+    sizes: Sizes,
+    doubts: Doubts,
+    fanout: Fanout,
+    quirk: Quirk,
+    is_broken: bool,
+}
+
+/// How much waits for its reply.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Queued {
+    /// The commands.
+    pub commands: usize,
+    /// The memory that they keep.
+    pub held_bytes: usize,
+}
+
+/// What a command turned out to be.
+#[derive(Debug, Default)]
+pub struct Pushed {
+    /// Whether it only reads, and so may be refused for overload.
+    pub is_read: bool,
+    /// If it is a read that forms one query with those sent along with it, how many keys it has.
+    pub read_keys: usize,
+    /// If Huddle lacks it, its name as Redis writes it: `lpush`, or `client|tracking`.
+    pub unsupported: Option<String>,
+}
+
+struct Entry {
+    request: Request,
+    /// As the client wrote it.
+    name: Bytes,
+    /// That of its reply.
+    protocol: Protocol,
+    /// Reads with the same number are one query.
+    query: u64,
+    held_bytes: usize,
+}
+
+/// The batch that is under way.
+#[derive(Clone, Copy)]
+struct Running {
+    /// How many of the oldest requests it spans, and how many of those it works for.
+    span: usize,
+    commands: usize,
+    kind: Kind,
+    began_at: Time,
+    reply_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Queries,
+    Commit,
+    Program,
+    Task,
+}
+
+/// What has happened since the client last had every reply.
+#[derive(Default)]
+struct Pipeline {
+    has_commands: bool,
+    /// Whether commands were sent while a batch ran.
+    is_backlog: bool,
+    has_written: bool,
+    /// Whether a batch has waited in vain. The rest then waits for no doubt, and for no cell that is down.
+    is_late: bool,
+}
+
+impl Connection {
+    /// A connection that has just been opened.
+    pub fn new(host: Host, bounds: Bounds) -> Self {
+        Self {
+            session: Session::new(host),
+            bounds,
+            queue: VecDeque::new(),
+            queued: Queued::default(),
+            awaits_outcome: false,
+            running: None,
+            waiting_since: None,
+            begun: 0,
+            pipeline: Pipeline::default(),
+            sizes: Sizes::default(),
+            doubts: Doubts::default(),
+            fanout: Fanout::default(),
+            quirk: Quirk::None,
+            is_broken: false,
+        }
+    }
+
+    /// Its rights and settings.
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    /// The caller bounds this, by pushing no more.
+    pub fn queued(&self) -> Queued {
+        self.queued
+    }
+
+    /// The memory that it keeps beside its queued commands.
+    pub fn other_bytes(&self) -> usize {
+        let queue_bytes = self.queue.capacity() * size_of::<Entry>();
+        queue_bytes + self.session.held_bytes() + self.doubts.held_bytes()
+    }
+
+    /// Whether a command may be pushed now.
+    pub fn takes_commands(&self) -> bool {
+        !self.session.has_ended && !self.awaits_outcome
+    }
+
+    /// Whether it must be dropped with nothing more sent, since its client would misread an error.
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Whether commands have been sent while a batch ran, since the client last had every reply.
+    pub fn is_backlog(&self) -> bool {
+        self.pipeline.is_backlog
+    }
+
+    /// Takes the next command. `spec` is its row. `is_alone` says that no earlier reply is unsent, and that
+    /// nothing has come behind it.
+    #[inline]
+    pub fn push(
+        &mut self,
+        spec: Option<&'static Spec>,
+        name: Bytes,
+        mut words: Words,
+        is_alone: bool,
+    ) -> Pushed {
+        let is_alone = is_alone && self.queue.is_empty() && self.session.reads_at_once();
+        let is_first = !self.pipeline.has_commands;
+        let quirk = Quirk::of(spec, &mut words, &self.session, is_alone, is_first);
+        let (held_before, word_bytes) = (self.session.held_bytes(), held_bytes_of(&words));
+        let request = self.session.interpret(spec, &name, words);
+        // An `EXEC` takes over what its transaction held.
+        let taken_bytes = held_before.saturating_sub(self.session.held_bytes());
+        let pushed = Pushed {
+            is_read: match &request {
+                Request::Unit(unit) => !unit.writes && !unit.is_transaction,
+                request => matches!(request, Request::Plain(..)),
+            },
+            read_keys: match &request {
+                Request::Plain(Form::Get | Form::MultiGet, keys) => keys.len(),
+                Request::Unit(unit) if !unit.writes && !unit.is_transaction => unit.data_len(),
+                _ => 0,
+            },
+            unsupported: match &request {
+                Request::Reply(Reply::Error(Error::Other(error))) => name_if_unknown(error),
+                _ => None,
+            },
+        };
+        self.enqueue(request, name, word_bytes + taken_bytes);
+        self.quirk = quirk;
+        pushed
+    }
+
+    /// Takes a command that was dropped for its size.
+    pub fn push_oversized(&mut self, oversized: &Oversized) {
+        let request = self.session.refuse_oversized(oversized);
+        self.enqueue(request, Bytes::new(), 0);
+    }
+
+    /// Takes a read of `keys` that is refused for overload.
+    pub fn push_shed<'a>(&mut self, keys: impl Iterator<Item = &'a [u8]> + Clone) {
+        self.enqueue(Request::Shed(failure::overloaded(keys)), Bytes::new(), 0);
+    }
+
+    /// Refuses for overload the read that was pushed last.
+    pub fn shed_last(&mut self) {
+        if let Some(Entry { request, .. }) = self.queue.back_mut() {
+            let keys = Vec::from_iter(request.keys().map(unqualified));
+            *request = Request::Shed(failure::overloaded(keys.iter().map(|key| &key[..])));
+        }
+    }
+
+    /// Nothing more can be read of its input.
+    pub fn push_protocol_error(&mut self, error: ProtocolError) {
+        let reply = Reply::Error(format!("ERR Protocol error: {error}").into());
+        self.enqueue(Request::Reply(reply), Bytes::new(), 0);
+        self.session.has_ended = true;
+    }
+
+    fn enqueue(&mut self, request: Request, name: Bytes, word_bytes: usize) {
+        self.awaits_outcome = match &request {
+            Request::Watch(_) => true,
+            Request::Unit(unit) => unit.settings.is_some() || !unit.expected.is_empty(),
+            Request::Task(task) => matches!(task.kind, TaskKind::Monitor | TaskKind::Client),
+            _ => false,
+        };
+        let query = self.fanout.number(&request, self.pipeline.is_backlog);
+        let (protocol, held_bytes) =
+            (self.session.settings.protocol, word_bytes + request.reply_bytes());
+        self.queue.push_back(Entry { request, name, protocol, query, held_bytes });
+        self.queued =
+            Queued { commands: self.queue.len(), held_bytes: self.queued.held_bytes + held_bytes };
+        (self.pipeline.has_commands, self.quirk) = (true, Quirk::None);
+    }
+
+    /// Answers the oldest commands that need no more work, and gives the work for the next, if there are any.
+    pub fn next_batch(&mut self, now: Time, outbox: &mut Outbox) -> Option<Batch> {
+        loop {
+            self.answer_ready(outbox);
+            self.queue.front()?;
+            match self.cut(now) {
+                Ok(batch) => return Some(batch),
+                Err(reason) => self.fail(0, Failure::Unavailable, reason),
+            }
+        }
+    }
+
+    /// The name of the oldest command, and its keys as the client wrote them.
+    pub fn oldest_command(&self) -> impl Iterator<Item = Bytes> {
+        let oldest = self.queue.front().into_iter();
+        oldest
+            .flat_map(|it| [it.name.clone()].into_iter().chain(it.request.keys().map(unqualified)))
+    }
+
+    /// The batch has ended. Answers the commands that it has finished.
+    pub fn finish(&mut self, now: Time, outcome: Outcome, outbox: &mut Outbox) {
+        let Some(running) = self.running.take() else { return };
+        let has_failed = match outcome {
+            Outcome::Answered(answers) => self.answer(running, answers, outbox),
+            Outcome::Replied(reply, doubt) => self.take_tasks_reply(reply, doubt),
+            Outcome::Refused(refusal) => self.refuse(running, refusal),
+            Outcome::Waited | Outcome::Postponed => {
+                self.waiting_since = None;
+                false
+            }
+            ended => self.end_commit(now, running, ended),
+        };
+        self.pipeline.is_late |=
+            has_failed && now - running.began_at >= self.bounds.deadline / LATE_DIVISOR;
+        self.answer_ready(outbox);
+    }
+
+    /// The write that `doubt` names has taken effect, or never will.
+    pub fn resolve(&mut self, doubt: DoubtId) {
+        self.doubts.resolve(doubt);
+    }
+
+    /// The client has sent more without waiting for the replies of the batch that runs, or has just run.
+    pub fn note_backlog(&mut self) {
+        self.pipeline.is_backlog = true;
+        self.quirk.note_backlog();
+    }
+
+    /// The client could now have every reply before it sends more.
+    pub fn note_caught_up(&mut self) {
+        self.pipeline = Pipeline::default();
+        self.fanout.end_query();
+    }
+
+    /// Takes no more commands, but answers those that it has.
+    pub fn take_no_more(&mut self) {
+        self.session.end();
+    }
+
+    /// Takes no more commands, and forgets those that haven't begun.
+    pub fn end(&mut self) {
+        self.session.end();
+        while self.queue.len() > self.begun {
+            let entry = self.queue.pop_back().expect("it is longer than that");
+            self.note_removed(&entry);
+        }
+    }
+
+    /// Lets go of the room that it keeps for more commands.
+    pub fn shrink(&mut self) {
+        self.queue.shrink_to_fit();
+    }
+
+    /// The running batch did nothing, and no one command is to blame.
+    fn refuse(&mut self, running: Running, refusal: Refusal) -> bool {
+        if running.commands > 1 {
+            self.sizes.shrink(
+                running,
+                self.queue.range(..running.span).map(|it| it.request.key_count()).sum(),
+            );
+            return matches!(refusal, Refusal::Unavailable(_));
+        }
+        let error = self.error_for(&self.queue[0].request, refusal);
+        self.set_error(0, error);
+        true
+    }
+
+    fn error_for(&self, request: &Request, refusal: Refusal) -> Error {
+        let bytes_max = self.bounds.reply_bytes_max;
+        match refusal {
+            Refusal::Unavailable(reason) => request.error(Failure::Unavailable, &reason),
+            Refusal::Invalid(limit) if matches!(request, Request::Unit(it) if it.is_transaction) => {
+                return aborted(format!("ERR {limit}").into());
+            }
+            Refusal::Invalid(limit) => format!("ERR {limit}"),
+            Refusal::Overflow(bytes) if bytes > bytes_max => format!(
+                "ERR the reply would take more than this gateway's limit of {bytes_max} bytes: ask for less \
+                 at once, or raise --buffer-bytes"
+            ),
+            Refusal::Overflow(_) | Refusal::TooMany => request.error(Failure::Unavailable, "overloaded"),
+        }
+        .into()
+    }
+
+    /// Says whether the task has failed.
+    fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
+        doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
+        let entry = &mut self.queue[0];
+        let is_move = entry.request.next_task().is_some_and(|task| task.kind == TaskKind::Move);
+        let has_failed = matches!(reply, Reply::Error(_)) || is_move && reply == Reply::Integer(0);
+        match &mut entry.request {
+            Request::Unit(unit) => {
+                if entry.held_bytes + reply_bytes(&reply) > TRANSACTION_BYTES_MAX {
+                    reply = Reply::Error("ERR the transaction's replies are too large".into());
+                }
+                entry.held_bytes += reply_bytes(&reply);
+                self.queued.held_bytes += reply_bytes(&reply);
+                let place = unit.next_task().expect("a task was running");
+                unit.members[place].1 = Member::Ready(reply);
+                (self.waiting_since, self.begun) = (None, self.begun.max(1));
+            }
+            request => *request = Request::Reply(reply),
+        }
+        has_failed
+    }
+
+    /// Gives the request at `place` an error that names all its keys.
+    fn fail(&mut self, place: usize, failure: Failure, reason: &str) {
+        self.set_error(place, self.queue[place].request.error(failure, reason).into());
+    }
+
+    /// A transaction whose commit is behind it keeps its replies, and only its next task gets the error.
+    fn set_error(&mut self, place: usize, error: Error) {
+        match &mut self.queue[place].request {
+            Request::Unit(unit) if unit.data.is_none() => {
+                let task = unit.next_task().expect("it would be ready");
+                unit.members[task].1 = Member::Ready(Reply::Error(error));
+            }
+            request => {
+                if let Request::Watch(_) = request {
+                    self.session.watching.fail();
+                }
+                *request = Request::Reply(Reply::Error(error));
+            }
+        }
+    }
+
+    #[inline]
+    fn answer_ready(&mut self, outbox: &mut Outbox) {
+        while self.queue.front().is_some_and(|entry| entry.request.is_ready()) {
+            self.answer_oldest(outbox);
+        }
+    }
+
+    fn answer_oldest(&mut self, outbox: &mut Outbox) {
+        let reply = match self.pop(outbox) {
+            Request::Reply(reply) => reply,
+            Request::Conflict => return outbox.null_array(),
+            Request::Last => Reply::count(self.fanout.last()),
+            Request::Shed(error) => {
+                self.fanout.note_shed();
+                Reply::Error(error.into())
+            }
+            Request::Unit(mut unit) if unit.is_transaction => {
+                if let Some(settings) = unit.settings.take() {
+                    self.session.settings = *settings;
+                }
+                return unit.write(outbox);
+            }
+            Request::Unit(mut unit) => match unit.members.pop() {
+                Some((_, Member::Ready(reply))) => reply,
+                _ => unreachable!("it is ready"),
+            },
+            _ => unreachable!("it is ready"),
+        };
+        match self.quirk.tell(reply, &self.session) {
+            Telling::Reply(reply) => outbox.reply(reply),
+            Telling::Break => self.is_broken = true,
+        }
+    }
+
+    /// Takes the oldest request, whose reply the caller writes.
+    #[inline]
+    fn pop(&mut self, outbox: &mut Outbox) -> Request {
+        let entry = self.queue.pop_front().expect("only a request that it has is answered");
+        (self.waiting_since, self.begun) = (None, self.begun.saturating_sub(1));
+        self.sizes.need(0);
+        self.note_removed(&entry);
+        outbox.protocol = entry.protocol;
+        entry.request
+    }
+
+    #[inline]
+    fn note_removed(&mut self, entry: &Entry) {
+        let held_bytes = self.queued.held_bytes - entry.held_bytes;
+        self.queued = Queued { commands: self.queue.len(), held_bytes };
+        if self.queue.is_empty() {
+            self.awaits_outcome = false;
+            self.queue.shrink_to(KEPT_REQUESTS_MAX);
+        }
+    }
+}
+
+fn name_if_unknown(error: &str) -> Option<String> {
+    let name = error.strip_prefix("ERR unknown ")?.split('\'').nth(1)?;
+    Some(name.to_ascii_lowercase().replace(' ', "|"))
+}

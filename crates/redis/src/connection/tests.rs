@@ -1,0 +1,407 @@
+//! Connections against a store in memory, which runs the real commands and fails on request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Buf;
+use huddle_base::UnixMillis;
+use huddle_commands::Keys;
+use huddle_router::Uncommitted;
+use huddle_script::Part;
+use huddle_wire::guard::Version;
+use huddle_wire::step::Step;
+use huddle_wire::{CellId, ServerId};
+
+use super::*;
+use crate::batch::{Answered, Asked, Work};
+use crate::resp::split_words;
+use crate::settings::Right;
+
+const DEADLINE: Duration = Duration::from_secs(3);
+
+/// Keys that start with `down` are in a cell that doesn't answer, and those with `lost` in one that dies as it
+/// decides. Either takes a batch its whole time, unless that is hasty.
+struct Bench {
+    connection: Connection,
+    outbox: Outbox,
+    now: Time,
+    items: BTreeMap<Bytes, (Option<Bytes>, u64)>,
+    /// Each batch, as a letter for its kind and the number of its commands.
+    batches: Vec<String>,
+    longest_silence: Duration,
+    /// A commit of more steps runs out of time.
+    steps_in_time_max: usize,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let logins = Arc::new(Right::Operator);
+        let host = Host { connection_id: 1, logins, cluster_node: None, has_tls: false };
+        let connection =
+            Connection::new(host, Bounds { deadline: DEADLINE, reply_bytes_max: 4 << 20 });
+        let (outbox, items, batches, longest_silence) = Default::default();
+        Self {
+            connection,
+            outbox,
+            now: Time::ZERO,
+            items,
+            batches,
+            longest_silence,
+            steps_in_time_max: usize::MAX,
+        }
+    }
+
+    /// Sends commands together, and gives all replies with a space for each line ending.
+    fn ask(&mut self, pipeline: &str) -> String {
+        let mut commands =
+            pipeline.split(", ").map(|it| split_words(it.as_bytes()).unwrap()).peekable();
+        let mut heard_at = self.now;
+        self.batches.clear();
+        while commands.peek().is_some() || self.connection.queued().commands > 0 {
+            while let Some(mut words) = commands.next_if(|_| self.connection.takes_commands()) {
+                let (name, is_alone) = (words.remove(0), commands.peek().is_none());
+                self.connection.push(Spec::find(&name), name, words.into(), is_alone);
+            }
+            let replied_bytes = self.outbox.remaining();
+            if let Some(batch) = self.connection.next_batch(self.now, &mut self.outbox) {
+                let outcome = self.carry_out(batch);
+                self.connection.finish(self.now, outcome, &mut self.outbox);
+            }
+            if self.outbox.remaining() > replied_bytes {
+                self.longest_silence = self.longest_silence.max(self.now - heard_at);
+                heard_at = self.now;
+            }
+        }
+        self.connection.note_caught_up();
+        assert_eq!(self.connection.queued().held_bytes, 0);
+        let replies = self.outbox.copy_to_bytes(self.outbox.remaining());
+        String::from_utf8_lossy(&replies).replace("\r\n", " ").trim_end().into()
+    }
+
+    fn carry_out(&mut self, batch: Batch) -> Outcome {
+        let ends_by =
+            if batch.is_hasty { self.now } else { batch.ends_by.min(self.now + DEADLINE) };
+        let (letter, outcome) = match batch.work {
+            Work::Queries(all) => {
+                ('Q', Outcome::Answered(all.iter().map(|it| self.answer(it, ends_by)).collect()))
+            }
+            Work::Commit(commit) => {
+                let keys =
+                    commit.steps.iter().map(|it| &it.key).chain(&commit.watched).cloned().collect();
+                let run =
+                    |keys: &mut Keys, at: usize| keys.run(&commit.steps[at]).map(Reply::decode);
+                let all = Keys::new(UnixMillis(0), 0, commit.reply_bytes_max);
+                let mut outcome =
+                    self.commit(all, keys, &commit.expected, commit.steps.len(), run, ends_by);
+                if let Outcome::Committed { versions, .. } = &mut outcome {
+                    versions.extend(commit.watched.iter().map(|key| self.version(key)));
+                }
+                ('C', outcome)
+            }
+            Work::Program { parts, expected } => {
+                let command = |at: usize| match &parts[at] {
+                    Part::Command(command) => command,
+                    Part::Eval(_) => panic!("this store runs no Lua"),
+                };
+                let keys = (0..parts.len()).flat_map(|at| command(at).keys().to_vec()).collect();
+                let run = |keys: &mut Keys, at| keys.execute(command(at));
+                let all = Keys::new(UnixMillis(0), 0, batch.reply_bytes);
+                ('P', self.commit(all, keys, &expected, parts.len(), run, ends_by))
+            }
+            Work::Task(task) if task.kind == TaskKind::Scan => {
+                let error = format!("UNAVAILABLE (at {})", task.words[0].escape_ascii());
+                ('T', Outcome::Replied(Reply::Error(error.into()), None))
+            }
+            Work::Task(_) => {
+                let count = self.items.values().filter(|it| it.0.is_some()).count();
+                let letter = if batch.ends_by == Time::NEVER { 'T' } else { 't' };
+                (letter, Outcome::Replied(Reply::count(count), None))
+            }
+            Work::AwaitDoubt => {
+                self.now = batch.ends_by;
+                ('W', Outcome::Waited)
+            }
+        };
+        self.batches.push(format!("{letter}{}", batch.commands));
+        outcome
+    }
+
+    fn version(&self, key: &Bytes) -> Version {
+        Version { cell: CellId(0), index: self.items.get(key).map_or(0, |it| it.1), exists: true }
+    }
+
+    fn load(&self, keys: &mut Keys, key: &Bytes) {
+        keys.load(key.clone(), self.items.get(key).and_then(|it| it.0.clone()));
+    }
+
+    fn answer(&mut self, asked: &Asked, ends_by: Time) -> Answered {
+        let steps = match asked {
+            Asked::Steps(steps) => steps.clone(),
+            _ => asked.keys().map(cutting::get).collect(),
+        };
+        let read = |step: &Step| {
+            let mut keys = Keys::new(UnixMillis(0), 0, usize::MAX);
+            self.load(&mut keys, &step.key);
+            (!step.key.starts_with(b"down")).then(|| Reply::decode(keys.run(step).unwrap()))
+        };
+        let values = Vec::from_iter(steps.iter().map(read));
+        if values.contains(&None) {
+            self.now = ends_by;
+        }
+        let value_bytes = values.iter().flatten().map(reply_bytes).sum();
+        let servers = asked.keys().map(|key| ServerId(key[0].into())).collect();
+        let values =
+            if value_bytes > 4 << 20 { Err(Refusal::Overflow(value_bytes)) } else { Ok(values) };
+        let held_at_start = !asked.keys().any(|key| key.starts_with(b"busy"));
+        Answered { values, value_bytes, held_at_start, servers }
+    }
+
+    fn commit(
+        &mut self,
+        mut all: Keys,
+        keys: Vec<Bytes>,
+        expected: &[(Bytes, Version)],
+        count: usize,
+        run: impl Fn(&mut Keys, usize) -> Result<Reply, huddle_commands::Limit>,
+        ends_by: Time,
+    ) -> Outcome {
+        let down = Vec::from_iter(keys.iter().filter(|it| it.starts_with(b"down")).cloned());
+        if count > self.steps_in_time_max {
+            self.now = self.now + DEADLINE;
+            return Outcome::Uncommitted(Uncommitted::Unreachable { keys });
+        } else if !down.is_empty() {
+            self.now = ends_by;
+            return Outcome::Uncommitted(Uncommitted::Unreachable { keys: down });
+        } else if count > 0 && keys.iter().any(|it| it.starts_with(b"lost")) {
+            self.now = ends_by;
+            return Outcome::Unknown(DoubtId(7));
+        } else if expected.iter().any(|(key, version)| self.version(key) != *version) {
+            return Outcome::Uncommitted(Uncommitted::Conflict);
+        }
+        keys.iter().for_each(|key| self.load(&mut all, key));
+        let mut replies = Vec::new();
+        for step in 0..count {
+            match run(&mut all, step) {
+                Ok(reply) => replies.push(reply),
+                Err(limit) => return Outcome::Uncommitted(Uncommitted::Limit { step, limit }),
+            }
+        }
+        for (key, stored) in all.into_changes() {
+            let item = self.items.entry(key).or_default();
+            *item = (stored.map(Bytes::from), item.1 + 1);
+        }
+        Outcome::Committed { replies, versions: Vec::new() }
+    }
+}
+
+const TOO_LONG: &str = "SETRANGE big 500000000 x";
+
+fn repeated(count: usize, command: impl Fn(usize) -> String) -> String {
+    Vec::from_iter((0..count).map(command)).join(", ")
+}
+
+#[test]
+fn consecutive_reads_are_one_batch_and_so_are_consecutive_writes() {
+    let mut bench = Bench::new();
+    let replies = bench.ask(
+        "GET a, HLEN h, SET a 1, PING, GET a, MSET b 2 a 3, MGET a b, EXISTS a, RENAME a c, GET c",
+    );
+    assert_eq!(replies, "$-1 :0 +OK +PONG $1 1 +OK *2 $1 3 $1 2 :1 +OK $1 3");
+    assert_eq!(bench.batches, ["Q2", "C3", "Q2", "P1", "Q1"]);
+
+    bench.ask(&repeated(1000, |at| format!("INCR n{at}, GET n{at}")));
+    assert_eq!(bench.batches[..3], ["C63", "Q1", "C125"], "it doesn't know yet how long they take");
+    bench.ask(&repeated(1000, |at| format!("INCR n{at}, GET n{at}")));
+    bench.ask(&repeated(1000, |at| format!("INCR n{at}, GET n{at}")));
+    assert_eq!(bench.batches, ["C1999", "Q1"]);
+    bench.ask(&format!("SET a 1, MGET{}, SET a 2", " k".repeat(20)));
+    assert_eq!(
+        bench.batches,
+        ["C1", "Q1", "C1"],
+        "a wide read is a query, for placement to learn from"
+    );
+}
+
+#[test]
+fn a_command_that_passes_a_limit_fails_alone_and_the_others_run_once() {
+    let mut bench = Bench::new();
+    let replies = bench.ask(&format!("INCR n, INCR n, {TOO_LONG}, INCR n, {TOO_LONG}, INCR n"));
+    let replies = Vec::from_iter(replies.split(' ').filter(|it| it.starts_with([':', '-'])));
+    assert_eq!(replies, [":1", ":2", "-ERR", ":3", "-ERR", ":4"]);
+}
+
+#[test]
+fn a_transaction_that_passes_a_limit_does_nothing_and_says_where() {
+    let mut bench = Bench::new();
+    let replies =
+        bench.ask(&format!("MULTI, MSET a 1 b 1, SELECT 1, {TOO_LONG}, EXEC, SET c 1, MGET a b"));
+    assert!(replies.contains("-FULL a b big (command 3: ERR string exceeds"), "{replies}");
+    assert!(replies.ends_with("+OK *2 $-1 $-1"), "{replies}");
+    assert!(bench.items.contains_key(&b"c"[..]), "its SELECT took effect");
+}
+
+#[test]
+fn a_write_whose_reply_needs_more_room_is_applied_once_with_that_room() {
+    let mut bench = Bench::new();
+    bench.ask("SETRANGE a 499999 x");
+    assert!(bench.ask("INCR n, GETDEL a").starts_with(":1 $500000 "));
+    assert_eq!(bench.batches, ["C2", "C2"]);
+}
+
+#[test]
+fn reads_that_dont_fit_together_go_in_parts_and_one_that_never_can_is_told_the_limit() {
+    let mut bench = Bench::new();
+    bench.ask("SETRANGE a 999999 x");
+    assert_eq!(bench.ask(&repeated(9, |_| "GET a".into())).matches("$1000000").count(), 9);
+    let reply = bench.ask("MGET a a a a a");
+    assert!(reply.starts_with("-ERR ") && reply.contains("limit of 4194304 bytes"), "{reply}");
+}
+
+#[test]
+fn a_cell_that_is_down_fails_only_its_own_commands_and_is_waited_for_once() {
+    let mut bench = Bench::new();
+    let part = |at| format!("INCR up, MSET up{at} 1 down 1, MGET{} down", " up".repeat(9));
+    let replies = bench.ask(&repeated(50, part));
+    assert!(replies.starts_with(":1 -UNAVAILABLE up0 down -UNAVAILABLE down :2 "), "{replies}");
+    assert_eq!(bench.now - Time::ZERO, DEADLINE);
+    assert_eq!(bench.ask("MGET up up0"), "*2 $2 50 $-1");
+}
+
+#[test]
+fn writes_that_ran_out_of_time_together_go_again_in_smaller_batches() {
+    let mut bench = Bench::new();
+    bench.steps_in_time_max = 20;
+    assert_eq!(bench.ask(&repeated(50, |_| "SET a 1".into())), ["+OK"; 50].join(" "));
+    assert_eq!(bench.batches[..3], ["C50", "C1", "C2"]);
+}
+
+#[test]
+fn no_reply_is_awaited_for_much_over_a_deadline_however_often_its_batch_goes_again() {
+    let mut bench = Bench::new();
+    for (at, command) in ["INCR a", "INCR b", "INCR c"].into_iter().enumerate() {
+        let name = Bytes::from(&command[..4]);
+        bench.connection.push(
+            Spec::find(&name),
+            name,
+            [Bytes::from(&command[5..])].into(),
+            at == 2,
+        );
+    }
+    while let Some(batch) = bench.connection.next_batch(bench.now, &mut bench.outbox) {
+        if bench.outbox.has_remaining() {
+            break;
+        }
+        bench.now = batch.ends_by;
+        let limit = huddle_commands::Limit::Reply { bytes: batch.reply_bytes as u64 + 1 };
+        let outcome = Outcome::Uncommitted(Uncommitted::Limit { step: 0, limit });
+        bench.connection.finish(bench.now, outcome, &mut bench.outbox);
+    }
+    assert_eq!(bench.outbox.chunk(), b"-UNAVAILABLE a (its time ran out)\r\n");
+    assert_eq!(bench.now - Time::ZERO, DEADLINE / 3 * 4);
+}
+
+#[test]
+fn nothing_touches_the_keys_of_an_unknown_write_until_it_is_resolved() {
+    let mut bench = Bench::new();
+    let replies = bench.ask("SET a 1, GET b, SET lost 1, DBSIZE, DEL a, SET b 2");
+    let held = "(an earlier write of this connection may yet be applied)";
+    let expected = format!(
+        "-UNKNOWN a -UNAVAILABLE b -UNKNOWN lost -UNAVAILABLE {held} -UNAVAILABLE a {held} +OK"
+    );
+    assert_eq!(replies, expected);
+    assert_eq!(bench.ask("GET a"), format!("-UNAVAILABLE a {held}"));
+    assert_eq!(bench.batches, ["W1"]);
+    assert_eq!(bench.longest_silence, DEADLINE);
+    bench.connection.resolve(DoubtId(7));
+    assert_eq!(bench.ask("GET a"), "$-1");
+}
+
+#[test]
+fn a_watch_of_any_keys_guards_a_transaction_on_any_others() {
+    let mut bench = Bench::new();
+    let transaction = "MULTI, INCR c, RENAME c d, EXEC";
+    assert!(bench.ask(&format!("WATCH a b, SET b 1, WATCH b, {transaction}")).ends_with("*-1"));
+    assert!(bench.ask(&format!("WATCH a, WATCH b, {transaction}")).ends_with("*2 :1 +OK"));
+    assert!(bench.ask("WATCH a, SET a 1, MULTI, EXEC").ends_with("*-1"));
+    assert!(bench.ask("WATCH a, SET a 2, MULTI, GET a, EXEC").ends_with("*-1"));
+}
+
+#[test]
+fn a_watch_that_failed_lets_no_transaction_run() {
+    let mut bench = Bench::new();
+    assert!(bench.ask("WATCH a down, MULTI, INCR a, EXEC").ends_with("its WATCH failed."));
+    assert!(bench.ask("WATCH down, WATCH a, MULTI, INCR a, EXEC").ends_with("*-1"));
+    assert!(bench.ask("WATCH down, UNWATCH, MULTI, INCR a, EXEC").ends_with("*1 :1"));
+}
+
+#[test]
+fn a_command_on_a_whole_database_runs_before_or_after_its_transactions_commit() {
+    let mut bench = Bench::new();
+    assert!(
+        bench.ask("MULTI, DBSIZE, SET a 1, SET b 1, DBSIZE, EXEC").ends_with("*4 :0 +OK +OK :2")
+    );
+    assert_eq!(bench.batches, ["T1", "C1", "t1"], "only one that follows a write has a deadline");
+    assert!(bench.ask("MULTI, DEL a, DBSIZE, DEL b, EXEC").contains("-EXECABORT"));
+    assert!(bench.ask("WATCH a, DEL a, MULTI, FLUSHDB, EXEC").ends_with("*-1"));
+    assert_eq!(bench.batches, ["C1"; 3], "the flush ran in spite of the watch");
+}
+
+#[test]
+fn a_query_counts_its_servers_across_batches_and_apart_from_the_next() {
+    let mut bench = Bench::new();
+    assert!(bench.ask("GET a, SET z 1, MGET b a, HUDDLE.LAST").ends_with(" :2"));
+    assert_eq!(bench.ask("GET a, HUDDLE.FETCH z z, HUDDLE.LAST"), "$-1 *2 :1 *2 $1 1 $1 1 :1");
+    assert_eq!(bench.ask("HUDDLE.FETCH a down z"), "-UNAVAILABLE down MISSING a");
+}
+
+#[test]
+fn queries_side_by_side_go_again_if_one_before_them_may_have_seen_a_later_state() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("HUDDLE.FETCH a, HUDDLE.FETCH busy"), "-MISSING a -MISSING busy");
+    assert_eq!(bench.batches, ["Q2"]);
+    assert_eq!(bench.ask("HUDDLE.FETCH busy, HUDDLE.FETCH a"), "-MISSING busy -MISSING a");
+    assert_eq!(bench.batches, ["Q2", "Q1"]);
+}
+
+#[test]
+fn the_error_of_a_wide_transaction_is_short() {
+    let mut bench = Bench::new();
+    let replies =
+        bench.ask(&format!("MULTI, {}, EXEC", repeated(500, |at| format!("INCR down{at}"))));
+    let error = replies.rsplit_once(" -").unwrap().1;
+    assert!(
+        error.starts_with("UNAVAILABLE down0 down1 ")
+            && error.ends_with("@*")
+            && error.len() <= 250
+    );
+}
+
+#[test]
+fn a_failed_scan_of_what_may_be_phpredis_never_looks_complete() {
+    for scan in ["SCAN 0", "HSCAN down 0 COUNT 5"] {
+        let mut bench = Bench::new();
+        assert_eq!(bench.ask(scan), "");
+        assert!(bench.connection.is_broken());
+    }
+    for state in ["SELECT 1", "WATCH a"] {
+        let mut bench = Bench::new();
+        bench.ask(state);
+        assert_eq!(bench.ask("SCAN 0"), "*2 $16 9007199254740991 *0");
+        assert_eq!(bench.ask("SCAN 17"), "*2 $2 17 *0");
+        assert_eq!(bench.ask("SCAN 9007199254740991, PING"), "-UNAVAILABLE (at 0) +PONG");
+    }
+    for greeting in ["HELLO 3", "CLIENT SETINFO LIB-NAME other"] {
+        let mut bench = Bench::new();
+        bench.ask(greeting);
+        assert_eq!(bench.ask("SCAN 0"), "-UNAVAILABLE (at 0)");
+    }
+}
+
+#[test]
+fn after_a_watched_transaction_of_unknown_outcome_the_next_watch_fails_once() {
+    let mut bench = Bench::new();
+    assert!(bench.ask("WATCH lost, MULTI, INCR lost, EXEC").ends_with("-UNKNOWN lost"));
+    bench.connection.resolve(DoubtId(7));
+    assert_eq!(bench.ask("WATCH lost"), "-UNKNOWN lost");
+    assert_eq!(bench.ask("UNWATCH, WATCH lost"), "+OK +OK");
+}
