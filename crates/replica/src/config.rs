@@ -23,11 +23,6 @@ pub struct Config {
     /// Whether the caller has seen this server gain its seat. That tells a new holder from one that has
     /// lost its disk, if the seats don't name their last change.
     pub is_new_holder: bool,
-    // Off unless the server has `--trust-own-disk`. That option, in crates/server/src/args.rs, says
-    // what it gains and when to use it. See journal/coming-back.md.
-    /// The operator's override: rejoin with one peer's answer, or beside two empty disks.
-    /// Acknowledged writes are lost if this disk is in fact old. It lapses once the group serves.
-    pub trust_own_disk: bool,
     // Gains fewer syncs on a leader; that wasn't measured apart from the changes that came with it.
     // Off because it is no use to a group with few entries, as the coordinator is. A node turns it
     // on for every cell. See journal/cheap-entries.md.
@@ -44,14 +39,13 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults: no override, and 32 MiB of log. A server asks for 16 MiB.
+    /// The defaults: 32 MiB of log. A server asks for 16 MiB.
     pub fn new(me: ServerId, seats: Seats, seed: u64) -> Self {
         Self {
             me,
             seats,
             doubts_seats: false,
             is_new_holder: false,
-            trust_own_disk: false,
             defers_leader_syncs: false,
             timing: Timing::default(),
             log_bytes_max: 32 << 20,

@@ -15,8 +15,7 @@ use std::collections::BTreeSet;
 
 use huddle_wire::ServerId;
 use huddle_wire::replica::{
-    DEPARTURES_KEPT, Departure, ERAS_KEPT, Era, Exclusion, ExclusionStage, Lineage, PairStart,
-    Standing,
+    DEPARTURES_KEPT, Departure, ERAS_KEPT, Era, Exclusion, ExclusionStage, Lineage, Standing,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -42,18 +41,6 @@ pub(crate) fn begin_era(known: &mut Lineage, generation: u64, name: u32) {
     known.eras[0] = Era { count, name, generation };
 }
 
-/// The lineage of a group that starts anew, for which every era below `count` is too long ago to tell.
-pub(crate) fn starting_above(count: u64, generation: u64) -> Lineage {
-    let era = |age: usize| Era { count, name: (ERAS_KEPT - age) as u32, generation };
-    Lineage {
-        taken_up: generation,
-        eras: std::array::from_fn(era),
-        pair_starts: [Some(PairStart { readmissions: count, era: Era::default() }); 3],
-        lives_since: Some(0),
-        ..Lineage::default()
-    }
-}
-
 /// Whether `era` is among those that are known, or too long ago to tell.
 pub(crate) fn knows(known: &Lineage, era: Era) -> bool {
     era.name == NO_NAME || era <= known.eras[ERAS_KEPT - 1] || lists(known, era)
@@ -68,6 +55,7 @@ fn lists(known: &Lineage, era: Era) -> bool {
 /// `ahead` shows no trace. This decides once `era` is too long ago to tell.
 fn doubts_pair_start(era: Era, seat: Seat, behind: &Lineage, ahead: &Lineage) -> bool {
     let (own, theirs) = (behind.pair_starts[seat], ahead.pair_starts[seat]);
+    // A coordinator that was rebuilt in format 7 has this mark.
     let has_started_anew = theirs.is_some_and(|it| it.era == Era::default());
     own.is_some_and(|it| it.era.count > 0 && it.era <= era && !ahead.eras.contains(&it.era))
         && own != theirs

@@ -78,8 +78,8 @@ pub struct Standing {
     pub seat: u8,
     /// How often that seat had been readmitted.
     pub readmissions: u64,
-    /// How often the operator had overridden the group.
-    pub overrides: u64,
+    /// Its term, divided by [`SEED_TERM_GAP`](crate::seeding::SEED_TERM_GAP).
+    pub leaps: u64,
     /// The latest era in which it took entries.
     pub era: Era,
 }
@@ -149,8 +149,6 @@ pub struct ReplicaStatus {
     pub last: Position,
     /// False from when its disk was empty until it first caught up.
     pub trusted: bool,
-    /// Whether the operator has declared its disk good enough alone.
-    pub overrides: bool,
     /// Whether it leads, and holds its lease.
     pub leads: bool,
     /// It was taking part when the asker's seat changed hands, hasn't restarted, and has been greeted

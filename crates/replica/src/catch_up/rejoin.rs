@@ -15,21 +15,15 @@
 //! Two empty disks make the group wait. For two old ones, see [`crate::lineage`], and for a replaced
 //! server that hasn't heard so, `replica::succession`.
 
-use std::time::Duration;
-
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-pub(crate) use huddle_wire::recovery::OVERRIDE_TERM_GAP;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
 
 use crate::exclusion::Records;
 use crate::{Seat, Timing, peers_of};
 
-/// How many leases the operator's override waits for the second answer. Guessed: a peer that runs
-/// answers within one.
-const OVERRIDE_WAIT_LEASES: u32 = 2;
 /// How many leases a replica waits for the second answer before it relies on its seat's former
-/// holder. Guessed, as above.
+/// holder. Guessed: a peer that runs answers within one.
 const PREDECESSOR_WAIT_LEASES: u32 = 1;
 /// Whether a replica counts toward quorums, and if not, what it is waiting for.
 #[allow(clippy::large_enum_variant, reason = "a replica has only one")]
@@ -241,20 +235,9 @@ impl Answers {
         Some(answers.plan(own.term))
     }
 
-    pub fn have_waited(&self, now: Time, span: Duration) -> bool {
-        now >= self.asked_at + span
-    }
-
     /// Whether a peer that hasn't answered yet is unlikely to.
     pub fn are_overdue(&self, now: Time, timing: Timing) -> bool {
-        self.have_waited(now, timing.lease * PREDECESSOR_WAIT_LEASES)
-    }
-
-    /// Whether the operator has said to go on with one trusted disk, and one other replica.
-    pub fn are_overridden(&self, now: Time, own: ReplicaStatus, timing: Timing) -> bool {
-        let (known, trusted) = self.count(own);
-        let has_waited = self.have_waited(now, timing.lease * OVERRIDE_WAIT_LEASES);
-        self.with(own).any(|status| status.overrides) && has_waited && known >= 2 && trusted >= 1
+        now >= self.asked_at + timing.lease * PREDECESSOR_WAIT_LEASES
     }
 
     pub fn plan(&self, own_term: u64) -> Plan {

@@ -8,12 +8,11 @@ use bytes::Bytes;
 use huddle_base::{UnixMillis, probe};
 use huddle_store::{Applied, Disk, LogEntry, Table};
 use huddle_wire::replica::{Era, Lineage, Position, Standing, Start};
-use huddle_wire::seeding::{Condition, DiskSurvey};
+use huddle_wire::seeding::{Condition, DiskSurvey, SEED_TERM_GAP};
 use huddle_wire::{Seats, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
-use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::consensus::Vote;
 use crate::exclusion::Records;
 use crate::{Config, Seat};
@@ -64,9 +63,6 @@ pub(crate) struct HardState {
     /// recovery can choose between them, so it takes no part.
     #[serde(skip)]
     pub is_disputed: bool,
-    /// Whether it was trusted until a change of seats, and hasn't caught up since. Only the override asks.
-    #[serde(skip)]
-    pub was_trusted: bool,
     /// From its seed until it first joins: see `replica::seeding`.
     #[serde(skip)]
     pub start: Option<Start>,
@@ -90,7 +86,6 @@ impl HardState {
             is_new_holder: false,
             standing: None,
             is_disputed: false,
-            was_trusted: false,
             start: None,
             complete_at: None,
         }
@@ -105,8 +100,6 @@ impl HardState {
         let is_successor = seats.change.is_some_and(|change| change.successor == me);
         let stays_trusted =
             seat.is_some() && seat == seats.seat_of(me).or(seats.seat_left_by(me)) && !is_successor;
-        // A disk that was moved here from another server's folder gets no standing to show it.
-        self.was_trusted |= self.trusted && !stays_trusted;
         self.trusted &= stays_trusted;
         let keeps_seat = seat.is_some() && seat == seats.seat_of(me);
         self.standing = standing.filter(|_| !keeps_seat || is_successor).or(self.standing);
@@ -122,7 +115,7 @@ impl HardState {
             generation,
             seat: seat as u8,
             readmissions: records[seat].readmissions,
-            overrides: self.term / OVERRIDE_TERM_GAP,
+            leaps: self.term / SEED_TERM_GAP,
             era: self.written_era,
         }
     }
@@ -156,7 +149,7 @@ impl SavedState {
         let hard = self.hard;
         let past = (hard.lineage, hard.written_era, false, hard.is_forked);
         let succession = (hard.floor, hard.is_new_holder, hard.standing);
-        let of_format_7 = (past, succession, [false; 3], [hard.is_disputed; 3], hard.was_trusted);
+        let of_format_7 = (past, succession, [false; 3], [hard.is_disputed; 3], false);
         postcard::to_stdvec(&(self, hard.contested_by, of_format_7, hard.start, hard.complete_at))
             .expect("numbers always encode")
             .into()
@@ -179,7 +172,7 @@ impl SavedState {
             postcard::take_from_bytes(rest).ok()?;
         (_, rest) = postcard::take_from_bytes::<[bool; 3]>(rest).unwrap_or_default();
         (suspects, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        (hard.was_trusted, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (_, rest) = postcard::take_from_bytes::<bool>(rest).unwrap_or_default();
         hard.is_disputed = suspects.contains(&true);
         if !rest.is_empty() {
             (hard.start, hard.complete_at) = postcard::from_bytes(rest).ok()?;
@@ -237,10 +230,7 @@ pub(crate) fn read(disk: &mut Disk) -> Stored {
 pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     let Stored { state: saved_state, log, applied, has_gap } = read(disk);
 
-    // A table that was salvaged without its log is old, but whole.
-    let trusted = config.trust_own_disk && applied.index > 0;
-    let empty = HardState { trusted, ..HardState::empty(config.seats) };
-    let mut state = saved_state.map_or(empty, |state| state.hard);
+    let mut state = saved_state.map_or(HardState::empty(config.seats), |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
     if let Some(seat) = state.seats.seat_left_by(config.me).filter(|_| state.trusted) {
         // Formats 5 and 6 have no standing.
@@ -250,11 +240,6 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     if config.seats.generation > state.seats.generation {
         state.change_seats(config.me, config.seats, exclusions);
     }
-    state.is_forked &= !config.trust_own_disk;
-    state.is_disputed &= !config.trust_own_disk;
-    // The operator may have moved a former holder's disk here, however long ago it lost its seat.
-    let was_sound = state.standing.is_some() || state.was_trusted || state.trusted;
-    state.trusted |= config.trust_own_disk && was_sound && state.seats.seat_of(config.me).is_some();
     if has_gap {
         probe::hit("replica: the table is older than the log");
         state.trusted = false;

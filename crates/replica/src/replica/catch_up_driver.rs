@@ -134,7 +134,6 @@ impl Replica {
 /// Sending them.
 impl Replica {
     pub(super) fn handle_pull(&mut self, peer: Seat, pull: Pull) {
-        self.override_offers.note_disk(peer, false);
         if self.sender.is_out_of_order(peer, pull) {
             probe::hit("replica: a pull of an earlier transfer fences its sender");
             return self.fence(peer);

@@ -3,7 +3,6 @@
 use huddle_wire::replica::{Body, Exclusion, ExclusionReport, ExclusionStage as Stage};
 
 use super::Replica;
-use crate::catch_up::rejoin::OVERRIDE_TERM_GAP;
 use crate::exclusion::{Disks, Records};
 use crate::{Seat, third_seat};
 
@@ -72,19 +71,6 @@ impl Replica {
 
     fn set_exclusion_stage(&mut self, seat: Seat, stage: Stage) {
         self.adopt_exclusion(seat, self.exclusions.record_at(seat, stage));
-    }
-
-    /// For an override that begins `term`. Its records are later than any of the history that it gives
-    /// up, which may yet be heard. It does without the missing replica's consent to a readmission.
-    pub(super) fn renew_record(&mut self, seat: Seat, term: u64, is_present: bool) {
-        // The other replica may have heard the missing one, so that exclusion must be finished anew.
-        let counts = is_present || self.exclusions.stage(seat) == Stage::Included;
-        let stage = if counts { Stage::Included } else { Stage::Excluding };
-        let readmissions = term - term % OVERRIDE_TERM_GAP;
-        self.adopt_exclusion(seat, Exclusion { readmissions, stage });
-        if is_present && self.exclusions.stage(seat) != Stage::Included {
-            self.set_exclusion_stage(seat, Stage::Included);
-        }
     }
 
     pub(super) fn adopt_exclusions(&mut self, records: Records) {

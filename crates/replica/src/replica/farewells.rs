@@ -11,6 +11,7 @@ use huddle_wire::ServerId;
 use huddle_wire::replica::{
     Departure, ExclusionStage as Stage, Lineage, PairStart, ReplicaMessage, Standing,
 };
+use huddle_wire::seeding::SEED_TERM_GAP;
 
 use super::Replica;
 use crate::catch_up::rejoin::Answers;
@@ -116,8 +117,8 @@ impl Replica {
         }
         let known = &self.state.lineage;
         if lineage::is_disproved(known, from, standing) || self.went_on_without(standing) {
-            // An override readmits without asking, and is the operator's choice of a history.
-            if standing.overrides == self.override_count() && !self.config.trust_own_disk {
+            // An operator may have given that disk up in format 7, which made the term leap.
+            if standing.leaps == self.state.term / SEED_TERM_GAP {
                 probe::hit("replica: a former holder shows that it has forked");
                 self.state.is_forked = true;
                 self.begin_incarnation();

@@ -62,7 +62,6 @@ impl Replica {
             return probe::hit("replica: an empty disk gives no answer yet");
         }
         let (mut status, mut lineage) = (self.status(), self.state.lineage);
-        status.overrides &= self.override_offers.is_made_to(peer, incarnation);
         if status.leads {
             let Some(is_proven) = self.may_claim_lead(peer, incarnation) else { return };
             status.leads = is_proven;
@@ -100,9 +99,7 @@ impl Replica {
     /// holder may have saved writes that an old disk has forgotten. Or it may be a former holder
     /// itself, which has forgotten that, and was given an old map by a server with an old disk.
     pub(super) fn reason_to_keep_quiet(&self) -> Option<Wait> {
-        let Phase::Asking(answers) = &self.phase else { return None };
-        let own_is_excused = self.state.trusted || self.config.trust_own_disk;
-        if own_is_excused || answers.any(|it| it.overrides) {
+        if self.state.trusted || !matches!(self.phase, Phase::Asking(_)) {
             return None;
         }
         if self.doubts_seats {
@@ -140,8 +137,7 @@ impl Replica {
             return;
         }
         self.was_welcomed = true;
-        self.override_offers.note_disk(peer, !status.trusted);
-        if self.disproves(&lineage) && !status.overrides {
+        if self.disproves(&lineage) {
             return self.send_farewell(self.server(peer));
         }
         if status.trusted {

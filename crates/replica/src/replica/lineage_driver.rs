@@ -7,11 +7,12 @@
 use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 use huddle_wire::replica::{Body, ExclusionStage as Stage, Lineage, Pulled};
+use huddle_wire::seeding::SEED_TERM_GAP;
 use rand::Rng;
 
 use super::Replica;
 use crate::Seat;
-use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase};
+use crate::catch_up::rejoin::{Answers, Phase};
 use crate::exclusion::Records;
 use crate::lineage::{self, Past};
 
@@ -75,8 +76,7 @@ impl Replica {
     pub(super) fn compare_pasts(&mut self, term: u64, records: Records, lineage: &Lineage) -> bool {
         let missed =
             self.peers().into_iter().find(|&it| self.past().has_missed_return(it, records));
-        // The override readmits without asking.
-        let proven = missed.filter(|_| term / OVERRIDE_TERM_GAP <= self.override_count());
+        let proven = missed.filter(|_| !self.is_before_leap(term));
         if self.is_seated() && self.past().has_forked(proven, lineage) {
             probe::hit("replica: it has forked, and stops");
             self.state.is_forked = true;
@@ -88,8 +88,6 @@ impl Replica {
         let must_rejoin = (is_superseded || missed.is_some()) && has_begun && self.is_seated();
         if must_rejoin {
             probe::hit("replica: it has been left behind, and rejoins");
-            // The operator vouched for this disk before another machine had its seat.
-            self.config.trust_own_disk &= !(is_superseded && self.joined());
             self.adopt_exclusions(records);
             self.begin_incarnation();
         }
@@ -108,6 +106,12 @@ impl Replica {
             self.state.floor = None;
         }
         has_later_life && !planted::is_on(Bug::IgnoreLaterLife)
+    }
+
+    /// Whether a peer's `term` shows that an operator has chosen another history since. In format 7 that
+    /// readmitted seats without asking, and this disk was given up.
+    fn is_before_leap(&self, term: u64) -> bool {
+        self.state.term / SEED_TERM_GAP < term / SEED_TERM_GAP
     }
 
     fn past(&self) -> Past<'_> {

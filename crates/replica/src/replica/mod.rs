@@ -15,7 +15,6 @@ mod greetings;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
-mod overriding;
 mod peers;
 mod proposals;
 mod queries;
@@ -30,7 +29,7 @@ use std::time::Duration;
 use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
-use huddle_wire::replica::{Body, Exclusion, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Position, RaftMessage, ReplicaMessage};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -54,10 +53,9 @@ use crate::log::writer::LogWriter;
 use crate::read_checks::ReadChecks;
 use crate::resignation::Resignation;
 use crate::stragglers::Stragglers;
-use crate::{Config, Event, ReadCheck, Seat, lineage, peers_of};
+use crate::{Config, Event, ReadCheck, Seat, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
-use overriding::OverrideOffers;
 use seeding::Halt;
 use succession::FormerLives;
 
@@ -67,13 +65,6 @@ const SLOW_DISK_PINGS: u32 = 2;
 /// One replica.
 pub struct Replica {
     config: Config,
-    /// How many overrides the group is known to have had.
-    override_floor: u64,
-    /// How many overrides the history has had that the cluster goes by.
-    history: u64,
-    is_override_held: bool,
-    is_override_withdrawn: bool,
-    override_offers: OverrideOffers,
     /// The time of the latest input.
     now: Time,
     random: SmallRng,
@@ -134,10 +125,8 @@ pub struct Replica {
 
 impl Replica {
     /// Starts from what is on `disk`. It is in no quorum until it has rejoined.
-    pub fn new(mut config: Config, mut disk: Disk, now: Time) -> Self {
+    pub fn new(config: Config, mut disk: Disk, now: Time) -> Self {
         let recovered = recovery::recover(&mut disk, &config);
-        // On an empty disk the override would trust a peer's, which nobody has vouched for.
-        config.trust_own_disk &= recovered.state.hard.trusted;
         let mut random = SmallRng::seed_from_u64(config.seed);
         let fencing = Fencing::new(&mut random);
         let mut replica = Self {
@@ -182,29 +171,8 @@ impl Replica {
             slow_tables: SlowTables::default(),
             random,
             config,
-            override_floor: 0,
-            history: 0,
-            is_override_held: false,
-            is_override_withdrawn: false,
-            override_offers: OverrideOffers::default(),
         };
         replica.begin_incarnation();
-        replica
-    }
-
-    /// Starts a group anew from what the caller has put into an empty disk's table, as if that were
-    /// a snapshot at `position`. Every replica that is started so must get the same table. If the
-    /// position is above all that the group ever reached, its former disks merely count as old.
-    pub fn from_snapshot(config: Config, mut disk: Disk, position: Position, now: Time) -> Self {
-        disk.table.put(recovery::APPLIED_KEY, recovery::encode_applied(position));
-        let mut replica = Self::new(config, disk, now);
-        replica.state.trusted = true;
-        // An exclusion on a former disk says nothing about the quorums of this group.
-        let records = [Exclusion { readmissions: position.term, ..Exclusion::default() }; 3];
-        replica.exclusions = Exclusions::new(now, replica.config.timing, records);
-        replica.state.lineage =
-            lineage::starting_above(position.term, replica.state.seats.generation);
-        replica.checkpoints.start(now, &mut *replica.table, replica.applied);
         replica
     }
 

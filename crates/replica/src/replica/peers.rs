@@ -87,10 +87,7 @@ impl Replica {
             ReplicaMessage::Unseated(_)
             | ReplicaMessage::Farewell(_)
             | ReplicaMessage::Release(_) => {}
-            ReplicaMessage::Hello { incarnation, token, seats } => {
-                if seats == self.state.seats {
-                    self.offer_override(peer, incarnation);
-                }
+            ReplicaMessage::Hello { incarnation, token, .. } => {
                 self.handle_hello(peer, incarnation, token);
             }
             ReplicaMessage::Welcome(welcome) => self.handle_welcome(peer, *welcome),

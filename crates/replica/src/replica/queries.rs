@@ -52,11 +52,6 @@ impl Replica {
         self.state.term
     }
 
-    /// How often the operator's override has decided this group's history, as its term shows.
-    pub fn override_count(&self) -> u64 {
-        self.term() / crate::catch_up::rejoin::OVERRIDE_TERM_GAP
-    }
-
     /// The index of the last entry applied.
     pub fn applied(&self) -> u64 {
         self.applied.index

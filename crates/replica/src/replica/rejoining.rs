@@ -5,7 +5,7 @@ use huddle_base::probe;
 use huddle_wire::replica::{ExclusionStage as Stage, Position, ReplicaStatus};
 
 use super::Replica;
-use crate::catch_up::rejoin::{Answers, OVERRIDE_TERM_GAP, Phase, Plan};
+use crate::catch_up::rejoin::{Answers, Phase, Plan};
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
 use crate::{Seat, Wait, consensus};
@@ -40,11 +40,6 @@ impl Replica {
     }
 
     pub(super) fn advance_rejoin(&mut self) {
-        // The override lapses once the group serves. Left on, it would let a peer that later loses
-        // its disk rejoin with this replica's answer alone.
-        if self.config.trust_own_disk && self.may_read(self.now) {
-            self.config.trust_own_disk = false;
-        }
         if let Phase::Asking(answers) = self.phase {
             self.judge_answers(answers);
         }
@@ -63,7 +58,7 @@ impl Replica {
             return self.ask_again();
         }
         (self.state.trusted, self.state.floor, self.state.is_new_holder) = (true, None, false);
-        (self.state.standing, self.state.was_trusted, self.state.start) = (None, false, None);
+        (self.state.standing, self.state.start) = (None, None);
         // It may have voted in this term and forgotten for whom. A vote for itself prevents another.
         self.state.vote = consensus::vote_for(self.seat);
         self.write_log();
@@ -84,7 +79,6 @@ impl Replica {
             term: self.state.term,
             last: self.log().last(),
             trusted: self.state.trusted,
-            overrides: self.config.trust_own_disk && !self.is_override_held,
             leads: self.is_leader() && self.may_read(self.now),
             saw_seat_change: false,
             start: self.state.start,
@@ -112,44 +106,6 @@ impl Replica {
         self.reason_to_keep_quiet() == Some(Wait::Confirmation)
     }
 
-    /// Says how many overrides the group is known to have had. The next is numbered above them.
-    pub fn set_override_floor(&mut self, count: u64) {
-        self.override_floor = count;
-    }
-
-    /// Says that the cluster has given up each history with fewer overrides than `count`.
-    pub fn set_history(&mut self, count: u64) {
-        self.history = count;
-    }
-
-    /// Keeps the operator's override from acting, or lets it act.
-    pub fn hold_override(&mut self, is_held: bool) {
-        self.is_override_held = is_held;
-    }
-
-    /// Whether it has the operator's override, and hasn't begun to use it.
-    pub fn has_unused_override(&self) -> bool {
-        matches!(self.phase, Phase::Asking(_)) && self.config.trust_own_disk
-    }
-
-    /// Does without the operator's override from now on, unless it has begun to use it.
-    pub fn withdraw_override(&mut self) {
-        if self.has_unused_override() {
-            probe::hit("replica: its override was withdrawn");
-            (self.config.trust_own_disk, self.is_override_withdrawn) = (false, true);
-        }
-    }
-
-    /// Whether it waits, and [`Replica::withdraw_override`] may be why.
-    pub fn misses_override(&self) -> bool {
-        self.is_override_withdrawn && !self.joined()
-    }
-
-    /// Whether it has the override, can't rejoin without, and may not use it yet.
-    pub fn awaits_override(&self) -> bool {
-        self.config.trust_own_disk && self.is_override_held && !self.joined()
-    }
-
     fn judge_answers(&mut self, answers: Answers) {
         self.learn_floor(&answers);
         if self.reason_to_keep_quiet().is_some() {
@@ -159,28 +115,11 @@ impl Replica {
         if planted::is_on(Bug::VoteFromOldDisk) && own.trusted {
             return self.follow_plan(Answers::none(self.now).plan(own.term), Position::default());
         }
-        let floor = self.override_floor.saturating_mul(OVERRIDE_TERM_GAP);
-        // On a history that an earlier override left behind, this one must begin a new one. Without
-        // one it waits, since its claim would supersede a machine that has its id in the new history.
-        let safe_plan = (self.safe_plan(answers, own))
-            .filter(|plan| plan.term / OVERRIDE_TERM_GAP >= self.history)
-            .filter(|plan| plan.term >= floor || !self.config.trust_own_disk);
-        let is_overridden = answers.are_overridden(self.now, own, self.config.timing);
-        if safe_plan.is_none() && !is_overridden {
-            return;
+        let Some(plan) = self.safe_plan(answers, own) else { return };
+        match self.life {
+            None => self.claim_life(answers),
+            Some(_) => self.follow_plan(plan, self.seat_change_entry()),
         }
-        if self.life.is_none() {
-            return self.claim_life(answers);
-        }
-        if let Some(plan) = safe_plan {
-            return self.follow_plan(plan, self.seat_change_entry());
-        }
-        let plan = answers.plan(own.term);
-        let term = plan.term.max(floor) + OVERRIDE_TERM_GAP;
-        for seat in 0..3 {
-            self.renew_record(seat, term, seat == self.seat || answers.has_answered(seat));
-        }
-        self.follow_plan(Plan { term, ..plan }, Position::default());
     }
 
     fn safe_plan(&self, answers: Answers, own: ReplicaStatus) -> Option<Plan> {

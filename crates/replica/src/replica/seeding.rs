@@ -111,6 +111,8 @@ impl Replica {
         // A leader that is given up may have applied more than the log that was chosen.
         self.leader_progress = Default::default();
         self.farewells = Default::default();
+        // The order for which it was vacating its seat has gone with the old coordinator.
+        self.withdraw_resignation();
         self.halt.iter_mut().for_each(|it| it.had_joined = false);
         self.begin_incarnation();
         self.drop_messages();

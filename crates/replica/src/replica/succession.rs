@@ -70,7 +70,7 @@ impl Replica {
 
     pub(super) fn advance_succession(&mut self) {
         // One that has forked answers as an empty disk would.
-        if self.config.trust_own_disk || self.state.is_forked {
+        if self.state.is_forked {
             self.state.contested_by = [None; 3];
         }
         // Disks of formats 5 and 6 have no record of that.
@@ -110,12 +110,8 @@ impl Replica {
     /// A peer has answered this incarnation, with the present seats.
     pub(super) fn note_welcome_for_succession(&mut self, peer: Seat, status: ReplicaStatus) {
         self.note_seats_saved(self.state.seats.servers[peer], self.state.seats);
-        if status.overrides {
-            self.state.contested_by = [None; 3];
-        } else if status.trusted {
-            self.state.contested_by[peer] = None;
-        }
         if status.trusted {
+            self.state.contested_by[peer] = None;
             self.note_taken_up_by(self.state.seats.servers[peer]);
         }
         if !self.is_contested(peer) && self.exclusions.stage(peer) == Stage::Included {

@@ -213,25 +213,3 @@ fn a_later_term_does_not_pass_for_the_entry_that_changed_the_seats() {
     group.heal();
     group.settle();
 }
-
-#[test]
-fn a_stop_excuses_no_incarnation_after_one_that_joined_by_the_override() {
-    let mut group = with_writes();
-    group.stop(1);
-    let backup = group.servers[1].disk.image();
-    // The override is given with a disk that isn't old.
-    group.isolate(0);
-    group.servers[1].config.trust_own_disk = true;
-    group.start(1);
-    group.servers[1].config.trust_own_disk = false;
-    group.run(3000);
-    group.write(5);
-
-    group.crash(2);
-    group.crash(1);
-    group.servers[1].disk.restore(backup);
-    group.heal();
-    group.start(1);
-    group.run(20_000);
-    assert!(!group.joined(1));
-}

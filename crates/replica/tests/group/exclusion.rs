@@ -179,38 +179,15 @@ fn a_server_that_only_the_leader_cannot_reach_is_not_excluded() {
 
 /// The price: server 0's disk says that server 2 is excluded, and would later be believed.
 #[test]
-fn one_survivor_cannot_readmit_without_the_other_or_the_override() {
+fn one_survivor_cannot_readmit_without_the_other_or_a_recovery() {
     let mut group = with_dead(2);
     group.crash(0);
     group.start(2);
     group.run(20_000);
     assert_eq!(group.leader(), None);
 
-    group.servers[1].config.trust_own_disk = true;
-    group.start(1);
+    group.recover(&[1, 2]);
     group.write(1);
-}
-
-#[test]
-fn a_replaced_survivor_does_not_pair_with_the_readmitted_server() {
-    let mut group = Group::started();
-    group.isolate(2);
-    group.run(DEAD_MILLIS);
-    group.isolate(1);
-    let spare = group.replace_by_override(1);
-    group.isolate(1);
-    group.isolate(2);
-    group.wait_until("the spare joins", |group| group.joined(spare));
-    group.write(5);
-
-    // Server 2 is readmitted, and then meets only the former holder of seat 1.
-    group.cuts.retain(|cut| ![(0, 2), (2, 0)].contains(cut));
-    group.run(2000);
-    group.cut(0, 2);
-    group.cuts.retain(|cut| ![(1, 2), (2, 1)].contains(cut));
-    group.write(5);
-    group.run(3000);
-    assert!(!group.may_read(1) && !group.may_read(2));
 }
 
 #[test]
@@ -244,15 +221,14 @@ fn beside_an_exclusion_a_spare_waits_until_the_replaced_survivor_has_saved_the_c
 }
 
 #[test]
-fn the_override_ends_the_wait_for_a_replaced_survivor() {
+fn a_recovery_ends_the_wait_for_a_replaced_survivor() {
     let mut group = with_dead(2);
     group.crash(1);
-    group.replace(1);
+    let spare = group.replace(1);
     group.run(20_000);
     assert_eq!(group.leader(), None);
 
-    group.servers[0].config.trust_own_disk = true;
-    group.start(0);
+    group.recover(&[0, spare]);
     group.write(1);
 }
 

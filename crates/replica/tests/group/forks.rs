@@ -100,9 +100,7 @@ fn two_old_disks_that_went_on_stop_when_the_third_returns_and_it_keeps_its_log()
             (0..3).for_each(|server| group.start(server));
         }
 
-        (0..2).for_each(|server| start_empty(&mut group, server));
-        group.servers[2].config.trust_own_disk = true;
-        group.start(2);
+        assert!(!group.recover(&[0, 1, 2]));
         group.write(1);
         group.settle();
     }

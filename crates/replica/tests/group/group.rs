@@ -115,15 +115,6 @@ impl Group {
         self.start_spare(seat, None)
     }
 
-    /// The same, but server 0 restarts with the override, so nobody waits for the former holder.
-    pub fn replace_by_override(&mut self, seat: usize) -> usize {
-        let spare = self.replace(seat);
-        self.servers[0].config.trust_own_disk = true;
-        self.start(0);
-        self.servers[0].config.trust_own_disk = false;
-        spare
-    }
-
     /// The same, as the coordinator changes its own seats: by the last entry that was applied.
     pub fn hand_over(&mut self, seat: usize) -> usize {
         self.hand_over_by(seat, self.checker.last_applied())

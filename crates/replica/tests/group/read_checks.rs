@@ -128,37 +128,13 @@ fn an_answer_to_a_check_from_before_a_restart_passes_none_after_it() {
     assert!(!group.replica(2).has_passed(check));
 }
 
-/// Server 1 is replaced by the override, and doesn't hear so. Then server 0 comes back with a disk from before that,
-/// and meets only server 1. The override gave up the promises, and it rejoins without five writes.
-fn with_old_disk_beside_replaced_server() -> Group {
-    let mut group = Group::started();
-    group.crash(2);
-    group.run(10_000);
-    let old_disk = group.servers[0].disk.image();
-    let spare = group.replace_by_override(1);
-    group.isolate(1);
-    group.wait_until("the spare joins", |group| group.joined(spare));
-    group.write(5);
-
-    group.heal();
-    group.isolate(spare);
-    group.crash(0);
-    group.servers[0].disk.restore(old_disk);
-    group.start(0);
-    group.wait_until("it joins", |group| group.joined(0));
-    group
-}
-
 #[test]
 fn a_replica_that_has_known_no_leader_since_it_started_neither_reads_nor_vouches() {
-    let mut group = with_old_disk_beside_replaced_server();
+    let mut group = Group::started();
+    group.write(5);
+    (0..3).for_each(|server| group.start(server));
+    group.wait_until("all join", |group| (0..3).all(|it| group.joined(it)));
     assert!(!can_read(&mut group, 0) && !can_read(&mut group, 1));
-
-    // One hears of the new seats before they could elect a leader, so no harm is done.
-    let seats = group.seats;
-    group.replica_mut(0).set_seats(seats);
-    group.heal();
-    group.start(2);
     group.settle();
 }
 

@@ -148,7 +148,7 @@ fn empty_disks_start_only_a_new_group() {
 }
 
 #[test]
-fn two_empty_disks_wait_for_the_override() {
+fn two_empty_disks_wait_for_a_recovery() {
     let mut group = Group::started();
     group.write(300);
     for server in [1, 2] {
@@ -158,14 +158,13 @@ fn two_empty_disks_wait_for_the_override() {
     group.run(10_000);
     assert!(!group.joined(1) && !group.joined(2));
 
-    group.servers[0].config.trust_own_disk = true;
-    group.start(0);
+    group.recover(&[0, 1, 2]);
     group.write(1);
     group.settle();
 }
 
 #[test]
-fn the_override_brings_a_server_back_beside_a_dead_one() {
+fn a_recovery_brings_a_server_back_beside_a_dead_one() {
     let mut group = Group::started();
     group.write(5);
     group.crash(2);
@@ -173,19 +172,18 @@ fn the_override_brings_a_server_back_beside_a_dead_one() {
     group.run(10_000);
     assert_eq!(group.leader(), None);
 
-    group.servers[1].config.trust_own_disk = true;
-    group.start(1);
+    group.recover(&[0, 1]);
     group.write(1);
 }
 
 #[test]
-fn an_override_that_both_peers_have_used_does_not_act_again() {
+fn a_seed_that_both_peers_have_used_does_not_act_again() {
     let mut group = Group::started();
     group.write(5);
     group.run(1000);
     [1, 2].into_iter().for_each(|server| group.wipe(server));
-    group.servers[0].config.trust_own_disk = true;
     (0..3).for_each(|server| group.start(server));
+    group.recover(&[0, 1, 2]);
     group.wait_until("both peers join", |it| it.joined(1) && it.joined(2));
     group.isolate(0);
     group.write(5);
@@ -201,17 +199,18 @@ fn an_override_that_both_peers_have_used_does_not_act_again() {
 }
 
 #[test]
-fn an_override_lapses_when_a_stand_in_has_had_the_seat() {
+fn a_seed_excuses_nothing_when_a_stand_in_has_had_the_seat() {
     let mut group = Group::started();
     group.write(5);
     group.run(1000);
     [1, 2].into_iter().for_each(|server| group.wipe(server));
-    group.servers[0].config.trust_own_disk = true;
     (0..3).for_each(|server| group.start(server));
+    group.recover(&[0, 1, 2]);
     group.wait_until("all join", |it| (0..3).all(|server| it.joined(server)));
     group.start_stand_in(0);
     group.settle();
     group.isolate(2);
+    group.wait_until("server 2 doesn't lead", |group| group.leader() != Some(2));
     group.write(5);
 
     group.crash(1);
@@ -465,22 +464,5 @@ fn a_pull_that_is_very_many_transfers_late_does_not_let_a_later_one_begin_again(
     group.servers[2].paused = false;
     group.run(1);
     group.deliver(old_page);
-    group.settle();
-}
-
-/// Its disk was given up, or emptied. The operator didn't vouch for the peer's.
-#[test]
-fn the_override_on_an_empty_disk_does_not_make_a_stale_peer_the_source() {
-    let mut group = Group::started();
-    group.crash(2);
-    group.write(5);
-    group.crash(1);
-    group.wipe(0);
-    group.servers[0].config.trust_own_disk = true;
-    group.start(0);
-    group.start(2);
-    group.run(10_000);
-    assert!(!group.joined(0) && !group.joined(2));
-    group.start(1);
     group.settle();
 }

@@ -65,7 +65,7 @@ fn a_power_cut_that_empties_a_former_spare_is_survived() {
 }
 
 #[test]
-fn the_override_on_the_excluded_server_keeps_the_survivors_writes() {
+fn a_recovery_with_the_excluded_server_keeps_the_survivors_writes() {
     let mut group = Group::started();
     group.crash(2);
     group.run(10_000);
@@ -73,8 +73,10 @@ fn the_override_on_the_excluded_server_keeps_the_survivors_writes() {
     group.write(5);
     group.crash(1);
     group.run(700);
-    group.servers[2].config.trust_own_disk = true;
     group.start(2);
+    let saved = group.checker.last_applied();
+    group.recover(&[2, 0]);
+    assert!(group.checker.is_applied(saved));
     group.run(10_000);
     assert_eq!(group.replica(0).wait(), None);
     group.write(1);
@@ -125,15 +127,14 @@ fn one_death_just_after_another_server_has_rejoined_stops_nothing() {
 }
 
 #[test]
-fn the_override_ends_the_wait_of_a_restart_beside_a_death() {
+fn a_recovery_ends_the_wait_of_a_restart_beside_a_death() {
     let mut group = Group::started();
     group.write(1);
     group.crash(2);
     group.start(1);
     group.run(10_000);
     assert_eq!(group.replica(1).wait(), Some(Wait::Answer(huddle_wire::ServerId(2))));
-    group.servers[1].config.trust_own_disk = true;
-    group.start(1);
+    group.recover(&[0, 1]);
     group.write(1);
 }
 

@@ -234,6 +234,44 @@ fn a_seed_that_is_given_again_changes_nothing() {
 }
 
 #[test]
+fn one_backup_of_a_seed_does_not_excuse_a_third_that_has_returned() {
+    let mut group = Group::started();
+    let [_, backup] = group.recover_without_server_2();
+    group.start(2);
+    group.settle();
+    group.isolate(0);
+    group.write(5);
+
+    (1..3).for_each(|server| group.crash(server));
+    group.servers[1].disk.restore(backup);
+    group.heal();
+    (0..2).for_each(|server| group.start(server));
+    group.run(20_000);
+    assert!(!group.joined(0) && !group.joined(1));
+    group.start(2);
+    group.settle();
+}
+
+/// Whenever the other two saved those writes, the disks that are left can't show it.
+#[test]
+fn a_disk_that_was_cut_off_and_a_backup_or_an_empty_one_are_not_whole() {
+    for (is_empty, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut group = with_writes();
+        let backup = if is_empty { Image::default() } else { group.servers[1].disk.image() };
+        group.isolate(0);
+        group.run(1000);
+        group.write(5);
+        (1..3).for_each(|server| group.crash(server));
+        group.servers[1].disk.restore(backup);
+        group.heal();
+        (usize::from(!restarts)..2).for_each(|server| group.start(server));
+        group.run(10_000);
+        assert!(!group.recover(&[0, 1]));
+        group.write(1);
+    }
+}
+
+#[test]
 fn nobody_joins_without_the_log_that_was_chosen() {
     let mut group = with_writes();
     (1..3).for_each(|server| group.start_emptied(server));
@@ -288,4 +326,14 @@ fn a_disk_names_a_time_before_every_write_that_it_lacks_though_its_machine_was_f
     let complete_at = huddle_replica::survey(&mut group.servers[2].disk.open()).complete_at;
     let lately = UnixMillis(frozen_at.0 - 2000)..=frozen_at;
     assert!(complete_at.is_some_and(|it| lately.contains(&it)), "{complete_at:?}, {frozen_at:?}");
+}
+
+#[test]
+fn a_replica_that_was_vacating_its_seat_takes_a_full_part_after_a_seed() {
+    let mut group = with_writes();
+    let now = group.servers[2].now;
+    group.replica_mut(2).resign(now);
+    assert!(group.recover(&[0, 1, 2]));
+    group.wait_until("it may read", |it| it.replica(2).may_read(it.servers[2].now));
+    assert!(!group.replica(2).has_resigned());
 }

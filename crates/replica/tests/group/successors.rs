@@ -134,8 +134,7 @@ fn a_successor_that_loses_its_disk_after_its_claim_waits_beside_an_empty_disk() 
     group.run(20_000);
     assert_eq!(group.replica(successor).wait(), Some(Wait::SoundDisk));
 
-    group.servers[0].config.trust_own_disk = true;
-    group.start(0);
+    group.recover(&[0, 1, successor]);
     group.settle();
     group.write(1);
 }
