@@ -112,6 +112,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [bugs](bugs.md) | What did the checks find before that? |
 | [reviews](reviews.md) | What did reading the source find that the checks had missed? |
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
+| [simulated-recoveries](simulated-recoveries.md) | Does a recovery lose only what its plan printed? |
 | [ci](ci.md) | How does CI fail for every lost write, and take a third of the time? |
 | [audit](audit.md) | Do they hold on real processes, and why is there now one audit? |
 | [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |

@@ -154,7 +154,7 @@ able to write off the rest, or that loss could never be mended. So the others wa
 
 The random test loses a cell among moves, growth, drains and lost messages, and restarts a leader
 during the recovery. No surviving item may ever read as absent, and afterwards, with every key deleted,
-no cell may hold a byte. The fault simulation has [one or two repairs in a run](simulation.md#repairs).
+no cell may hold a byte. The fault simulation has [one or two repairs in a run](simulated-recoveries.md).
 `disasters` loses cells and coordinators again and again, among all other orders, power cuts and paused leaders.
 
 ## Known limits

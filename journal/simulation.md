@@ -93,7 +93,6 @@ documents' assumptions, so a run that replaced a seat never spoiled a disk. `--w
 |---|---|
 | old and empty disks beside replacements and drains | A successor's empty disk isn't a bad one: until it has caught up, the seat's disk is the former holder's. |
 | former members | They may be emptied at will, or survive without having heard, and may boot first at a cold start. |
-| upgrades | A quarter of the runs begin at format 5 or 6, so a backup may be from before the upgrade. |
 | stand-ins | A second machine takes a running server's id, at the same address or another, on an empty folder or a backup. |
 | reboots | A clock goes on across a restart, or begins again from zero. Messages of an earlier life are held, or come again. |
 | two bad disks | Two empty ones, and two old ones beside a third that has everything. |
@@ -113,27 +112,13 @@ Each excuse is judged from what happened, and not from what a replica says that 
 
 | history | what is still required |
 |---|---|
-| Two disks of a group are empty. A successor's counts only if its former holder's is bad too, or if it has lost a disk that had claimed the seat. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. After a lost claim, the override must end the wait and lose nothing, if a holder has every write. |
-| The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better (bug 3). | Once all are heard, the older group has stopped, and every sound copy is as it was. Below format 7, nothing. |
-| Two old disks say that the third is excluded, and it stays away (bug 9). Every witness of its return was down, or a question or its answer was lost or late. | The same. |
-
-Open bugs are counted, with `--probes`, and fail no run. One is an older group below format 7. A successor and an empty disk may also wait for good below format 7.
-A backup from the upgrade may take itself for forked; the operator then empties that folder, and the run must end as usual.
+| Two disks of a group are empty. A successor's counts only if its former holder's is bad too, or if it has lost a disk that had claimed the seat. | Every answer is right, and every other group has a leader, unless it needs a coordinator that waits. With strings, a recovery must then end the wait. |
+| The coordinator's old seats go on, from an old disk and an emptied former member, and the servers that it can ask know no better ([an assumption](rolled-back-disks.md)). | Once all are heard, the older group has stopped, and every sound copy is as it was. |
 
 With `--death`, three more waits are allowed (`checks/survival/waits.rs`): a contested seat whose former holder is the dead server, a successor that needs that server's disk, and an
 empty disk in a cell without a leader while the coordinator is in a named wait.
 
-### Repairs
-
-These options add to `--wide`, and leave its own seeds as they are.
-
-| option | it adds | what is required |
-|---|---|---|
-| `--repairs` | Two disks are lost or away, and the third gets the override. Or the coordinator is lost or stopped, and rebuilt. Old folders come back afterwards. | Everything. The override goes only to a disk that has every applied command. A cell that hadn't started by then, and whose three logs are empty, is written off. |
-| `--write-offs` | A cell is stopped or cut off, written off, and returns. | A key that it may have owned can become absent at that instant. All others keep every promise. |
-| `--freezes` | Clocks stand still, also in a plot's pauses. | Everything, but a lease may outlast a freeze, since no read relies on it alone. |
-
-`--repairs` found [bug 103](bugs/103-override-outlasts-its-use.md) within 5,000 seeds.
+With `--freezes`, clocks stand still also in a plot's pauses. `--recoveries` has [its own entry](simulated-recoveries.md).
 
 ### What it found
 
@@ -148,8 +133,8 @@ It also found these in drafts of the fixes:
 
 ### What it leaves out
 
-- An earlier release is the present code, which says that it supports no later format. The cases in `checks/faults` run real old programs.
-- The override on a disk that lacks writes. The tests in `crates/node/tests/cluster/overrides.rs` have that.
+- Forks, in practice. Since [a restarted pair waits](rolled-back-disks.md), its seeds hardly ever reach an older group that goes on. `forks::` in the replica's tests and `revivals::` in the node's have those.
+- Folders of earlier releases. The fixtures in `huddle/tests/cluster` have those.
 - `--wide` isn't combined with `--death`, so it demands progress only once every server is back.
 - A second bad disk while a superseded machine still runs.
 

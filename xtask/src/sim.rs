@@ -16,6 +16,8 @@ const MODES: [&str; 7] = [
     " --death",
     " --wide",
 ];
+/// Only histories of strings can be judged after a loss.
+const RECOVERY_MODES: [&str; 2] = [" --wide --recoveries", " --wide --recoveries --freezes"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +35,8 @@ pub struct Args {
 pub fn run(Args { first, seeds, more }: &Args) -> anyhow::Result<()> {
     let mut replays = Vec::new();
     for workload in WORKLOADS {
-        for mode in MODES {
+        let recoveries = RECOVERY_MODES.into_iter().filter(|_| workload == WORKLOADS[0]);
+        for mode in MODES.into_iter().chain(recoveries) {
             println!("== {workload}{mode}");
             let line = format!("{SIMULATION} {workload}{mode}");
             let mut command = shell::command(&format!("{line} --first {first} --seeds {seeds}"));

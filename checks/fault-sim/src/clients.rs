@@ -8,16 +8,17 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_commands::changes::{Change, Edit, Written, commit_of, written};
 use huddle_commands::only_reads;
-use huddle_history::{Action, Call, Condition, is_linearizable};
+use huddle_history::{Action, Call, Condition};
 use huddle_router::{Answered, Found, Resolution, Ticket, Uncommitted, Want};
 use huddle_wire::commit::Committed;
 use huddle_wire::data;
 use rand::Rng;
 
 use crate::checks::{Checked, Promise, Violation, ensure};
+use crate::rollbacks::{self, Risk, Try};
 use crate::scenario::{VALUE_BYTES_MAX, pick};
 use crate::wholeness::{Attempt, Saved, add_commits};
-use crate::world::{Event, MILLISECOND, World};
+use crate::world::{Event, MILLISECOND, Micros, World};
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
 const WRITERS_PER_KEY: usize = 4;
@@ -26,6 +27,11 @@ pub(crate) struct Clients {
     pub keys: Vec<Bytes>,
     /// All but the commits.
     histories: Vec<Vec<Call>>,
+    risks: Vec<Vec<Risk>>,
+    /// When each commit was under way, whatever became of it.
+    tries: Vec<Vec<Try>>,
+    /// The instant at which the last call ended, by true time.
+    instants: BTreeMap<Micros, u64>,
     /// Every value written. Its position is its number, which it starts with.
     values: Vec<Bytes>,
     /// The value that a client last saw for each key, to make conditions likely to hold.
@@ -46,6 +52,7 @@ struct Write {
     attempts: Vec<Attempt>,
     /// Whether it doesn't ask what its keys held.
     is_blind: bool,
+    orphans: Vec<usize>,
 }
 
 impl Clients {
@@ -53,6 +60,9 @@ impl Clients {
         Self {
             keys: (0..keys).map(|key| format!("{seed}:{key}").into()).collect(),
             histories: vec![Vec::new(); keys],
+            tries: vec![Vec::new(); keys],
+            risks: vec![Vec::new(); keys],
+            instants: BTreeMap::new(),
             values: vec![Bytes::from_static(&[0; 8])],
             last_seen: vec![0; keys],
             reads: BTreeMap::new(),
@@ -76,6 +86,12 @@ impl Clients {
     pub fn tick(&mut self) -> u64 {
         self.instant += 1;
         self.instant
+    }
+
+    fn note_tries(&mut self, start: u64, attempts: &[Attempt]) {
+        for &Attempt { key, value, .. } in attempts {
+            self.tries[key].push(Try { start, end: self.instant + 1, value });
+        }
     }
 
     fn change(&self, attempt: &Attempt) -> Change {
@@ -163,7 +179,9 @@ impl World {
         {
             self.note(format_args!("router {router} commits {changes:?} as {ticket:?}"));
             let start = self.clients.tick();
-            self.clients.writes.insert((router, ticket), Write { start, attempts, is_blind });
+            self.clients
+                .writes
+                .insert((router, ticket), Write { start, attempts, is_blind, orphans: Vec::new() });
         }
         self.run_router(router)
     }
@@ -225,8 +243,9 @@ impl World {
         ended: Result<Committed, Uncommitted>,
     ) {
         self.note(format_args!("router {router} ended {ticket:?}: {ended:?}"));
-        let Write { start, attempts, is_blind } =
+        let Write { start, attempts, is_blind, orphans } =
             self.clients.writes.remove(&(router, ticket)).expect("it was begun");
+        self.clients.note_tries(start, &attempts);
         let changes = Vec::from_iter(attempts.iter().map(|attempt| self.clients.change(attempt)));
         let action = |(&Attempt { value, condition, .. }, result)| match (result, condition) {
             _ if is_blind => Action::Applied { value, condition },
@@ -255,7 +274,8 @@ impl World {
                 self.schedule_within(50, Event::FollowUpRead(attempt.key));
             }
         }
-        let (end, orphans) = (is_certain.then_some(end), Vec::new());
+        self.clients.instants.insert(self.now, end);
+        let end = is_certain.then_some(end);
         self.clients.commits.push(Saved { start, attempts, actions, end, is_certain, orphans });
     }
 
@@ -266,11 +286,49 @@ impl World {
         let commit = &mut self.clients.commits[position];
         (commit.end, commit.is_certain) = (Some(end), resolution == Resolution::Committed);
         if resolution == Resolution::NotCommitted {
-            commit.attempts.clear();
+            let (start, attempts) = (commit.start, std::mem::take(&mut commit.attempts));
+            self.clients.note_tries(start, &attempts);
+        }
+    }
+
+    /// From now until `until`, the key may once have become absent, or got any value again that it has
+    /// had since `back_to`.
+    pub fn allow_rollback(
+        &mut self,
+        key: usize,
+        may_vanish: bool,
+        back_to: Option<Micros>,
+        until: Micros,
+    ) {
+        let (instant, _) = (self.clients.tick(), self.clients.tick());
+        let until = (until > self.now).then_some(until);
+        self.clients.risks[key].push(Risk { instant, until, may_vanish, back_to });
+    }
+
+    /// A commit that has one of these keys may lose its share of any key that has had no commit since.
+    pub fn allow_orphans(&mut self, keys: &[usize]) {
+        let Clients { commits, writes, .. } = &mut self.clients;
+        let mut last_starts = BTreeMap::<usize, u64>::new();
+        for commit in commits.iter().filter(|it| it.is_certain) {
+            for attempt in &commit.attempts {
+                let last = last_starts.entry(attempt.key).or_default();
+                *last = commit.start.max(*last);
+            }
+        }
+        let ended = commits.iter_mut().map(|it| (&it.attempts, it.end, &mut it.orphans));
+        let open = writes.values_mut().map(|it| (&it.attempts, None, &mut it.orphans));
+        for (attempts, end, orphans) in ended.chain(open) {
+            for key in attempts.iter().map(|it| it.key) {
+                let is_last = end.is_none_or(|end| last_starts.get(&key) < Some(&end));
+                if is_last && attempts.iter().any(|it| it.key != key && keys.contains(&it.key)) {
+                    orphans.push(key);
+                }
+            }
         }
     }
 
     fn record(&mut self, key: usize, call: Call) {
+        self.clients.instants.insert(self.now, call.end);
         self.digest((key, call.start, call.end));
         self.tally.operations += 1;
         self.clients.histories[key].push(call);
@@ -314,9 +372,12 @@ impl World {
     pub fn check_histories(&self) -> Checked {
         let mut histories = self.clients.histories.clone();
         add_commits(&mut histories, &self.clients.commits);
-        self.clients.keys.iter().zip(histories).try_for_each(|(key, history)| {
-            ensure(is_linearizable(&history), Promise::Latest, || {
+        let Clients { keys, risks, tries, instants, .. } = &self.clients;
+        keys.iter().zip(histories).enumerate().try_for_each(|(at, (key, mut history))| {
+            let rollbacks = rollbacks::of(&history, &tries[at], &risks[at], instants);
+            ensure(rollbacks::is_explained(&mut history, &rollbacks), Promise::Latest, || {
                 history.iter().for_each(|call| self.note(format_args!("{call:?}")));
+                rollbacks.iter().for_each(|it| self.note(format_args!("{it:?}")));
                 format!("the history of {key:?} isn't linearizable")
             })
         })

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 pub(crate) use huddle_node::memory_folder::Folder;
 use huddle_store::memory_disk::{Image, MemoryDisk};
+use huddle_wire::control::survey::Enrolment;
 use huddle_wire::founding::Affiliation;
+use huddle_wire::generation::Generation;
 use huddle_wire::version::FormatVersion;
 use huddle_wire::{Group, Map};
 
@@ -13,6 +15,8 @@ use huddle_wire::{Group, Map};
 #[derive(Clone, Default)]
 pub(crate) struct Backup {
     pub affiliation: Affiliation,
+    pub generation: Generation,
+    pub enrolment: Enrolment,
     pub format_version: Option<FormatVersion>,
     pub images: BTreeMap<Group, Image>,
     pub new_seats: BTreeMap<Group, u64>,
@@ -24,6 +28,8 @@ impl Backup {
         let images = folder.disks.iter().map(|(&group, disk)| (group, disk.image())).collect();
         Self {
             affiliation: folder.affiliation,
+            generation: folder.generation,
+            enrolment: folder.enrolment.clone(),
             format_version: folder.format_version,
             images,
             new_seats: folder.new_seats.clone(),
@@ -39,6 +45,8 @@ impl Backup {
         });
         Folder {
             affiliation: self.affiliation,
+            generation: self.generation,
+            enrolment: self.enrolment,
             format_version: self.format_version,
             disks: disks.collect(),
             new_seats: self.new_seats,

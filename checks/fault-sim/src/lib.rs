@@ -30,6 +30,7 @@ mod freezes;
 mod network;
 mod operator;
 mod reading_threads;
+mod rollbacks;
 mod routers;
 mod scenario;
 mod seat_moves;
@@ -120,6 +121,8 @@ pub struct Options {
     pub death: bool,
     /// Whether disks go bad beside replacements, and plots are played. Not beside `death`.
     pub wide: bool,
+    /// Whether a wide run also has disasters, and recovers from them. Only with the workload of strings.
+    pub recoveries: bool,
     /// Whether every seed ends with a surge, rather than a few.
     pub surges: bool,
     /// A bug to plant.

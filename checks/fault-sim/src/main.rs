@@ -42,6 +42,9 @@ struct Args {
     /// Spoil disks beside replacements and drains, and give ids to second machines.
     #[arg(long, conflicts_with = "death")]
     wide: bool,
+    /// Also lose disks, cells or the coordinator, and run `huddle recover` as an operator would.
+    #[arg(long, requires = "wide", conflicts_with = "workload")]
+    recoveries: bool,
     /// End every seed of strings with a surge of load, rather than a few.
     #[arg(long)]
     surges: bool,
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         stalls: args.stalls,
         death: args.death,
         wide: args.wide,
+        recoveries: args.recoveries,
         surges: args.surges,
         bug: args.plant,
         trace: args.trace,

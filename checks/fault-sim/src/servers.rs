@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_base::Time;
+use huddle_base::{Time, WallClock};
 use huddle_node::memory_folder::SharedFolder;
 use huddle_node::{Config, Host, Node};
 use huddle_store::memory_disk::{MemoryDisk, Writes};
+use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::founding::Sender;
 use huddle_wire::moves::MoveMessage;
@@ -73,7 +74,8 @@ pub(crate) fn entry(server: usize) -> ServerEntry {
 impl World {
     pub fn start_server(&mut self, server: usize) -> Checked {
         let host = &self.servers[server];
-        if host.node.is_some() || host.is_kept_down || self.dead_server() == Some(server) {
+        let is_off = host.is_kept_down || self.is_switched_off(server);
+        if host.node.is_some() || is_off || self.dead_server() == Some(server) {
             return Ok(());
         }
         // Spares wait for the founding, so that they don't become founders.
@@ -161,6 +163,9 @@ impl World {
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
+        } else if self.wide.is_some() {
+            let offset_micros = self.now as i64 - now.micros as i64;
+            node.set_wall_clock(WallClock { offset_micros });
         }
         let affiliation_before = node.affiliation();
         input(node, now);
@@ -205,6 +210,7 @@ impl World {
             Output::Reply(connection, reply) => {
                 (connection, ToRouter::Reply(self.add_copy_advice(reply)))
             }
+            Output::Notice(call, Notice::Survey(survey)) => return self.answer_tool(call, *survey),
             Output::Notice(connection, notice) => (connection, ToRouter::Notice(notice)),
         };
         let link = connection.0 as usize;
@@ -359,7 +365,9 @@ impl World {
         let maps = own.filter_map(|server| self.servers[server].folder.borrow().map.clone());
         let is_judging = self.wide.is_some() && !self.is_fault_phase && !self.has_revival();
         let lost = self.checks.identity.maps().values().next_back().filter(|_| is_judging);
-        maps.chain(lost.cloned()).max_by_key(|map| map.version)
+        let maps = maps.chain(lost.cloned()).chain(self.checks.losses.first_map());
+        maps.filter(|map| map.generation() == self.checks.losses.generation())
+            .max_by_key(|map| map.version)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = (usize, &Node)> {

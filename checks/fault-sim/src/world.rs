@@ -10,7 +10,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, Group};
+use huddle_wire::{CellId, ConnectionId, Group};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
@@ -100,6 +100,8 @@ pub(crate) enum Event {
     /// A step of a run of `init` that has this listening time.
     Init(Duration),
     InitOrder(usize, Box<Control>),
+    /// A message of `huddle recover` reaches a machine.
+    ToolOrder(usize, ConnectionId, Box<Control>),
     RemoveForeignFolder,
     Operation,
     /// A read of a key that has just been written or read, which is when a stale answer shows.
@@ -160,7 +162,7 @@ impl World {
             crate::freezes::plan(&mut scenario);
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
-        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random));
+        let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let transactions =
@@ -226,13 +228,25 @@ impl World {
     pub fn run(&mut self) -> Checked {
         self.run_fault_phase()?;
         self.end_fault_phase();
+        self.finish_recovery()?;
         self.check_survival()?;
         self.bring_dead_server_back();
-        let rest = self.await_quiescence();
+        let mut rest = self.await_quiescence();
+        if rest.as_ref().is_err_and(|it| it.promise == Promise::Rest)
+            && self.recover_from_lasting_wait()?
+        {
+            self.await_quiescence()?;
+            rest = Ok(());
+        }
         match &rest {
             Ok(()) if self.has_revival() => return self.check_end_of_revival(),
             Err(it) if it.promise == Promise::Rest && self.is_in_lasting_wait() => {
-                return self.check_answers_so_far();
+                // The order of transactions is known only from the lists' last states.
+                return if self.commands.is_some() {
+                    self.check_command_histories()
+                } else {
+                    Ok(())
+                };
             }
             _ => {}
         }
@@ -254,22 +268,11 @@ impl World {
         if surges { self.run_surge() } else { Ok(()) }
     }
 
-    fn check_answers_so_far(&mut self) -> Checked {
-        // Their order is known only from the lists' last states.
-        if self.transactions.is_some() {
-            return Ok(());
-        }
-        if self.commands.is_some() {
-            return self.check_command_histories();
-        }
-        self.try_reading_everything()?;
-        self.check_histories()
-    }
-
     fn await_quiescence(&mut self) -> Checked {
         let deadline = self.now + RECOVERY_PHASE_MAX;
         loop {
             self.run_for(130 * MILLISECOND)?;
+            self.empty_servers_left_behind();
             match self.why_not_quiescent() {
                 None => return Ok(()),
                 Some(_) if self.has_revival() => return Ok(()),
@@ -307,6 +310,7 @@ impl World {
             Event::Start(Process::Router(router)) => return self.start_router(router),
             Event::Init(listen_time) => return self.step_init(listen_time),
             Event::InitOrder(host, order) => return self.deliver_order(host, *order),
+            Event::ToolOrder(to, call, order) => return self.deliver_tools_order(to, call, order),
             Event::RemoveForeignFolder => {
                 self.remove_foreign_folder();
                 return Ok(());

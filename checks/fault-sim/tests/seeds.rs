@@ -7,6 +7,7 @@ use huddle_fault_sim::{Options, Promise, Tally, Workload, run_all};
 const SEEDS: u64 = 2000;
 const DEATH_SEEDS: u64 = 500;
 const WIDE_SEEDS: u64 = 800;
+const RECOVERY_SEEDS: u64 = 400;
 const COMMAND_SEEDS: u64 = 500;
 
 fn run(seeds: u64, options: Options) -> Tally {
@@ -176,15 +177,43 @@ fn no_write_is_lost_when_disks_go_bad_beside_replacements_and_stand_ins() {
         "sim: a kept message was released",
         "sim: two disks were emptied at once",
         "sim: two disks were restored at once",
-        "sim: an older group couldn't know, and went on",
         "node: an empty host asks for a later map",
         "replica: an empty disk gives no answer yet",
         "replica: it relies on the disk of its seat's former holder",
         "replica: it has been left behind, and rejoins",
-        "replica: it has forked, and stops",
     ] {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
     }
+}
+
+#[test]
+fn a_recovery_loses_only_what_its_plan_printed_and_no_old_value_is_read_after_it() {
+    let tally = run(RECOVERY_SEEDS, Options { wide: true, recoveries: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    for probe in [
+        "sim: a cell was whole",
+        "sim: a cell was salvaged",
+        "sim: a cell was lost",
+        "sim: a key may have gone back in time",
+        "sim: a key may have been lost with its cell",
+        "sim: two recoveries ran at once",
+        "sim: a recovery died while it surveyed",
+        "sim: a recovery died while it locked",
+        "sim: a recovery died while it committed",
+        "sim: a recovery needed another machine",
+        "sim: the operator switched the silent servers off",
+        "recover: finishes a plan that an earlier run had committed",
+        "node: it was left behind",
+    ] {
+        assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
+    }
+}
+
+#[test]
+fn machines_that_are_given_up_while_they_are_frozen_give_no_old_value() {
+    let options = Options { wide: true, recoveries: true, freezes: true, ..Options::default() };
+    let tally = run(RECOVERY_SEEDS / 2, options);
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
 }
 
 #[test]
@@ -232,6 +261,8 @@ fn a_seed_replays_exactly() {
     assert_eq!(run(40, Options::default()), run(40, Options::default()));
     let wide = Options { wide: true, ..Options::default() };
     assert_eq!(run(20, wide), run(20, wide));
+    let recoveries = Options { recoveries: true, ..wide };
+    assert_eq!(run(10, recoveries), run(10, recoveries));
 }
 
 #[test]
@@ -259,6 +290,12 @@ fn every_planted_bug_is_caught() {
         Bug::TrustEmptiedServer,
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
+    ];
+    const RECOVERY_BUGS: [Bug; 4] = [
+        Bug::WholeFromOneDisk,
+        Bug::CompleteWithoutLease,
+        Bug::PlanBeforeLocks,
+        Bug::NeverAskForOthersOff,
     ];
     for bug in Bug::ALL {
         let freezes = matches!(
@@ -292,6 +329,8 @@ fn every_planted_bug_is_caught() {
             | Bug::TrustEmptiedServer
             | Bug::IgnoreLaterLife
             | Bug::RestartedPairGoesOn => &[Promise::ComingBack, Promise::Durable, Promise::Latest],
+            Bug::WholeFromOneDisk | Bug::PlanBeforeLocks => &[Promise::Durable],
+            Bug::CompleteWithoutLease | Bug::NeverAskForOthersOff => &[Promise::Latest],
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
             Bug::MixOwnersAnswers
@@ -354,7 +393,8 @@ fn every_planted_bug_is_caught() {
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause
             ),
             death: bug == Bug::ForgetAnswers,
-            wide: WIDE_BUGS.contains(&bug),
+            wide: WIDE_BUGS.contains(&bug) || RECOVERY_BUGS.contains(&bug),
+            recoveries: RECOVERY_BUGS.contains(&bug),
             surges: bug == Bug::AdmitEverything,
             bug: Some(bug),
             stop_at_first: true,

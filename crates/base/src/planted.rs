@@ -133,11 +133,19 @@ pub enum Bug {
     ForgetDelete,
     /// A leader doesn't hold keys still for a query that asks it to.
     IgnoreHold,
+    /// A recovery calls a cell whole if any of its disks answers.
+    WholeFromOneDisk,
+    /// A replica takes itself for complete whenever it runs, even if it is cut off.
+    CompleteWithoutLease,
+    /// A recovery chooses disks by what they held before they were locked.
+    PlanBeforeLocks,
+    /// A recovery doesn't ask that the servers which it gives up be off.
+    NeverAskForOthersOff,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 62] = [
+    pub const ALL: [Self; 66] = [
         Self::MixOwnersAnswers,
         Self::MixCopies,
         Self::MixMirrorsCopies,
@@ -200,6 +208,10 @@ impl Bug {
         Self::TrustOneCell,
         Self::ServeWithoutHalf,
         Self::AnswerAnyHistory,
+        Self::WholeFromOneDisk,
+        Self::CompleteWithoutLease,
+        Self::PlanBeforeLocks,
+        Self::NeverAskForOthersOff,
     ];
 
     /// The bug with this name.

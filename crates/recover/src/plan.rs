@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use huddle_base::planted::{self, Bug};
 use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Survey};
 use huddle_wire::generation::Generation;
 use huddle_wire::recovery::guard_cells;
@@ -109,7 +110,8 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         silent: map.servers.iter().map(|it| it.id).filter(is_silent).collect(),
         given_up: BTreeSet::from_iter(given_up).into_iter().collect(),
         set_aside: unused_disks(surveys, &cells),
-        needs_others_off: may_serve_alone(&cells, surveys),
+        needs_others_off: may_serve_alone(&cells, surveys)
+            && !planted::is_on(Bug::NeverAskForOthersOff),
         needs_mend,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
         is_paused,

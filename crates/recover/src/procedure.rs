@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::probe;
 use huddle_wire::ServerId;
 use huddle_wire::control::Control;
@@ -234,7 +235,10 @@ impl Recovery {
                 && known.0 == address
                 && (!is_locking || known.1.incarnation == survey.incarnation)
             {
-                known.1 = survey;
+                let earlier = std::mem::replace(&mut known.1, survey);
+                if planted::is_on(Bug::PlanBeforeLocks) {
+                    known.1.disks = earlier.disks;
+                }
             }
         }
     }

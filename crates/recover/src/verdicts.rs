@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_base::UnixMillis;
+use huddle_base::planted::{self, Bug};
 use huddle_replica::judge;
 use huddle_wire::control::survey::{CellDisk, Source, Survey, TableSurvey};
 use huddle_wire::replica::Position;
@@ -116,14 +117,16 @@ fn keep_whole(
     let empty = seats.servers.into_iter().filter(|it| answering.contains(it) && is_empty(it));
     let logs = current.iter().map(|(server, disk)| (*server, disk.log));
     let judgement = judge(&Vec::from_iter(logs.chain(empty.map(|it| (it, DiskSurvey::default())))));
-    let &(chosen, latest) = current[judgement.latest.filter(|_| judgement.is_whole)?];
+    let is_careless = planted::is_on(Bug::WholeFromOneDisk);
+    let &(chosen, latest) =
+        current[judgement.latest.filter(|_| judgement.is_whole || is_careless)?];
 
     let sound = current.iter().filter(|(server, disk)| {
         seats.servers.contains(server) && disk.log.condition == Condition::Sound
     });
     let sound = Vec::from_iter(sound.map(|&&(server, _)| server));
     // Disks that have missed two changes of seats show nothing of what their successors did.
-    if sound.len() < 2 {
+    if sound.len() < 2 && !is_careless {
         return None;
     }
     let kept = [chosen].into_iter().chain(sound.into_iter().filter(|&it| it != chosen)).take(3);

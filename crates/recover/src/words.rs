@@ -56,6 +56,12 @@ impl Plan {
             )?;
         }
         let has = |word| damaged.iter().any(|it| it.verdict.word() == word);
+        if has("salvaged") {
+            writeln!(
+                formatter,
+                "A salvaged disk's last writes take effect, even if their clients were told that they had failed."
+            )?;
+        }
         if has("salvaged") && has("lost") {
             writeln!(
                 formatter,

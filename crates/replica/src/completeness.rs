@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock};
 
 /// How far the saved time may fall behind while entries are written. Guessed: it costs a record of a
@@ -32,7 +33,9 @@ impl Completeness {
 
     /// Takes the end of the lease that the replica may read under, which is at most `lease` long.
     pub fn advance(&mut self, now: Time, lease_until: Option<Time>, lease: Duration) {
-        if let Some((_, time)) = self.noted.take_if(|(at, _)| lease_until > Some(*at + lease)) {
+        let is_confirmed =
+            |at: Time| lease_until > Some(at + lease) || planted::is_on(Bug::CompleteWithoutLease);
+        if let Some((_, time)) = self.noted.take_if(|(at, _)| is_confirmed(*at)) {
             self.latest = Some(time);
         }
         self.noted = self.noted.or(self.wall_clock.map(|clock| (now, clock.at(now))));

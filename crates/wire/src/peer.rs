@@ -116,6 +116,7 @@ impl PeerMessage {
         match self {
             Self::Heartbeat(Heartbeat { server, .. })
             | Self::Greeting { server, .. }
+            | Self::AskMapVersion { server, .. }
             | Self::Invitation { server } => Some(server),
             _ => None,
         }

@@ -33,6 +33,11 @@ impl Durability {
             .unwrap_or(0)
     }
 
+    /// The group goes on from an earlier state.
+    pub fn forget(&mut self, group: Group) {
+        self.applied.retain(|key, _| key.0 != group);
+    }
+
     /// A second machine with the first's id must catch up with all that the first has applied.
     pub fn hand_over(&mut self, first: usize, second: usize) {
         self.applied.retain(|&(_, server), _| server != second);

@@ -4,18 +4,15 @@
 //! So a loss shows at once, even if no client happens to ask for the key. A leader's empty first
 //! entry may be replaced: see `journal/seats.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use huddle_base::Time;
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_store::LogEntry;
-use huddle_wire::{CellId, Group};
+use huddle_wire::Group;
 
 use super::{Checked, Promise, ensure};
-
-/// A rebuilt coordinator's log begins at the next multiple of 2 to this power.
-const REBUILD_BITS: u32 = 40;
 
 #[derive(Default)]
 pub(crate) struct Entries {
@@ -40,16 +37,15 @@ impl Entries {
         self.last(group).map_or(0, |entry| entry.index)
     }
 
+    /// The group goes on from an earlier state.
+    pub fn forget(&mut self, group: Group) {
+        self.applied.remove(&group);
+        self.pending.retain(|key, _| key.1 != group);
+    }
+
     /// Checks a server that has just worked, and its leases if its clock is given.
-    pub(super) fn check(
-        &mut self,
-        server: usize,
-        node: &Node,
-        now: Option<Time>,
-        written_off: &BTreeSet<CellId>,
-    ) -> Checked {
-        let counts = |group| !matches!(group, Group::Cell(cell) if written_off.contains(&cell));
-        for (group, replica) in replicas(node).filter(|it| counts(it.0)) {
+    pub(super) fn check(&mut self, server: usize, node: &Node, now: Option<Time>) -> Checked {
+        for (group, replica) in replicas(node) {
             let before = self.pending.remove(&(server, group));
             if replica.leader() == Some(node.as_sender().server) {
                 let entries =
@@ -61,12 +57,8 @@ impl Entries {
                 self.pending.insert((server, group), (replica.term(), unapplied));
             }
             let (held, needed) = (replica.last_index(), self.last_index(group));
-            // A coordinator that a rebuild has replaced can't know so until it hears of it.
-            let is_replaced = self.last(group).is_some_and(|it| {
-                group == Group::Coordinator && held >> REBUILD_BITS < it.index >> REBUILD_BITS
-            });
             ensure(
-                held >= needed || is_replaced || now.is_none_or(|now| !replica.may_read(now)),
+                held >= needed || now.is_none_or(|now| !replica.may_read(now)),
                 Promise::Latest,
                 || format!("server {server} may read {group:?} with {held} entries, of {needed}"),
             )?;

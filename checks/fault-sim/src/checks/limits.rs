@@ -17,7 +17,7 @@ pub(super) struct Limits {
     founding: Promised,
     promised: Promised,
     map_version: u64,
-    peak_bytes: u64,
+    peak_bytes: BTreeMap<CellId, u64>,
     moved_total: BTreeMap<CellId, u64>,
     /// When each of the last minute's items was released.
     released_at: VecDeque<Micros>,
@@ -30,7 +30,7 @@ impl Limits {
             founding,
             promised: founding,
             map_version: 0,
-            peak_bytes: 0,
+            peak_bytes: BTreeMap::new(),
             moved_total,
             released_at,
         }
@@ -51,12 +51,18 @@ impl Limits {
 
     /// Takes what a replica holds and what has left its cell, and returns how many moves are new.
     pub fn note_replica(&mut self, now: Micros, status: &CellStatus) -> Checked<u64> {
-        self.peak_bytes = self.peak_bytes.max(status.bytes);
+        let peak = self.peak_bytes.entry(status.id).or_default();
+        *peak = status.bytes.max(*peak);
         let known = self.moved_total.entry(status.id).or_default();
         let new = status.moved.saturating_sub(*known);
         *known += new;
         self.released_at.extend((0..new).map(|_| now));
         self.check(now).map(|()| new)
+    }
+
+    /// A recovery has given up the cell's history. What its salvaged disk holds is noted anew.
+    pub fn forget(&mut self, cell: CellId) {
+        self.peak_bytes.remove(&cell);
     }
 
     /// Takes the bytes of a server's copies as a mirror. They are only in memory, so no old disk can
@@ -69,8 +75,9 @@ impl Limits {
 
     fn check(&mut self, now: Micros) -> Checked {
         let capacity_bytes = self.promised.capacity_bytes.min(self.founding.capacity_bytes);
-        ensure(self.peak_bytes <= capacity_bytes, Promise::Capacity, || {
-            format!("a server has held {} bytes, of {capacity_bytes}", self.peak_bytes)
+        let peak = self.peak_bytes.values().copied().max().unwrap_or(0);
+        ensure(peak <= capacity_bytes, Promise::Capacity, || {
+            format!("a server has held {peak} bytes, of {capacity_bytes}")
         })?;
         while self.released_at.pop_front_if(|at| *at + 60 * SECOND < now).is_some() {}
         let moved = self.released_at.len() as u64;

@@ -9,6 +9,7 @@ pub(crate) mod entries;
 mod fanout;
 mod identity;
 mod limits;
+mod losses;
 mod ownership;
 mod quiescence;
 pub(crate) mod survival;
@@ -16,7 +17,7 @@ pub(crate) mod survival;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use huddle_wire::{CellId, Group};
+use huddle_wire::Group;
 
 use crate::scenario::Scenario;
 use crate::seat_moves::SeatMoves;
@@ -95,8 +96,7 @@ pub(crate) struct Checks {
     /// The replicas that have caught up since their disk was last replaced.
     pub current_disks: BTreeSet<(usize, Group)>,
     pub seat_moves: SeatMoves,
-    /// What these cells hold no longer counts. Their answers to clients still do.
-    pub written_off: BTreeSet<CellId>,
+    pub losses: losses::Losses,
     pub ownership: ownership::Ownership,
     limits: limits::Limits,
 }
@@ -109,7 +109,7 @@ impl Checks {
             identity: identity::Identity::default(),
             current_disks: BTreeSet::new(),
             seat_moves: SeatMoves::default(),
-            written_off: BTreeSet::new(),
+            losses: losses::Losses::default(),
             ownership: ownership::Ownership::default(),
             limits: limits::Limits::new(huddle_wire::Promised::at_founding(&scenario.settings, 0)),
         }
@@ -119,6 +119,9 @@ impl Checks {
 impl World {
     /// Checks a server that has just worked. Says so if it was the first to apply a step of a move.
     pub fn check_server(&mut self, server: usize) -> Checked<Option<MoveEvent>> {
+        if !self.follow_generation(server)? {
+            return Ok(None);
+        }
         self.watch_for_revival(server);
         if self.has_revival() {
             return Ok(None);
@@ -134,7 +137,7 @@ impl World {
         if let Some(wide) = &mut self.wide {
             // A lease outlasts a freeze, and no read relies on it alone.
             let now = (!self.has_freezes).then(|| host.clock.read(self.now));
-            wide.entries.check(server, node, now, &checks.written_off)?;
+            wide.entries.check(server, node, now)?;
         }
         if let Some(map) = node.map() {
             checks.limits.note_map(self.now, map)?;
@@ -148,7 +151,7 @@ impl World {
         } else if checks.current_disks.remove(&(server, Group::Coordinator)) {
             checks.seat_moves.sound_former_hosts.insert(server);
         }
-        let Some(cell) = node.cell().filter(|it| !checks.written_off.contains(&it.id())) else {
+        let Some(cell) = node.cell() else {
             return Ok(None);
         };
         let status = cell.status(host.clock.read(self.now));
@@ -180,6 +183,11 @@ impl World {
             },
         )?;
         self.tally.moves += checks.limits.note_replica(self.now, &status)?;
-        checks.ownership.note(cell, &status, &self.clients.keys)
+        let is_mending = checks.losses.is_mending();
+        let event = checks.ownership.note(cell, &status, &self.clients.keys, is_mending)?;
+        if self.wide.is_some() {
+            checks.losses.note_keys(self.now, status.id, checks.ownership.keys_of(status.id));
+        }
+        Ok(event)
     }
 }

@@ -44,7 +44,7 @@ impl MoveEvent {
 
 #[derive(Default)]
 pub(crate) struct Ownership {
-    /// Whether a cell was written off. A pointer may then lead nowhere.
+    /// Whether a cell was lost or salvaged. A pointer may then lead nowhere.
     has_lost_cell: bool,
     last_seen: BTreeMap<usize, (CellId, u64)>,
     digests: BTreeMap<(CellId, u64), u64>,
@@ -67,11 +67,30 @@ impl Ownership {
         self.last_seen.insert(server, position) != Some(position)
     }
 
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        self.latest.keys().copied()
+    }
+
+    /// What a cell's latest state says of each key.
+    pub fn keys_of(&self, cell: CellId) -> &[Inspection] {
+        self.latest.get(&cell).map_or(&[], |view| &view.keys)
+    }
+
+    /// The cell is lost, or goes on from an earlier state.
+    pub fn forget(&mut self, cell: CellId) {
+        self.has_lost_cell = true;
+        self.latest.remove(&cell);
+        self.digests.retain(|key, _| key.0 != cell);
+        self.last_seen.retain(|_, it| it.0 != cell);
+    }
+
+    /// While a mend is under way, a salvaged cell may hold items that another owns.
     pub fn note(
         &mut self,
         cell: &Cell,
         status: &CellStatus,
         keys: &[Bytes],
+        is_mending: bool,
     ) -> Checked<Option<MoveEvent>> {
         let view = View {
             applied: status.applied,
@@ -89,7 +108,8 @@ impl Ownership {
         }
         let event = view.step_since(latest);
         *latest = view;
-        keys.iter().enumerate().try_for_each(|(position, key)| self.check(position, key))?;
+        let mut checked = keys.iter().enumerate().filter(|_| !is_mending);
+        checked.try_for_each(|(position, key)| self.check(position, key))?;
         Ok(event)
     }
 

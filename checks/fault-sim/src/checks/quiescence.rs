@@ -59,7 +59,7 @@ impl World {
             return Some("a lower capacity is neither promised nor given up".into());
         }
         if map.as_ref().is_some_and(|it| it.losses.step.is_some()) {
-            return Some("a recovery is under way".into());
+            return Some("a mend is under way".into());
         }
         let version = map.map(|map| map.version);
         let mut overview = None;
@@ -71,16 +71,8 @@ impl World {
             }
             overview = overview.or(node.coordinator().and_then(|it| it.overview(now)));
         }
-        // A rebuilt coordinator can't count the moves out of a cell that has been removed.
-        let may_count_fewer = self.newest_map().is_some_and(|map| {
-            map.is_rebuilt() && map.cells.iter().any(|it| it.stage == CellStage::Removed)
-        });
-        // All permits of a lost cell count as spent.
-        let is_counted = |moves| {
-            moves == self.tally.moves
-                || (may_count_fewer && moves < self.tally.moves)
-                || !self.checks.written_off.is_empty()
-        };
+        // A new coordinator can't count the moves of cells that are gone, or have forgotten some.
+        let is_counted = |moves| moves == self.tally.moves || self.checks.losses.has_recovered();
         match overview {
             Some(it) if it.permits_outstanding == 0 && is_counted(it.moved_total) => None,
             other => {

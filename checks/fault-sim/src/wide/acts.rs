@@ -18,6 +18,8 @@ use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
 const WAIT_MAX: Micros = 4500 * MILLISECOND;
 /// Long enough for a stand-in at another address to be heard, and to catch up.
 const PAUSE: Micros = 5 * SECOND;
+/// Long enough for a recovery to be committed, and often too short for its mend.
+const STALL: Micros = 14 * SECOND;
 
 impl World {
     pub(super) fn play(&mut self, act: Act) -> Checked {
@@ -29,12 +31,8 @@ impl World {
                 world.servers[server].is_kept_down = true;
             }),
             Act::Start(roles) => self.let_start(roles),
-            Act::Pause(roles) => self.inject_at(roles, |world, server| {
-                if world.has_freezes {
-                    world.freeze(Process::Server(server), world.now + PAUSE);
-                }
-                world.servers[server].paused_until = world.now + PAUSE;
-            }),
+            Act::Pause(roles) => self.inject_at(roles, |world, it| world.pause(it, PAUSE)),
+            Act::Stall(roles) => self.inject_at(roles, |world, it| world.pause(it, STALL)),
             Act::BackUp(roles) => self.players(roles).into_iter().for_each(|server| {
                 let host = &mut self.servers[server];
                 (host.backup, host.keeps_backup) = (Backup::of(&host.folder.borrow()), true);
@@ -47,6 +45,8 @@ impl World {
             }),
             Act::EmptyBoth(roles) => self.empty_both(&self.players(roles)),
             Act::RestoreBoth(roles) => self.restore_both(&self.players(roles)),
+            Act::Destroy(roles) => self.destroy(&self.players(roles)),
+            Act::Recover => return self.recover(),
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);
                 self.add_filter(others, some, Kind::Any, Effect::Lose);
@@ -106,6 +106,13 @@ impl World {
         }
         self.wide_mut().cast = None;
         Ok(())
+    }
+
+    fn pause(&mut self, server: usize, span: Micros) {
+        if self.has_freezes {
+            self.freeze(Process::Server(server), self.now + span);
+        }
+        self.servers[server].paused_until = self.now + span;
     }
 
     fn inject_at(&mut self, roles: Roles, fault: impl Fn(&mut Self, usize)) {

@@ -40,6 +40,11 @@ pub(super) struct BadDisks {
 }
 
 impl BadDisks {
+    /// Nothing that is known of earlier disks holds, and all that are `seated` have yet to join.
+    pub fn begin_generation(&mut self, seated: impl Iterator<Item = (usize, Group)>) {
+        *self = Self { spoilt: seated.collect(), ..Self::default() };
+    }
+
     /// The folder of a machine that ran as `server` is gone.
     pub fn lose_claims(&mut self, machine: usize, server: usize) {
         let lost = self.claims.extract_if(.., |key, _| key.0 == machine);
@@ -56,7 +61,7 @@ impl BadDisks {
 impl World {
     /// Notes what a machine that has just worked takes part in.
     pub fn note_joins(&mut self, machine: usize) {
-        if self.wide.is_none() || self.has_revival() {
+        if self.wide.is_none() || self.has_revival() || !self.is_current(machine) {
             return;
         }
         let (server, shares_id) = (self.id_of(machine), self.shares_id(machine));

@@ -1,5 +1,5 @@
-//! The waits that `docs/promises.md` names and that last with every server up. A wide run that
-//! ends in one needn't become quiescent, but its answers must still be right.
+//! The waits that `docs/promises.md` names and that last with every server up. The operator ends
+//! one with a recovery.
 //!
 //! As in `checks::survival`, a wait is judged from what happened, and not from what a replica says.
 

@@ -3,15 +3,18 @@
 //!
 //! Each of those needs five or ten steps in the right order to do harm, which random faults never
 //! line up. So a run also plays one or two `plots` on one group, act by act (`acts`), while the
-//! usual faults may go on. `bad_disks` decides which disk may go bad.
+//! usual faults may go on. `bad_disks` decides which disk may go bad. Some plots are disasters, which
+//! end in `recoveries`.
 
 mod acts;
 mod bad_disks;
 mod filters;
 mod lasting_waits;
 mod plots;
+mod recoveries;
 mod revivals;
 mod stand_in;
+mod tools;
 mod two_bad_disks;
 
 use std::time::Duration;
@@ -25,8 +28,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use self::bad_disks::BadDisks;
 use self::filters::Filters;
 use self::plots::{A, B, C, N, REST, Roles, STAND_IN};
+use self::recoveries::Operator;
 use self::revivals::Revivals;
 use self::stand_in::StandIn;
+use self::tools::Calls;
+use crate::Options;
 use crate::checks::Checked;
 use crate::checks::entries::Entries;
 use crate::checks::survival::groups;
@@ -43,6 +49,10 @@ pub(crate) struct Wide {
     pub entries: Entries,
     /// The names of the plots so far.
     pub played: Vec<&'static str>,
+    /// Whether most of its plots are disasters.
+    has_disasters: bool,
+    operator: Operator,
+    calls: Calls,
     bad_disks: BadDisks,
     filters: Filters,
     revivals: Revivals,
@@ -63,8 +73,9 @@ struct Cast {
 
 impl Wide {
     /// Changes a scenario into a wide one: smaller, so that faults meet, and with spares.
-    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng) -> Self {
-        let cells = pick(random, &[1, 2, 2, 2, 3]);
+    pub fn plan(scenario: &mut Scenario, random: &mut SmallRng, options: Options) -> Self {
+        let cells =
+            pick(random, if options.recoveries { &[1, 2, 3, 3, 4] } else { &[1, 2, 2, 2, 3] });
         scenario.founders = 3 * cells;
         if cells == 1 || random.random_bool(0.7) {
             scenario.hosts = [0, 1, 2];
@@ -90,7 +101,7 @@ impl Wide {
             (scenario.faults, scenario.move_crash_odds) = (Vec::new(), 0.0);
             (scenario.replaces, scenario.reshapes) = (false, false);
         }
-        Self { ..Self::default() }
+        Self { has_disasters: options.recoveries, ..Self::default() }
     }
 }
 
@@ -111,9 +122,11 @@ impl World {
     pub fn play_plots(&mut self) -> Checked {
         self.run_for(2 * SECOND)?;
         for _ in 0..pick(&mut self.random, &[1, 1, 2]) {
-            let Some(cast) = self.choose_cast(false)? else { continue };
+            let Some(cast) = self.choose_cast()? else { continue };
             self.wide_mut().cast = Some(cast);
-            let (name, acts) = plots::choose(&mut self.random);
+            // The usual plots also follow a recovery, and come before one.
+            let is_disaster = self.wide().has_disasters && self.random.random_bool(0.75);
+            let (name, acts) = plots::choose(&mut self.random, is_disaster);
             probe::hit(name);
             self.wide_mut().played.push(name);
             self.note(format_args!("{name}, with {cast:?}"));
@@ -127,14 +140,13 @@ impl World {
     }
 
     /// Picks a group, and gives it some time to become whole.
-    fn choose_cast(&mut self, is_coordinator: bool) -> Checked<Option<Cast>> {
+    fn choose_cast(&mut self) -> Checked<Option<Cast>> {
         let Some(map) = self.newest_map() else { return Ok(None) };
         let all = Vec::from_iter(groups(&map).map(|(group, _)| group));
         // The last cell seldom hosts the coordinator, so news can be kept from it.
         let last_cell = all[all.len().saturating_sub(2)];
         let any = *all.choose(&mut self.random).expect("there is a coordinator");
         let group = pick(&mut self.random, &[last_cell, any]);
-        let group = if is_coordinator { Group::Coordinator } else { group };
         self.run_until(WHOLE_WITHIN, |world| world.is_whole(group))?;
         let Some(mut holders) = self.holders_of(group) else { return Ok(None) };
         holders.shuffle(&mut self.random);

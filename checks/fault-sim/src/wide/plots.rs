@@ -33,6 +33,8 @@ pub(super) enum Act {
     Start(Roles),
     /// For 5 s.
     Pause(Roles),
+    /// For longer than a recovery takes.
+    Stall(Roles),
     BackUp(Roles),
     Restore(Roles),
     Empty(Roles),
@@ -40,6 +42,10 @@ pub(super) enum Act {
     EmptyBoth(Roles),
     /// Restores two holders, if the third has every command that was applied.
     RestoreBoth(Roles),
+    /// Empties any number of folders for good.
+    Destroy(Roles),
+    /// Until a plan of `huddle recover` has been applied.
+    Recover,
     /// Nothing passes between the first servers and the second.
     Cut(Roles, Roles),
     /// Some messages from the first to the second are lost.
@@ -167,8 +173,74 @@ const STORIES: [(&str, &[Act]); 19] = [
     ]),
 ];
 
+/// Those of `--recoveries`.
+#[rustfmt::skip]
+const DISASTERS: [(&str, &[Act]); 16] = [
+    ("plot: a sound cluster is recovered", &[
+        Write, Recover, Write, Recover, Kill(ALL), Start(ALL), Wait(3000),
+    ]),
+    ("plot: two disks are lost, and a backup is restored afterwards", &[
+        BackUp(ALL), Write, Destroy(B | C), Wait(500), Recover, AwaitWhole, Write, Cut(C, ALL), Write,
+        Kill(A), Restore(A), Heal, Start(A), Wait(3000),
+    ]),
+    ("plot: three disks are lost", &[
+        Write, Destroy(A | B | C), Wait(500), Recover, Wait(12_000), Write,
+    ]),
+    ("plot: the last disk had fallen behind", &[
+        Cut(A, ALL), Write, Wait(2000), Write, Kill(B | C), Heal, Recover, Wait(12_000), Write, Kill(A),
+        Start(B | C), Wait(2000), Start(A), Wait(3000),
+    ]),
+    ("plot: the last disk is a backup", &[
+        Wait(2000), BackUp(A), Write, Wait(4000), Kill(B | C), Restore(A), Wait(500), Recover,
+        Wait(12_000), Write,
+    ]),
+    ("plot: a power cut, and one machine is gone", &[
+        Write, Kill(ALL), Start(ALL & !C), Wait(3000), Recover, Wait(12_000), Write, Start(C), Wait(2000),
+    ]),
+    ("plot: both survivors restart", &[
+        Kill(C), AwaitStage(Excluded), BackUp(ALL), Write, Kill(A | B), Start(A | B), Wait(2000), Recover,
+        AwaitJoin(A | B), Write, Kill(ALL), Restore(A), RestartRouters, Start(A | C), Wait(5000),
+    ]),
+    ("plot: two servers are given up while they are cut off", &[
+        Write, Cut(B | C, A | REST), Wait(3500), Recover, Wait(6000), RestartRouters, Wait(7000), Heal,
+        Wait(3000),
+    ]),
+    ("plot: a cell is given up while it is cut off", &[
+        Write, Cut(A | B | C, REST), Wait(3500), Recover, Wait(13_000), Heal, Wait(3000),
+    ]),
+    ("plot: two servers are given up while they are paused", &[
+        Write, Stall(A | B), Wait(3000), Recover, Cut(A | B, C | REST), Wait(15_000), Heal, Wait(2000),
+    ]),
+    ("plot: a cell is given up while it is paused", &[
+        Write, Stall(A | B | C), Wait(3000), Recover, Cut(A | B | C, REST), Wait(15_000), Heal, Wait(2000),
+    ]),
+    ("plot: a lost cell boots first, and others have backups", &[
+        BackUp(ALL), Write, Kill(A | B | C), Recover, Wait(12_000), Kill(ALL), Restore(REST),
+        RestartRouters, Start(A | B | C), Wait(1000), Start(ALL), Wait(6000),
+    ]),
+    ("plot: a cell is lost during a drain", &[
+        Drain, Wait(500), Kill(A | B | C), Recover, Wait(2000), Kill(REST), Start(REST), Wait(6000),
+    ]),
+    ("plot: two recoveries during a drain", &[
+        Drain, Wait(700), Destroy(B | C), Wait(300), Recover, AwaitWhole, Write, Destroy(A | C), Wait(300),
+        Recover, AwaitWhole, Write,
+    ]),
+    ("plot: a recovery while a seat moves", &[
+        Lose(ALL, ALL, Maps), Replace(B), Cut(C, ALL), Write, Kill(A), Heal, Recover, Write, Start(ALL),
+        Wait(3000),
+    ]),
+    ("plot: a disaster during a mend", &[
+        Cut(A, ALL), Write, Kill(B | C), Heal, Recover, Wait(3000), Kill(A), Start(B), Recover,
+        Wait(12_000), Write,
+    ]),
+];
+
 /// A plot's name, and its acts.
-pub(super) fn choose(random: &mut SmallRng) -> (&'static str, Vec<Act>) {
+pub(super) fn choose(random: &mut SmallRng, is_disaster: bool) -> (&'static str, Vec<Act>) {
+    if is_disaster {
+        let (name, story) = pick(random, &DISASTERS);
+        return (name, retold(story, random));
+    }
     if random.random_bool(0.15) {
         let acts = (0..random.random_range(8..24)).map(|_| any_act(random));
         return ("plot: random acts", [BackUp(ALL)].into_iter().chain(acts).collect());

@@ -76,14 +76,15 @@ impl World {
         last.is_some_and(|it| self.entry_on_disk(server, group, it.index).as_ref() == Some(it))
     }
 
-    pub(super) fn may_spoil_two(&self, servers: &[usize]) -> bool {
+    fn may_spoil_two(&self, servers: &[usize]) -> bool {
+        servers.len() == 2 && self.may_spoil_all(servers)
+    }
+
+    pub(super) fn may_spoil_all(&self, servers: &[usize]) -> bool {
         let mut affected =
             servers.iter().flat_map(|&it| self.groups_affected(it, &Backup::default()));
         let is_settled = |it| self.are_sound_but(it, &[]) && self.seat_in_transit(it).is_none();
-        servers.len() == 2
-            && self.stand_in().is_none()
-            && !self.has_revival()
-            && affected.all(is_settled)
+        self.stand_in().is_none() && !self.has_revival() && affected.all(is_settled)
     }
 
     pub(super) fn replace_anyway(&mut self, server: usize, backup: Backup) -> Folder {

@@ -1,0 +1,38 @@
+# Recoveries in the fault simulation
+
+    cargo run --profile checked -p huddle-fault-sim -- --wide --recoveries [--freezes]
+
+The simulation runs the production `huddle_recover::Recovery` over its own network. Two runs may overlap, and either may die at any step, with some of
+that step's messages sent and arriving late. The machines that are given up are dead, paused, frozen or only cut off, and return with their folders. The operator
+does what the plan asks and no more: it switches the others off only if the plan says so (`checks/fault-sim/src/wide/recoveries.rs`).
+
+## One judge
+
+The judge reads the plan that the operator read (`checks/losses.rs`), and nothing that the servers claim afterwards.
+
+| the plan says | it requires |
+|---|---|
+| whole | The seed has every command that the cell applied, and its keys keep every promise. |
+| salvaged, complete at a time | A key may go back once, at the commit, to a value that it had since that time, or that a client tried to give it since. |
+| lost | A key that the cell may have owned may become absent, once, at the commit. |
+
+A commit that had such a key may also lose its share of another key, unless that key has had a commit since. The history must otherwise be linearizable, whoever answered. So a
+cell that was given up and still serves is caught by its answers. Four planted bugs show that the judge can fail.
+
+**Routers that trust clocks are an exception.** They read on leases, so they can read at a cell that was given up for 8 s after the commit. The salvaged cell serves nobody until then, so nobody
+sees the two values in the wrong order. Beside such a router, the key may go back at any instant of those 8 s. A third of the seeds, and all with `--freezes`, have no such router.
+
+## What it found
+
+- A server that was vacating its seat when it was locked stayed resigned for good: it never led or took a read lease again. A seed now ends a resignation.
+- After a recovery an emptied host could wait for ever for its seat to be confirmed. Those whom it asked were emptied too, and ignored a question from another generation. The question now introduces its sender.
+- A write that its client had been told had failed took effect in a salvaged cell. The disk was a cut-off leader's, and the other two had gone on without its last entry. One disk can't tell such
+  an entry from a confirmed one, and dropping the end of its log would lose confirmed writes. So the entry stays, and the plan now says that this can happen.
+
+The judge itself was wrong twice. It lacked the exception above, and it held a lower capacity against bytes that only a history which was given up had held.
+
+## What it leaves out
+
+- Workloads other than strings: the checkers of hashes, scripts and transactions know no rollback.
+- `--keep`, two halves that are recovered apart, and a plan from a map that lacks a cell. The operator refuses those plans, and `crates/node/tests/cluster/generations.rs` has them.
+- Real folders. A crash falls between two of a server's steps, and never between two files.
