@@ -34,6 +34,8 @@ followers send readers to the leader, which checks with a ping. An old *program*
 
 ## A whole cell that was frozen
 
+*This was 0.5's cure. [The router's guard](the-guard.md) has replaced it.*
+
 Its servers vouch for each other, though the cell may have been [written off](bugs/98-frozen-written-off-cell-serves.md) meanwhile. By the argument above, word from outside must reach the request after it began.
 So other cells *countersign*, two servers of each: they have passes, and their maps still have this cell. A write-off makes no key absent until two servers of every other cell have synced it, so one of any two would refuse.
 

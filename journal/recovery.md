@@ -93,6 +93,8 @@ The rebuild that begins again keeps the overrides that the stray map had acted o
 
 ## Written-off servers that come back
 
+*This was 0.5's cure. [The router's guard](the-guard.md) has replaced it.*
+
 A written-off cell's disks are exactly as they would be had the *others* been lost, so no rule on its own disks can tell the two apart. Some
 availability has to go. A server serves under a *pass* of 8 s, which other cells' leaders renew (`crates/node/src/roll_call.rs`). A recovery makes no
 key absent until every surviving cell has logged the write-off, and a pass has had time to run out.

@@ -1,6 +1,6 @@
 # 133. A thousand idle servers use over ten times the CPU that they did in 0.4
 
-**Fixed in part.** It came with 0.5's fixes. Found by the audit.
+**Fixed.** It came with 0.5's fixes. Found by the audit.
 
 **How it showed.** The audit's `thousand`, at `fdbb06d` with seed 40927, never had all servers ready after its first restart. Other work left it about 8 cores of 32.
 On a quiet machine, 10 to 15 s after `huddle up --servers 1000 --threads 1`, `118b5c0` used 18, 21 and 27 cores with no client. 0.4 used 1.7 to 1.9. Later moments weren't measured.
@@ -37,3 +37,5 @@ for a leader that is cut off, and a cell without a pass waits 6 s and up to 0.25
 
 Those waits were kept: to ask all cells sooner brings back the calls that grow with the square, just when the cluster is slow or half down.
 The tester found [bug 147](147-override-outlives-its-need.md). About 300,000 checked operations had no other wrong answer.
+
+**In 0.6.** Roll calls and collectors are gone: [routers guard](../the-guard.md) instead, and only when they have work. An idle cell's messages don't grow with the cluster (`crates/node/tests/cluster/idling.rs`). That hasn't been measured on a thousand real servers.

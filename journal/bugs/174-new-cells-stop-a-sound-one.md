@@ -14,3 +14,5 @@ It doesn't refuse once every server of the active cells has been silent for 10 s
 **Cost.** A cluster can at most double before its new cells have started. Until then they still count as cells that are down, so it has fewer to spare.
 
 **What failed.** The first fix didn't refuse while no active cell had reported lately, which is also so just after an election.
+
+**In 0.6.** Passes are gone, and [the router's guard](../the-guard.md) doesn't count new cells. So is the refusal. The test is `cells_that_cannot_start_stop_no_other_…`, in `crates/node/tests/cluster/new_coordinators.rs`.

@@ -15,3 +15,5 @@ an earlier release's servers still count as they did, two for a cell.
 excluded. The override, which its own cell needs anyway, ends that. [No rule avoids it](../recovery.md#what-no-rule-can-do).
 
 **Review.** A review reran the case, and upgraded five cells from real 0.3 and 0.4 under load, without a failed read. It found no way for an empty disk to vouch. For a server with an old map, see bug 28.
+
+**In 0.6.** [The router's guard](../the-guard.md) has replaced roll calls. It gives up a part of this fix, to end the wait after a cold start: half of the cells that boot first serve a router that reaches no survivor. That is now part of [bug 29](29-written-off-while-cut-off.md).

@@ -17,3 +17,5 @@ to those whose handshakes show a later program.
 its own cell must answer too, which brings the map up to date (`a_server_whose_map_lacks_the_cell_that_is_left_…`). That may add 0.1 s to a cold start.
 It also found that the only cell, written off for one that was added after its loss, served again at its next boot: it had nobody to ask. That write-off is now refused
 (`the_only_cell_is_not_written_off_…`). A cluster that has lost every cell must be founded again.
+
+**In 0.6.** [The router's guard](../the-guard.md) has replaced roll calls. It gives up a part of this fix, to end the wait after a cold start: half of the cells that boot first serve a router that reaches no survivor. That is now part of [bug 29](29-written-off-while-cut-off.md).

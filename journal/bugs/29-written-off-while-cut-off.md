@@ -23,3 +23,5 @@ down for 8 s waits for a write-off or the override.
 A third review saw `four_cells_of_nine_…` fail without the fix. It found that the fix connected every leader to every server: 150 idle servers had 21,000 sockets, where they had had 4,400.
 A leader now first asks only those that led last time (`in_a_large_cluster_a_leader_renews_…`), which leaves 5,100, once those of the start have closed. The traffic still grows with the square of the cells, and has not been tried with 1,000 servers.
 A fourth review wrote off cells that were dead, paused and cut off, of three, five and seven, on real processes with moves under way. It did so with dead and cut-off cells beside real servers of 0.3, and cut-off ones beside 0.4. Every key was right.
+
+**In 0.6.** [The router's guard](../the-guard.md) has replaced passes. What is left is half of the cells or more, cut off or booted again, beside a router that reaches no survivor. `huddle recover` then asks for `--others-are-off`.

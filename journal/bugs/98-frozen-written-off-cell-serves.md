@@ -36,3 +36,5 @@ Those two old servers give the same signatures whether their third is dead or kn
 A cut of 0.6 s made saved writes `UNKNOWN`. And a written-off cell that had only been paused signed for a frozen one: a signer now needs a pass. Signers' deaths beside dead cells, and growing from two cells to three and back, broke nothing.
 A second review ran two cells of five that were frozen, written off and thawed, on real processes under load, in format 7 and beside real servers of 0.4. No answer was wrong.
 It found a silent wait: a peer that runs 0.4 renews a pass for ever, so beside too many dead cells an upgraded server stayed ready, and its writes ended as `UNKNOWN`. After 8 s it now says why (`a_server_that_keeps_its_pass_…`).
+
+**In 0.6.** [The router's guard](../the-guard.md) has replaced countersigns, against as many cells. Four of nine now fool only a router whose clock stood still too.

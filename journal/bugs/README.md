@@ -138,7 +138,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [130](130-upgrade-ends-as-a-successor-arrives.md) | A sound disk stops when the upgrade ends just as a successor arrives | fixed |
 | [131](131-old-disks-go-on-in-four-seeds.md) | Two old disks ignore the third at an address that their maps lack, and go on | fixed |
 | [132](132-waits-in-five-seeds.md) | A server waits for good beside an emptied former holder, in a new cell, or as an upgrade ends | fixed |
-| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | **fixed in part** |
+| [133](133-a-thousand-idle-servers.md) | A thousand idle servers use over ten times the CPU that they did in 0.4 | fixed |
 | [134](134-django-redis-loses-increments.md) | One killed leader makes django-redis's `incr` lose increments | fixed |
 | [135](135-a-delete-shares-a-refusal.md) | On a full cell, a pipelined delete is refused because of another write to its key | fixed |
 | [136](136-malformed-subcommand-in-a-transaction.md) | A transaction with a malformed subcommand is run, where Redis aborts it | fixed |

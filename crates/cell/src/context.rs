@@ -16,7 +16,6 @@ use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::{CellId, CellStage, ConnectionId, KeyHash, Map, RequestId, ServerId};
 
 use crate::CellConfig;
-use crate::countersigns::Countersigns;
 use crate::fetching::Fetching;
 use crate::outbox::Outbox;
 use crate::proposal::{Purpose, Requester};
@@ -39,7 +38,6 @@ pub(crate) struct Context {
     pub fetching: Fetching,
     pub space: Space,
     pub read_holds: ReadHolds,
-    pub countersigns: Countersigns,
     /// This replica's entries that aren't applied yet, in order. The replica bounds them.
     proposals: VecDeque<(Position, Purpose)>,
     /// Whether the replica has been handed an entry since it last advanced.
@@ -66,7 +64,6 @@ impl Context {
             fetching: Fetching::default(),
             space: Space::default(),
             read_holds: ReadHolds::default(),
-            countersigns: Countersigns::new(config.seed),
             proposals: VecDeque::new(),
             has_proposed: false,
             keys_since_sweep: 0,

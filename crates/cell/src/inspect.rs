@@ -10,8 +10,8 @@ use huddle_wire::control::survey::TableSurvey;
 use huddle_wire::generation::Generation;
 use huddle_wire::{CellId, KeyHash, MoveId};
 
+use crate::Cell;
 use crate::state::{Header, ItemKey, Phase, Record, Section, State, scan_keys};
-use crate::{Cell, Countersigns};
 
 /// What a replica holds for one key.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -94,16 +94,6 @@ impl Cell {
     /// Whether a map of format 7 has given up this replica's history.
     pub fn is_left_behind(&self) -> bool {
         self.context.map.losses.has_left_behind(self.id(), self.context.replica.term())
-    }
-
-    /// The rounds in which another cell countersigns this one's answers.
-    pub fn countersigns(&self) -> &Countersigns {
-        &self.context.countersigns
-    }
-
-    /// The same, to act on.
-    pub fn countersigns_mut(&mut self) -> &mut Countersigns {
-        &mut self.context.countersigns
     }
 
     /// Whether the log has begun a recovery that the map lacks.

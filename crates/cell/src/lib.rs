@@ -89,7 +89,6 @@ mod backlog;
 mod committing;
 mod context;
 mod copies;
-mod countersigns;
 mod evidence;
 mod expiry;
 mod feed;
@@ -131,7 +130,6 @@ use committing::Committing;
 use context::Context;
 use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
-pub use countersigns::Countersigns;
 use expiry::Expiry;
 use feed::Feed;
 pub use inspect::{Inspection, survey_table};
@@ -218,7 +216,6 @@ impl Cell {
         if let Some(entry) = map.cell(self.context.state.id) {
             self.context.replica.set_seats(entry.seats);
         }
-        self.context.countersigns.set_needed(map.signers_needed() > 0);
         self.context.map = map;
         if let Some(leader) = &mut self.leader {
             leader.map_changed(&self.context);

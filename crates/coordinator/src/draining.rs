@@ -61,7 +61,6 @@ impl Observations<'_> {
         if remaining == 0 {
             return Err(Never(format!("cell {cell} is the only active cell")));
         }
-        self.check_few_cells_are_new(&draft.map)?;
         let reports = self.reports(&draft.map)?;
         if reports.iter().any(|report| report.cell == cell && !report.founded) {
             return Err(NotYet(format!("cell {cell} hasn't started yet")));

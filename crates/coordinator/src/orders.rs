@@ -120,21 +120,7 @@ impl<'a> Observations<'a> {
         }
         self.check_no_cell_is_unknown(&draft.map)?;
         let trio = self.assigner(draft).new_trio().map_err(NotYet)?;
-        self.check_few_cells_are_new(&draft.map)?;
         draft.to_mut().add_cell(trio);
-        Ok(())
-    }
-
-    /// Whether a cell may be added or drained. New cells count in a roll call, but can't vouch before
-    /// they start, so they must not come to outnumber the cells that stay.
-    pub fn check_few_cells_are_new(self, map: &Map) -> Result<(), Refusal> {
-        let cells = map.live_cells().filter(|(_, cell)| cell.stage != CellStage::Draining);
-        let (added, staying): (Vec<_>, Vec<_>) = cells.partition(|(_, cell)| cell.is_being_added());
-        if added.len() >= staying.len() {
-            let reason = "most cells would be new, which can stop the others: wait until the new \
-                          ones are active, or replace their dead servers";
-            return Err(NotYet(reason.into()));
-        }
         Ok(())
     }
 

@@ -10,8 +10,6 @@
 //! - `duplicates` ignores a second machine with a running server's id.
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `relay` merges all cells' feeds for some of the routers.
-//! - `roll_call` keeps a written-off cell from serving after a cold start. In a very large cluster
-//!   a `collector` makes the calls for all.
 //! - `stopping` lets a server stop without failing a request.
 //! - [`memory_folder`] is a data folder for tests.
 //!
@@ -29,11 +27,8 @@
 //! sockets, threads and files (`huddle-server`).
 
 mod agreed_time;
-mod collector;
-mod collector_calls;
 mod config;
 mod duplicates;
-mod fence;
 mod identity;
 pub mod init;
 mod last_writes;
@@ -42,10 +37,7 @@ pub mod memory_folder;
 mod node;
 mod relay;
 mod replicas;
-mod roll_call;
-mod signers;
 mod stopping;
-mod wide_calls;
 mod witnesses;
 
 pub use config::{Config, Storage};

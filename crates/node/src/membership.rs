@@ -31,11 +31,12 @@ const HEARTBEATS_PER_ADDRESS: u32 = 3;
 const ADDRESSES_MAX: usize = 16_384;
 /// The most servers remembered that the map lacks. Guessed: each of the three that they call keeps so many.
 const NEWCOMERS_MAX: usize = 64;
+/// The most servers of other cells that one heartbeat goes with a greeting to. Guessed.
+const DISTANT_SERVERS_MAX: usize = 4;
 
 /// When a new map must reach the disk. While a server waits for that, it answers nobody.
 pub(crate) enum MapSync {
-    /// Before the server acts on it: disks are made and deleted because of it, or it has a write-off
-    /// that roll calls must be told of.
+    /// Before the server acts on it: disks are made and deleted because of it, or it names a loss.
     First,
     /// It says where the coordinator is, or has what a survey can learn only from a map.
     Soon,
@@ -48,8 +49,6 @@ pub(crate) struct Membership {
     me: ServerEntry,
     incarnation: u64,
     map: Option<Arc<Map>>,
-    /// The version of the first map with these losses that this process has held.
-    losses_version: u64,
     /// While a map is being synced, the version that it had before. Its heartbeats name that one.
     version_before_sync: Option<u64>,
     founding_hosts: Seats,
@@ -93,7 +92,6 @@ impl Membership {
             identity,
             me: config.server.clone(),
             incarnation,
-            losses_version: map.as_ref().map_or(0, |map| map.version),
             map: map.map(Arc::new),
             version_before_sync: None,
             founding_hosts: Seats::new(0, hosts.each_ref().map(|host| host.id)),
@@ -129,11 +127,6 @@ impl Membership {
         self.map.as_ref().map_or(0, |map| map.version)
     }
 
-    /// A map of this version or a later one has all the losses of the one that it holds.
-    pub fn losses_version(&self) -> u64 {
-        self.losses_version
-    }
-
     /// The version for its heartbeats: no power cut can take that map's essentials from this server.
     pub fn synced_version(&self) -> u64 {
         self.version_before_sync.unwrap_or(self.map_version())
@@ -161,9 +154,6 @@ impl Membership {
         let is_later = map.version > self.map_version()
             && map.coordinator.generation >= self.mapped_hosts().generation;
         if is_later {
-            if self.map.as_ref().is_none_or(|held| held.losses.cells != map.losses.cells) {
-                self.losses_version = map.version;
-            }
             self.map = Some(Arc::clone(map));
             self.newcomers.retain(|&id, _| map.server(id).is_none());
             // Until the coordinator has answered, the map may be from before every address changed.
@@ -258,6 +248,21 @@ impl Membership {
         let is_unlisted =
             self.map.is_some() && self.mapped_address(self.me.id) != Some(&self.me.peer_address);
         self.founding_hosts.servers.into_iter().filter(move |_| is_unlisted)
+    }
+
+    /// A few servers of other cells, to greet while no coordinator vouches for its map. So servers that a
+    /// recovery gave up hear of it, though all the hosts that they know are dead or were given up too.
+    /// The leader takes all in turn. Each other server keeps to the same few, to save connections.
+    pub fn distant_servers(&self) -> Vec<ServerId> {
+        let me = self.me.id;
+        let is_on_its_own = self.leader.is_none_or(|it| it == me);
+        let Some(map) = self.map.as_ref().filter(|_| is_on_its_own) else { return Vec::new() };
+        let seats = map.live_cells().map(|(_, cell)| cell.seats.servers);
+        let others = Vec::from_iter(seats.filter(|it| !it.contains(&me)).flatten());
+        let step = others.len().div_ceil(DISTANT_SERVERS_MAX).max(1);
+        let turn =
+            if self.leader.is_some() { self.heartbeats_sent as usize } else { me.0 as usize };
+        others.into_iter().skip(turn % step).step_by(step).collect()
     }
 
     /// What to tell `caller` if it has moved, and so have hosts. Only they can put that in the map, and

@@ -21,7 +21,6 @@ pub struct StatusLog {
 struct Status {
     cell: Option<u16>,
     ready: bool,
-    awaits_other_cells: bool,
     leads: bool,
     leads_coordinator: bool,
 }
@@ -46,20 +45,13 @@ impl StatusLog {
         let latest = Status {
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),
-            awaits_other_cells: node.awaits_roll_call(),
             leads: status.as_ref().is_some_and(|cell| cell.leads),
             leads_coordinator: node.coordinator().is_some_and(|it| it.replica().leads()),
         };
         if std::mem::replace(&mut self.status, latest) != latest {
-            let Status { cell, ready, leads, leads_coordinator, .. } = latest;
+            let Status { cell, ready, leads, leads_coordinator } = latest;
             let (term, applied) = status.map(|cell| (cell.term, cell.applied)).unzip();
             tracing::info!(cell, ready, leads, leads_coordinator, term, applied, "status changed");
-            if latest.awaits_other_cells {
-                tracing::info!(
-                    "serving nothing until other cells say that this one wasn't written off: \
-                     bring back the cells that have no leader, or write them off"
-                );
-            }
         }
     }
 }

@@ -47,56 +47,17 @@ pub enum PeerMessage {
     Generation { map: Arc<Map>, charter: Option<Arc<Charter>> },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
-    /// Is the sender's `cell` still part of the cluster?
-    RollCall { server: ServerEntry, map_version: u64, cell: CellId, nonce: u64 },
-    /// The answer to that `nonce`: the sender knows of no write-off of `cell`. It also says whether
-    /// the sender has passed its own roll call.
-    RollCallAnswer { cell: CellId, nonce: u64, has_pass: bool },
     /// Between a mirror and a cell.
     Mirror(MirrorMessage),
     /// Between a relay and a cell.
     Feed(FeedMessage),
-    /// The answer to a roll call within one cell: what is left of the sender's pass.
-    SharedPass { cell: CellId, nonce: u64, left: Duration },
     /// A greeting that asks which map the receiver has.
     AskMapVersion { server: ServerEntry, map_version: u64, nonce: u64 },
     /// The answer to that `nonce`.
     MapVersion { map_version: u64, nonce: u64 },
-    /// Is `cell`, in the history that has had so many overrides, still in the map?
-    AskCountersign { cell: CellId, overrides: u64, round: u64 },
-    /// It is. From a server of the same cell, this says that other cells have said so.
-    Countersign { cell: CellId, round: u64 },
-    /// A roll call that the receiver is to put to all cells, as their *collector*.
-    Collect { server: ServerEntry, caller: Caller, nonce: u64 },
-    /// From a collector: the roll calls that it had got when it drew `nonce`.
-    JointRollCall { server: ServerEntry, map_version: u64, callers: Vec<Caller>, nonce: u64 },
-    /// The answer to that `nonce`: the leader of `cell` vouches for all but the `refused`.
-    JointAnswer { nonce: u64, map_version: u64, cell: CellId, has_pass: bool, refused: Vec<Caller> },
-    /// The answer to [`PeerMessage::Collect`]: the leaders that have vouched for `cell` since.
-    Collected { cell: CellId, nonce: u64, vouchers: Vec<Voucher> },
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
     /// heard them.
     HostAddresses(Vec<(ServerId, String)>),
-}
-
-/// A leader that has answered a collector.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voucher {
-    /// Who it is.
-    pub leader: ServerId,
-    /// What it led.
-    pub cell: CellId,
-    /// Whether it had a pass itself.
-    pub has_pass: bool,
-}
-
-/// What a leader must know of a server, to vouch for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Caller {
-    /// Where it has its seat.
-    pub cell: CellId,
-    /// Which map it has.
-    pub map_version: u64,
 }
 
 /// A server's time of day, in microseconds since 1970 began.

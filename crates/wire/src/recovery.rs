@@ -12,33 +12,17 @@ use crate::{CellEntry, CellId, CellStage, Map};
 /// A router serves only while half of the cells have answered what it sent within this long. Guessed:
 /// several elections.
 pub const GUARD_SPAN: Duration = Duration::from_secs(8);
-/// For how long a server may answer routers after other cells have vouched for its own. Guessed:
-/// several elections, and less than a write-off takes anyway.
-pub const PASS_SPAN: Duration = Duration::from_secs(8);
-/// A pass that was given has surely ended after this, and so have the leases of replicas and of
-/// copies. Derived from those.
-pub const PASS_WAIT: Duration = PASS_SPAN.saturating_add(Duration::from_millis(1500));
 
 /// An override raises the term by this much. The missing peer may hold entries of terms that the
 /// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
 /// group that held an election every second would need twelve days for so many.
 pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 
-/// How many other cells must keep vouching for one of `cell_count`, if it is to go on serving. So
-/// this many can be written off together while they run, and are sure to stop.
-pub fn vouchers_needed(cell_count: usize) -> usize {
-    cell_count.saturating_sub(1) / 2
-}
-
 /// How many of `cell_count` cells must answer a router before it believes any. So fewer than that can
 /// be given up while they run, and serve nobody. Guessed: half of up to eight.
 pub fn guard_cells(cell_count: usize) -> usize {
     cell_count.div_ceil(2).min(4)
 }
-
-/// The most cells that countersign an answer. Guessed: half of up to eight. If half of a large
-/// cluster signed, it would stop when short of CPU (`journal/frozen-clocks.md`).
-const SIGNERS_MAX: usize = 3;
 
 /// The cells that were lost for good, and how far the others have got in doing without them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,7 +170,11 @@ impl Map {
     /// zero until the first recovery.
     pub fn history(&self) -> u32 {
         let generation = self.generation();
-        (generation.id as u32 ^ generation.count.reverse_bits()) ^ self.losses.serial()
+        match generation.count {
+            // Only folders of format 7 have losses in the first generation.
+            0 => self.losses.serial(),
+            count => generation.id as u32 ^ count.reverse_bits(),
+        }
     }
 
     /// Whether two maps agree on all that a survey must not miss.
@@ -207,13 +195,6 @@ impl Map {
     pub fn count_new_capacity(&mut self) {
         self.capacity_serial = self.capacity_serial.max(self.version) + 1;
         self.capacity_serial += u64::from(self.has_founding_capacity());
-    }
-
-    /// How many other cells must countersign a cell's answers. So this many can be frozen and
-    /// written off together, and are sure to answer nothing.
-    pub fn signers_needed(&self) -> usize {
-        let started = self.live_cells().filter(|(_, it)| !it.is_being_added()).count();
-        vouchers_needed(started).min(SIGNERS_MAX)
     }
 
     /// Whether a cell that is called new may hold data: the map that a rebuild began from may have

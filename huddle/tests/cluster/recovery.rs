@@ -58,6 +58,33 @@ fn the_first_cell_and_the_coordinator_are_lost_and_the_rest_is_kept() {
 }
 
 #[test]
+fn after_a_power_cut_one_machine_that_never_returns_stops_only_its_own_cell() {
+    let mut cluster = TestCluster::start_with(9, |options, _| {
+        options.server_args.push("--placement=hash".into());
+    });
+    let (mut redis, keys) = (cluster.redis(), keys("item", 300));
+    fill(&mut redis, &keys);
+    let owners: Vec<u16> = redis::cmd("HUDDLE.LOCATE").arg(&keys).query(&mut redis).unwrap();
+    let others = keys.iter().zip(owners).filter(|&(_, owner)| owner != 2);
+    let others = Vec::from_iter(others.map(|(key, _)| key.clone()));
+
+    cluster.kill(Process::Gateway(0));
+    (0..9).for_each(|server| cluster.kill(Process::Server(server)));
+    (0..8).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+    cluster.restart(Process::Gateway(0)).unwrap();
+    wait_until("the other cells serve", || cluster.status()["cells"][1]["health"] == "healthy");
+    let mut redis = cluster.redis();
+    wait_until("their keys are back", || redis.mget::<_, Vec<String>>(&others).is_ok());
+    fetch(&mut redis, &others);
+    fill(&mut redis, &others);
+
+    let plan = cluster.recover(0..8);
+    assert_eq!(verdicts(&plan)[..2], ["whole", "whole"]);
+    wait_until("all keys are back", || redis.mget::<_, Vec<Option<String>>>(&keys).is_ok());
+    fetch(&mut redis, &keys);
+}
+
+#[test]
 fn two_servers_are_left_and_a_new_one_helps_to_rebuild_the_coordinator() {
     let mut cluster = TestCluster::start_with(6, |options, _| {
         options.server_args.push("--placement=hash".into());

@@ -59,8 +59,6 @@ struct Waiting {
     question: Question,
     bytes: usize,
     check: ReadCheck,
-    /// The round in which another cell must countersign.
-    round: u64,
     since: Time,
     /// When to ask the peers again, or give up.
     until: Time,
@@ -132,7 +130,6 @@ impl Reading<'_> {
                     question,
                     bytes,
                     check,
-                    round: self.context.countersigns.request(),
                     since,
                     until,
                 });
@@ -148,8 +145,7 @@ impl Reading<'_> {
             let is_turn_over = self.unchecked.is_turn_over();
             let Some(waiting) = self.unchecked.questions.front_mut() else { return };
             let replica = &mut self.context.replica;
-            let has_passed =
-                replica.has_passed(waiting.check) && self.context.countersigns.has(waiting.round);
+            let has_passed = replica.has_passed(waiting.check);
             let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
             if has_passed && is_turn_over {
                 waiting.until = now;

@@ -232,19 +232,3 @@ fn no_cluster_is_founded_on_a_server_that_does_not_answer_at_its_data_address() 
     world.run(seconds(5));
     assert!(world.map.is_some());
 }
-
-/// Bug 174. A cell that is between leaders sends no report, and a new coordinator's leader has none.
-#[test]
-fn new_cells_outnumber_one_without_a_report_only_once_it_could_be_written_off() {
-    let mut world = World::founded(9, 3, 1000);
-    world.cell(0).frozen = true;
-    world.lagging.extend(3..9);
-    world.run(seconds(5));
-    world.order(Order::AddCell).unwrap();
-    let reason = world.order(Order::AddCell).unwrap_err();
-    assert!(reason.contains("most cells would be new"), "{reason}");
-
-    world.silent.extend(0..3);
-    world.run(seconds(11));
-    world.order(Order::AddCell).unwrap();
-}

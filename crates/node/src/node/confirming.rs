@@ -86,4 +86,14 @@ impl Node {
             self.send(to, PeerMessage::AskMapVersion { server, map_version, nonce });
         }
     }
+
+    /// Names a question, so that its answer shows which incarnation asked, and when.
+    fn nonce(&self, now: Time) -> u64 {
+        self.membership.incarnation().wrapping_add(now.micros)
+    }
+
+    /// When this incarnation drew `nonce`. For another's it is no time that has passed.
+    pub(super) fn time_of(&self, nonce: u64) -> Time {
+        Time { micros: nonce.wrapping_sub(self.membership.incarnation()) }
+    }
 }

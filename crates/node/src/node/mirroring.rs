@@ -58,13 +58,13 @@ impl Node {
             return self.mirror.handle_message(now, from, message);
         };
         // One for a cell that this server has left must not relabel what its present cell says.
-        if self.serving_seat(now).is_none_or(|seat| seat.id != message.cell) {
+        if self.serving_seat().is_none_or(|seat| seat.id != message.cell) {
             return;
         }
         let connection = self.holders.connection_of(from, message.holder, message.cell);
         if let Control::RenewCopies { .. } | Control::Revoked { .. } | Control::Refill { .. } =
             control
-            && let Some(seat) = self.serving_seat(now)
+            && let Some(seat) = self.serving_seat()
         {
             seat.cell.handle_control(now, connection, control);
         }

@@ -1,21 +1,17 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `mirroring`, `relaying`, `vouching` and `collecting` connect the mirror, the relay, the roll call and
-//! the collector, and `status` and `waits` only look.
-//! `generations` has the server's part in a recovery. `countersigning` gets another cell's word for each answer.
+//! `mirroring` and `relaying` connect the mirror and the relay, and `status` and `waits` only look.
+//! `generations` has the server's part in a recovery.
 //! A message that the server addresses to itself never leaves it.
 
-mod collecting;
 mod confirming;
-mod countersigning;
 mod generations;
 mod mirroring;
 mod peers;
 mod relaying;
 mod requests;
 mod status;
-mod vouching;
 mod waits;
 
 use std::collections::VecDeque;
@@ -27,27 +23,21 @@ use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
 use huddle_copies::Mirror;
 use huddle_replica::Replica;
 use huddle_wire::coordination::Report;
-use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
 use huddle_wire::{CellId, Group, Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::countersigning::Countersigning;
 use self::generations::Generations;
 use self::mirroring::Holders;
-use self::vouching::UnansweredCalls;
 use crate::agreed_time::AgreedTime;
-use crate::collector::Collector;
 use crate::duplicates::Duplicates;
-use crate::fence::Fence;
 use crate::identity::Identity;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
 use crate::relay::{Relay, Supplier};
 use crate::replicas::{HeartbeatState, Replicas};
-use crate::roll_call::RollCall;
 use crate::stopping::Stopping;
 use crate::witnesses::Witnesses;
 use crate::{Config, Storage};
@@ -62,11 +52,6 @@ pub struct Node {
     duplicates: Duplicates,
     last_writes: LastWrites,
     replicas: Replicas,
-    roll_call: RollCall,
-    unanswered_calls: UnansweredCalls,
-    collector: Collector,
-    fence: Fence,
-    countersigning: Countersigning,
     witnesses: Witnesses,
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
@@ -104,7 +89,6 @@ impl Node {
         let (identity, map) = (Identity::new(&config, &mut *storage, now), storage.load_map());
         let membership = Membership::new(&config, identity, map, random.random(), now);
         config.seed = random.random();
-        let roll_call = RollCall::default();
         let duplicates = Duplicates::default();
         let mut replicas = Replicas::new(config, storage);
         replicas.halted = halted;
@@ -114,11 +98,6 @@ impl Node {
             duplicates,
             last_writes: LastWrites::default(),
             replicas,
-            roll_call,
-            unanswered_calls: UnansweredCalls::default(),
-            collector: Collector::default(),
-            fence: Fence::default(),
-            countersigning: Countersigning::default(),
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
             generations: Generations::default(),
@@ -195,10 +174,7 @@ impl Node {
             self.seek_leave_to_invite(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
-            self.advance_roll_call(now);
-            self.advance_collector(now);
             self.advance_mirror(now);
-            self.advance_countersigning(now);
             self.advance_relaying(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
@@ -207,8 +183,7 @@ impl Node {
         }
         self.replicas.note_seeded();
         self.replicas.note_caught_up();
-        let is_done = || self.replicas.have_resigned() && !self.countersigning.holds_replies();
-        if let Some(stopping) = self.stopping.as_mut().filter(|_| is_done()) {
+        if let Some(stopping) = self.stopping.as_mut().filter(|_| self.replicas.have_resigned()) {
             stopping.note_resigned(now);
         }
     }
@@ -231,9 +206,6 @@ impl Node {
             (!self.to_self.is_empty()).then_some(self.advanced_at),
             exit.filter(|&exit| exit > self.advanced_at),
             self.cell().map(|cell| cell.poll_timeout().min(self.time_of_day.poll_timeout())),
-            self.cell().map(|_| self.roll_call.poll_timeout()),
-            self.collector.poll_timeout(),
-            self.countersigning_timeout(),
             self.witnesses.poll_timeout(),
             self.inviting.poll_timeout(),
             Some(self.mirror.poll_timeout()),
@@ -319,11 +291,7 @@ impl Node {
         self.replicas.storage.save_map(map);
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();
-        let seated = self.cell().map(Cell::id);
         self.replicas.follow_map(now, &self.membership);
-        if seated != self.cell().map(Cell::id) {
-            self.restart_countersigning();
-        }
         if self.stopping.is_some() {
             self.replicas.resign(now);
         }
@@ -381,11 +349,6 @@ impl Node {
                     },
                 )) if self.is_left_behind() => {}
                 Some(Output::Peer(to, message)) => self.send(to, message),
-                Some(Output::Reply(to, reply))
-                    if matches!(reply.body, ReplyBody::Write(_) | ReplyBody::Commit(_)) =>
-                {
-                    self.send_outcome(to, reply);
-                }
                 output => self.outputs.extend(output),
             }
         }
@@ -394,15 +357,10 @@ impl Node {
         }
     }
 
-    fn send_report(&mut self, mut report: Report) {
-        let Some((seat, map)) = self.replicas.seat.as_ref().zip(self.membership.map()) else {
-            return;
-        };
-        if seat.cell.is_left_behind() {
+    fn send_report(&mut self, report: Report) {
+        if self.is_left_behind() {
             return;
         }
-        let term = seat.cell.replica().term();
-        self.fence.hold_back(self.advanced_at, term, &map.losses, &mut report);
         self.send_to_coordinator(PeerMessage::Report(report));
     }
 
@@ -424,6 +382,7 @@ impl Node {
         // A former holder may have been emptied, and then answers nothing until it is invited.
         let mut peers = self.replicas.peers();
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));
+        peers.extend(self.membership.distant_servers());
         for peer in peers.into_iter().chain(self.membership.sponsors()) {
             self.send(peer, self.membership.greeting());
         }

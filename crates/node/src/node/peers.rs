@@ -2,15 +2,13 @@
 //! empty server takes part only in its invitation, and any other sender is ignored.
 
 use super::Node;
-use super::vouching::Question;
-use crate::collector::Word;
 use crate::identity::Relation;
 use crate::replicas::replica_message;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
-use huddle_wire::peer::{CellMessage, PeerMessage, Voucher};
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{CellId, Group, ServerEntry, ServerId};
 
@@ -136,45 +134,7 @@ impl Node {
             PeerMessage::MapVersion { map_version, nonce } => {
                 self.note_map_version(now, from, map_version, self.time_of(nonce));
             }
-            PeerMessage::RollCall { server, map_version, cell, nonce } if server.id == from => {
-                self.compare_maps(&server, map_version);
-                self.answer_roll_call(now, sender, (cell, nonce), map_version);
-            }
-            PeerMessage::RollCallAnswer { cell, nonce, has_pass } => {
-                self.handle_roll_call_answer(now, sender, (cell, nonce), has_pass);
-            }
-            PeerMessage::Collect { server, caller, nonce } if server.id == from => {
-                self.compare_maps(&server, caller.map_version);
-                self.collect(from, caller, nonce);
-            }
-            PeerMessage::JointRollCall { server, map_version, callers, nonce }
-                if server.id == from =>
-            {
-                // Comparing maps at every call would have hundreds of them sent for each change.
-                match callers.iter().all(|&it| self.may_vouch(it)) {
-                    true => self.membership.note_address(&server),
-                    false => self.compare_maps(&server, map_version),
-                }
-                self.await_check(now, from, Question::Joint(callers), nonce);
-            }
-            PeerMessage::JointAnswer { nonce, map_version, cell, has_pass, refused } => {
-                let voucher = Voucher { leader: from, cell, has_pass };
-                self.handle_joint_answer(nonce, map_version, Word { voucher, refused });
-            }
-            PeerMessage::Collected { cell, nonce, vouchers } => {
-                self.handle_collected(now, from, (cell, nonce), vouchers);
-            }
-            PeerMessage::AskCountersign { cell, overrides, round } => {
-                self.countersign(now, from, (cell, overrides), round);
-            }
-            PeerMessage::Countersign { cell, round } => self.handle_countersign(from, cell, round),
-            PeerMessage::SharedPass { cell, nonce, left } => {
-                self.handle_shared_pass(now, (cell, nonce), left);
-            }
             PeerMessage::Heartbeat(_)
-            | PeerMessage::RollCall { .. }
-            | PeerMessage::Collect { .. }
-            | PeerMessage::JointRollCall { .. }
             | PeerMessage::Greeting { .. }
             | PeerMessage::AskMapVersion { .. }
             | PeerMessage::Invitation { .. } => {}

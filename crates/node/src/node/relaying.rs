@@ -12,7 +12,6 @@ impl Node {
         match message {
             FeedMessage::Ask { cell, after } => {
                 if let Some(seat) = self.replicas.seat.as_ref().filter(|seat| seat.id == cell)
-                    && self.roll_call.has_pass(now)
                     && let Some(answer) =
                         self.supplier.handle_ask(now, (from, after), (cell, &seat.cell))
                 {

@@ -26,12 +26,9 @@ impl Node {
         if let Some(stopping) = self.stopping.as_mut().filter(|_| is_write) {
             stopping.note_write(now);
         }
-        if is_write {
-            self.note_write_for_countersign();
-        }
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         let is_ours = self.is_of_history(request.history);
-        if let Some(seat) = self.serving_seat(now).filter(|it| is_ours && it.id == request.cell) {
+        if let Some(seat) = self.serving_seat().filter(|it| is_ours && it.id == request.cell) {
             if let RequestBody::Mirror(read) = request.body {
                 return self.read_mirror(now, (connection, request.id), read);
             }
@@ -43,7 +40,7 @@ impl Node {
         let knows_cell = self.map().is_some_and(|map| map.cell(request.cell).is_some());
         let is_elsewhere = knows_cell
             && !self.replicas.are_stopped()
-            && (self.cell().is_none() || self.may_serve(now));
+            && (self.cell().is_none() || self.may_serve());
         let refusal = if is_elsewhere || (!is_ours && self.map().is_some()) {
             Refusal::WrongCell
         } else {
@@ -57,7 +54,7 @@ impl Node {
     /// Takes a request that has waited long. A read is refused: its router has asked elsewhere or
     /// given up by now, and answering it would only make the next one late too.
     pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
-        match (self.serving_seat(now), &request.body) {
+        match (self.serving_seat(), &request.body) {
             (Some(seat), RequestBody::Read(_) | RequestBody::Mirror(_))
                 if seat.id == request.cell =>
             {
@@ -78,7 +75,7 @@ impl Node {
     /// What other threads may answer reads from, if it has a seat in a cell. Publish a new one, or
     /// the lack of one, before sending any output.
     pub fn reader(&mut self) -> Option<Reader> {
-        self.serving_seat(self.advanced_at).map(|seat| seat.cell.reader())
+        self.serving_seat().map(|seat| seat.cell.reader())
     }
 
     /// Work for a thread that may wait for the disk. Advance the node when it has been done.
@@ -160,7 +157,7 @@ impl Node {
             Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
                 Some(Notice::NotLeader { id: None, leader: None })
             }
-            control => match self.serving_seat(now) {
+            control => match self.serving_seat() {
                 Some(seat) => return seat.cell.handle_control(now, connection, control),
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
             },
@@ -183,14 +180,13 @@ impl Node {
             || planted::is_on(Bug::AnswerAnyHistory)
     }
 
-    pub(super) fn serving_seat(&mut self, now: Time) -> Option<&mut Seat> {
-        let may_serve = self.may_serve(now);
+    pub(super) fn serving_seat(&mut self) -> Option<&mut Seat> {
+        let may_serve = self.may_serve();
         self.replicas.seat.as_mut().filter(|_| may_serve)
     }
 
-    pub(super) fn may_serve(&self, now: Time) -> bool {
+    pub(super) fn may_serve(&self) -> bool {
         self.time_of_day.is_settled()
-            && self.roll_call.has_pass(now)
             && !self.cell().is_some_and(Cell::may_hold_given_keys)
             && !self.is_left_behind()
     }

@@ -22,7 +22,7 @@ impl Node {
     pub fn status(&self, now: Time) -> ServerStatus {
         let mut cell = self.cell().map(|cell| cell.status(now));
         if let Some(cell) = &mut cell {
-            cell.ready &= self.may_serve(now);
+            cell.ready &= self.may_serve();
             cell.clock_skew_millis = self.time_of_day.skew_millis();
         }
         ServerStatus { id: self.id(), map_version: self.membership.map_version(), cell }
@@ -73,12 +73,6 @@ impl Node {
     /// a server that went back to an older build just as the version was raised. It should exit.
     pub fn unsupported_version(&self) -> Option<FormatVersion> {
         self.replicas.unsupported_version
-    }
-
-    /// Whether it answers no router, because too few other cells have said that its own wasn't
-    /// written off.
-    pub fn awaits_roll_call(&self) -> bool {
-        self.cell().is_some() && !self.roll_call.has_pass(self.advanced_at)
     }
 
     /// Its map, if it has one yet.

@@ -28,7 +28,7 @@ fn an_idle_cell_sends_hardly_more_in_a_cluster_of_three_times_the_size() {
 }
 
 #[test]
-fn with_collectors_an_idle_cell_sends_no_more_in_a_cluster_of_twice_the_size() {
+fn an_idle_cell_sends_no_more_in_a_cluster_of_twice_the_size() {
     let [few, many] = [24, 48].map(messages_of_an_idle_cell);
     assert!(many <= few + 1, "an idle cell's messages grow with the cluster: {few} to {many}");
 }

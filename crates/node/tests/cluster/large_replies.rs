@@ -2,12 +2,10 @@
 
 use huddle_commands::changes::Change;
 use huddle_wire::data::{Lookup, Read, ReadMode, ReplyBody, Request, RequestBody};
-use huddle_wire::item::{Expiry, Operation};
-use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, ConnectionId, RequestId, RouterId};
 
-use crate::harness::{Packet, write_request};
-use crate::shop::{Shop, key};
+use crate::harness::Packet;
+use crate::shop::Shop;
 
 const REQUESTS: usize = 300;
 const LARGE_BYTES: usize = 1 << 20;
@@ -51,23 +49,4 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));
     assert_eq!(counts.iter().sum::<usize>(), REQUESTS);
     assert!(counts.iter().all(|&count| count <= 10), "{counts:?}");
-}
-
-#[test]
-fn only_so_many_large_outcomes_wait_for_a_countersign() {
-    let mut shop = Shop::open(9, 9);
-    let key = key(shop.native_of(CellId(0)));
-    shop.change(vec![Change::set(key.clone(), vec![0; LARGE_BYTES])]);
-    shop.loses =
-        Box::new(|it| matches!(it, Packet::Peer { message: PeerMessage::Countersign { .. }, .. }));
-    let changes = [Change::run(key, vec![Operation::GetExpire(Expiry::Keep)])];
-    let leader = shop.leader_of(CellId(0)).unwrap();
-    request(&mut shop, leader, || write_request(CellId(0), &changes));
-
-    // The rest were refused, and take no memory.
-    let is_large = |body: &ReplyBody| matches!(body, ReplyBody::Commit(it) if it.outcome.size_bytes() >= LARGE_BYTES);
-    let early: usize = (0..1900).map(|_| replies(&mut shop, 1, is_large)[0]).sum();
-    shop.loses = Box::new(|_| false);
-    let waited: usize = replies(&mut shop, 1000, is_large).iter().sum();
-    assert!(early + waited > 0 && waited <= 128, "{waited} values waited");
 }

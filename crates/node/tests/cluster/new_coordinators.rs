@@ -38,20 +38,15 @@ fn an_added_cell_holds_nothing_until_every_cell_has_heard_of_it() {
 
 /// Bug 174.
 #[test]
-fn cells_that_cannot_start_never_outnumber_the_others() {
+fn cells_that_cannot_start_stop_no_other_however_many_they_are() {
     for (founders, last) in [(3, Order::AddCell), (6, Order::DrainCell(CellId(1)))] {
         let mut shop = Shop::open(founders + 7, founders);
         shop.run(seconds(3));
         [founders + 2, founders + 5].into_iter().for_each(|spare| shop.kill(spare));
         (0..founders / 3).for_each(|_| _ = shop.order(Order::AddCell).unwrap());
-        let outcome = shop.order(last.clone());
+        shop.order(last).unwrap();
         shop.run(seconds(30));
         shop.write(ITEMS);
-        assert!(outcome.unwrap_err().contains("most cells would be new"));
-
-        [founders + 2, founders + 5].into_iter().for_each(|spare| shop.start(spare));
-        shop.run(seconds(10));
-        order(&mut shop, last).unwrap();
     }
 }
 

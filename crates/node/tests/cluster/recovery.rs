@@ -350,22 +350,6 @@ fn written_off_servers_that_boot_first_serve_nothing() {
 }
 
 #[test]
-fn two_written_off_cells_of_four_do_not_vouch_for_each_other() {
-    let mut shop = Shop::open(12, 12);
-    let item = shop.native_of(CellId(2));
-    (6..12).for_each(|server| shop.kill(server));
-    shop.run(seconds(11));
-    recover(&mut shop, &[], &[2, 3]);
-    recover_and_refill(&mut shop);
-
-    (0..6).for_each(|server| shop.kill(server));
-    (6..12).for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    shop.restart_router(Options::default());
-    assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Unreachable]);
-}
-
-#[test]
 fn a_cell_serves_after_a_cold_start_once_the_missing_cell_is_written_off() {
     let mut shop = Shop::open(6, 6);
     let item = shop.native_of(CellId(0));
@@ -380,23 +364,24 @@ fn a_cell_serves_after_a_cold_start_once_the_missing_cell_is_written_off() {
 }
 
 #[test]
-fn a_write_that_was_refused_during_a_roll_call_is_not_applied_if_its_frame_is_repeated() {
+fn a_write_that_was_refused_during_a_start_is_not_applied_if_its_frame_is_repeated() {
     let mut shop = Shop::open(6, 6);
     let item = shop.native_of(CellId(0));
     (0..6).for_each(|server| shop.kill(server));
     (0..3).for_each(|server| shop.start(server));
-    shop.run(seconds(3));
-    let leader = shop.leader_of(CellId(0)).unwrap();
     let request = Request {
         history: 0,
         id: ID,
         cell: CellId(0),
         body: write_request(CellId(0), &[Change::delete(key(item))]),
     };
-    shop.deliver(Packet::Request(Cluster::operator(leader), request.clone()));
+    for server in 0..3 {
+        shop.deliver(Packet::Request(Cluster::operator(server), request.clone()));
+    }
 
     (3..6).for_each(|server| shop.start(server));
     shop.wait_until_ready();
+    let leader = shop.leader_of(CellId(0)).unwrap();
     shop.deliver(Packet::Request(Cluster::operator(leader), request));
     shop.run(seconds(1));
     shop.read(item..item + 1);

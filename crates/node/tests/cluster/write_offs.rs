@@ -1,20 +1,22 @@
-//! A cell that was written off never answers again, and what that costs the others.
+//! A cell that a recovery gave up may still run. No router passes on what it says.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_commands::changes::{Change, Written};
+use huddle_recover::Plan;
+use huddle_router::{Found, Options, Output, Port, Want};
 use huddle_wire::coordination::Order;
-use huddle_wire::peer::PeerMessage;
 use huddle_wire::recovery::RecoveryStep;
-use huddle_wire::version::FormatVersion;
 use huddle_wire::{CellId, CellStage, ServerId};
 
 use crate::harness::Packet;
 use crate::recovery::{lose, order};
 use crate::seconds;
-use crate::shop::{ITEMS, Shop};
+use crate::shop::{ITEMS, Shop, key};
 use crate::tool::{recover, try_plan};
 
 /// Loses everything between these servers and all others.
@@ -26,26 +28,24 @@ pub fn cut_off(shop: &mut Shop, servers: Range<u32>) {
 }
 
 /// Recovers without reaching the servers of `cells`, and waits for the mend.
-pub fn write_off(shop: &mut Shop, cells: &[u16]) {
-    begin_write_off(shop, cells);
+pub fn write_off(shop: &mut Shop, cells: &[u16]) -> Plan {
+    let plan = begin_write_off(shop, cells);
     shop.wait_until("the recovery is over", |it| it.map().losses.step.is_none());
+    plan
 }
 
-pub fn begin_write_off(shop: &mut Shop, cells: &[u16]) {
+pub fn begin_write_off(shop: &mut Shop, cells: &[u16]) -> Plan {
     let (first, last) = (u32::from(cells[0]), u32::from(cells[cells.len() - 1]));
     shop.run(seconds(11));
     shop.cut_from_operator = 3 * first..3 * last + 3;
-    recover(shop, &[], cells);
+    let plan = recover(shop, &[], cells);
     shop.cut_from_operator = 0..0;
+    plan
 }
 
-/// Checks for a while that none of these servers would let a router's request through.
+/// Checks for a while that none of these servers would answer any router.
 pub fn assert_serve_nothing(shop: &mut Shop, servers: Range<u32>) {
-    assert_serve_nothing_for(shop, servers, seconds(10));
-}
-
-pub fn assert_serve_nothing_for(shop: &mut Shop, servers: Range<u32>, span: Duration) {
-    let end = shop.now + span;
+    let end = shop.now + seconds(10);
     while shop.now < end {
         shop.step();
         for server in servers.clone() {
@@ -54,112 +54,166 @@ pub fn assert_serve_nothing_for(shop: &mut Shop, servers: Range<u32>, span: Dura
     }
 }
 
-#[test]
-fn an_empty_disk_and_a_server_that_missed_a_write_off_do_not_vouch_for_the_cell() {
-    let mut shop = Shop::open(6, 6);
-    (2..6).for_each(|server| shop.kill(server));
-    write_off(&mut shop, &[1]);
-
-    shop.kill(0);
-    shop.wipe(1);
-    (1..6).for_each(|server| shop.start(server));
-    assert_serve_nothing(&mut shop, 3..6);
+/// Leaves the router only these servers.
+pub fn confine_router(shop: &mut Shop, servers: Range<u32>) {
+    let others = (0..shop.servers.len() as u32).filter(|it| !servers.contains(it)).map(ServerId);
+    shop.cut_from_router = others.flat_map(|it| [(it, Port::Data), (it, Port::Peer)]).collect();
 }
 
-#[test]
-fn most_cells_are_written_off_and_boot_first() {
-    let mut shop = Shop::open(9, 9);
-    (3..9).for_each(|server| shop.kill(server));
-    write_off(&mut shop, &[1, 2]);
+/// Reads and writes every item for `span`. The router must pass on no value, no absence and no OK.
+pub fn assert_router_passes_on_nothing(shop: &mut Shop, span: Duration) {
+    let end = shop.now + span;
+    while shop.now < end {
+        let now = shop.router_clock();
+        let read = shop.router().read(now, ITEMS.map(key).collect(), Want::Values).unwrap();
+        let changes = (0..30).map(|item| Change::set(key(item), Bytes::from_static(b"stray")));
+        let write = shop.begin_write(changes.collect());
+        let Output::Answered(_, answered) = shop.finish(read) else { unreachable!() };
+        let written = shop.end_write(write);
+        let has_read =
+            answered.found.iter().any(|it| matches!(it, Found::Value(_) | Found::Absent(_)));
+        let has_written = written.iter().any(|it| matches!(it, Written::Applied { .. }));
+        assert!(!has_read && !has_written, "a given-up cell was believed");
+    }
+}
+
+/// Starts a router from the map of `given_up`, which reaches only `reached`.
+pub fn start_router_beside(shop: &mut Shop, given_up: u32, reached: Range<u32>) {
+    let map = Arc::clone(shop.node(given_up).map().unwrap());
+    assert!(map.generation().count == 0, "set-up: server {given_up} has missed the recovery");
+    shop.restart_router_with(Options::default(), map);
+    confine_router(shop, reached);
+}
+
+fn assert_fool_no_router(shop: &mut Shop, servers: Range<u32>) {
+    start_router_beside(shop, servers.start, servers);
+    assert_router_passes_on_nothing(shop, seconds(10));
+}
+
+/// The last `lost` cells are stopped and given up. Then all others stop, and those boot.
+fn boot_first(cells: u16, lost: u16) -> (Shop, Plan, Range<u32>) {
+    let [first, count] = [cells - lost, cells].map(|it| u32::from(it) * 3);
+    let mut shop = Shop::open(count, count);
+    (first..count).for_each(|server| shop.kill(server));
+    let plan = write_off(&mut shop, &Vec::from_iter(cells - lost..cells));
     shop.write(ITEMS);
 
-    (0..3).for_each(|server| shop.kill(server));
-    (3..9).for_each(|server| shop.start(server));
-    assert_serve_nothing(&mut shop, 3..9);
-
-    (0..3).for_each(|server| shop.start(server));
-    shop.run(seconds(5));
-    shop.read(ITEMS);
+    (0..first).for_each(|server| shop.kill(server));
+    (first..count).for_each(|server| shop.start(server));
+    (shop, plan, first..count)
 }
 
 #[test]
-fn a_server_whose_map_lacks_the_cell_that_is_left_gets_no_pass_for_its_own() {
-    for (founders, lost) in [(3, &[0][..]), (6, &[0, 1])] {
-        let mut shop = Shop::open(founders + 3, founders);
-        shop.kill(2);
-        order(&mut shop, Order::AddCell).unwrap();
-        shop.wait_until("it is active", |it| {
-            it.map().live_cells().all(|(_, entry)| entry.stage == CellStage::Active)
-        });
-        shop.run(seconds(1));
-        (0..founders).for_each(|server| shop.kill(server));
-        shop.run(seconds(11));
+fn fewer_than_half_of_the_cells_boot_first_and_fool_no_router() {
+    for (cells, lost) in [(3, 1), (4, 1), (5, 2), (9, 4)] {
+        let (mut shop, _, given_up) = boot_first(cells, lost);
+        assert_fool_no_router(&mut shop, given_up);
+    }
+}
+
+#[test]
+fn half_or_more_boot_first_and_fool_no_router_that_has_met_a_survivor() {
+    for (cells, lost) in [(2, 1), (3, 2), (4, 2)] {
+        let (mut shop, plan, given_up) = boot_first(cells, lost);
+        assert!(plan.needs_others_off);
+        assert_router_passes_on_nothing(&mut shop, seconds(10));
+
+        (0..given_up.start).for_each(|server| shop.start(server));
+        shop.run(seconds(5));
+        shop.write(0..30);
+        shop.read(ITEMS);
+        assert_serve_nothing(&mut shop, given_up);
+    }
+}
+
+/// They call no survivor for any other reason: the hosts that they know are dead, or among them.
+#[test]
+fn servers_that_were_given_up_with_the_coordinator_stop_once_they_reach_a_survivor() {
+    for (count, lost, returning) in [(6, &[0][..], 0..3), (12, &[0, 1], 3..6), (12, &[0, 1], 0..6)]
+    {
+        let mut shop = Shop::open(count, count);
+        (0..3 * lost.len() as u32).for_each(|server| shop.kill(server));
         write_off(&mut shop, lost);
-
-        (founders..founders + 3).for_each(|server| shop.kill(server));
-        // Its peers could tell it of the new cell, so they boot last.
-        (2..founders).for_each(|server| shop.start(server));
-        shop.run(seconds(3));
-        (0..2).for_each(|server| shop.start(server));
-        assert_serve_nothing(&mut shop, 0..founders);
+        returning.clone().for_each(|server| shop.start(server));
+        shop.run(Duration::from_millis(100));
+        assert_serve_nothing(&mut shop, returning);
     }
 }
 
 #[test]
-fn a_written_off_cell_that_stopped_in_the_format_of_0_3_boots_first() {
-    let mut shop = Shop::open(6, 6);
-    for server in 3..6 {
-        shop.kill(server);
-        let mut folder = shop.servers[server as usize].folder.borrow_mut();
-        folder.format_version = Some(FormatVersion(5));
-        Arc::make_mut(folder.map.as_mut().unwrap()).format_version = FormatVersion(5);
-    }
-    write_off(&mut shop, &[1]);
+fn so_do_those_that_were_only_cut_off_with_it() {
+    let mut shop = Shop::open(12, 12);
+    cut_off(&mut shop, 0..6);
+    write_off(&mut shop, &[0, 1]);
+    cut_off(&mut shop, 0..0);
+    shop.run(seconds(3));
+    assert_serve_nothing(&mut shop, 0..6);
+}
 
-    (0..3).for_each(|server| shop.kill(server));
-    (3..6).for_each(|server| shop.start(server));
-    assert_serve_nothing(&mut shop, 3..6);
+// Expected to fail: bug 29. It looks like a power cut after which the other half stays down.
+#[test]
+#[should_panic(expected = "a given-up cell was believed")]
+fn half_that_boot_first_fool_no_new_router_either() {
+    let (mut shop, _, given_up) = boot_first(2, 1);
+    assert_fool_no_router(&mut shop, given_up);
 }
 
 #[test]
-fn four_cells_of_nine_that_are_cut_off_together_stop() {
+fn an_empty_disk_and_a_server_that_missed_a_write_off_do_not_vouch_for_the_cell() {
+    let mut shop = Shop::open(9, 9);
+    [2, 6, 7, 8].into_iter().for_each(|server| shop.kill(server));
+    write_off(&mut shop, &[2]);
+
+    [0, 3, 4, 5].into_iter().for_each(|server| shop.kill(server));
+    shop.wipe(1);
+    [1, 2, 6, 7, 8].into_iter().for_each(|server| shop.start(server));
+    start_router_beside(&mut shop, 6, 0..9);
+    assert_router_passes_on_nothing(&mut shop, seconds(10));
+}
+
+#[test]
+fn four_cells_of_nine_that_are_cut_off_together_fool_no_router() {
     let mut shop = Shop::open(27, 27);
     cut_off(&mut shop, 15..27);
     write_off(&mut shop, &[5, 6, 7, 8]);
-    assert_serve_nothing(&mut shop, 15..27);
     shop.write(ITEMS);
+    assert_fool_no_router(&mut shop, 15..27);
+}
+
+/// It was at work all along, and has lost the others only with the cut.
+#[test]
+fn a_router_that_is_cut_off_with_them_has_stopped_before_their_keys_are_absent() {
+    let mut shop = Shop::open(27, 27);
+    shop.read(ITEMS);
+    cut_off(&mut shop, 15..27);
+    confine_router(&mut shop, 15..27);
+    begin_write_off(&mut shop, &[5, 6, 7, 8]);
+    shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
+    assert_router_passes_on_nothing(&mut shop, seconds(10));
+}
+
+/// The router reaches every server, but hears of no new map.
+fn old_router_between_both_sides() {
+    let mut shop = Shop::open(9, 9);
+    cut_off(&mut shop, 6..9);
+    write_off(&mut shop, &[2]);
+    shop.write(ITEMS);
+    start_router_beside(&mut shop, 6, 0..9);
+    shop.cut_from_router = (0..6).map(|it| (ServerId(it), Port::Peer)).collect();
+    assert_router_passes_on_nothing(&mut shop, seconds(10));
 }
 
 #[test]
-fn a_large_cluster_keeps_its_passes_though_a_leader_reaches_no_other_cell() {
-    let mut shop = Shop::open(48, 48);
-    let leader = ServerId(shop.leader_of(CellId(15)).unwrap());
-    shop.loses = Box::new(move |packet| match *packet {
-        Packet::Peer { from, to, .. } => from.max(to) == leader && from.min(to).0 < 45,
-        _ => false,
-    });
-    for _ in 0..20_000 {
-        shop.step();
-        assert!(shop.nodes().all(|(_, node)| !node.awaits_roll_call()));
-    }
+fn survivors_do_not_answer_a_router_of_the_old_generation() {
+    old_router_between_both_sides();
 }
 
 #[test]
-fn in_a_large_cluster_a_leader_renews_its_pass_without_calling_every_server() {
-    let mut shop = Shop::open(48, 48);
-    shop.run(seconds(10));
-    let leader = ServerId(shop.leader_of(CellId(15)).unwrap());
-    let mut called = BTreeSet::new();
-    for _ in 0..5000 {
-        shop.step();
-        called.extend(shop.network.iter().filter_map(|packet| match *packet {
-            Packet::Peer { from, to, message: PeerMessage::RollCall { .. } } => {
-                (from == leader).then_some(to)
-            }
-            _ => None,
-        }));
-    }
-    assert!(called.len() <= 24, "it called {} servers", called.len());
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "a given-up cell was believed")]
+fn survivors_that_answer_any_generation_are_caught() {
+    planted::plant(Some(Bug::AnswerAnyHistory));
+    old_router_between_both_sides();
 }
 
 #[test]
@@ -171,70 +225,54 @@ fn a_cell_that_the_old_coordinator_adds_does_not_vouch_for_a_written_off_one() {
     begin_write_off(&mut shop, &[0]);
     (9..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
     shop.wait_until("keys may be absent", |it| it.map().losses.step == Some(RecoveryStep::Rebuild));
-    assert_serve_nothing(&mut shop, 0..3);
 
-    for server in (0..3).chain(9..12) {
-        shop.kill(server);
-        shop.start(server);
+    for _ in 0..2 {
+        start_router_beside(&mut shop, 0, 0..3);
+        shop.cut_from_router.retain(|(server, _)| server.0 < 9);
+        assert_router_passes_on_nothing(&mut shop, seconds(10));
+        for server in (0..3).chain(9..12) {
+            shop.kill(server);
+            shop.start(server);
+        }
     }
-    assert_serve_nothing(&mut shop, 0..3);
 }
 
 #[test]
-fn one_cell_of_two_is_paused_and_written_off_and_wakes_alone() {
-    let mut shop = Shop::open(6, 6);
-    let paused = [3, 4, 5].map(|server| shop.servers[server].node.take());
-    write_off(&mut shop, &[1]);
-
-    cut_off(&mut shop, 3..6);
-    (3..).zip(paused).for_each(|(server, node)| shop.servers[server].node = node);
-    assert_serve_nothing(&mut shop, 3..6);
-}
-
-#[test]
-fn one_server_that_was_only_cut_off_keeps_no_pass_for_its_written_off_peers() {
-    let mut shop = Shop::open(6, 6);
-    (3..5).for_each(|server| shop.kill(server));
-    cut_off(&mut shop, 3..6);
-    write_off(&mut shop, &[1]);
-
-    (3..5).for_each(|server| shop.start(server));
-    assert_serve_nothing(&mut shop, 3..6);
-}
-
-#[test]
-fn half_of_the_cells_go_on_serving_and_one_of_them_may_restart() {
+fn half_of_the_cells_go_on_serving_and_all_of_them_may_restart() {
     for (servers, dead) in [(6, 3..6), (9, 6..9), (12, 6..12), (30, 15..30)] {
         let mut shop = Shop::open(servers, servers);
-        let item = shop.native_of(CellId(0));
+        let (item, living) = (shop.native_of(CellId(0)), 0..dead.start);
         dead.for_each(|server| shop.kill(server));
         for _ in 0..300 {
             shop.run(seconds(1) / 10);
             shop.read(item..item + 1);
         }
-        if servers > 6 {
-            (0..3).for_each(|server| shop.kill(server));
-            (0..3).for_each(|server| shop.start(server));
-            shop.wait_until_ready();
+        living.clone().for_each(|server| shop.kill(server));
+        living.for_each(|server| shop.start(server));
+        shop.wait_until_ready();
+        shop.restart_router(Options::default());
+        shop.read(item..item + 1);
+    }
+}
+
+/// Bug 133.
+#[test]
+fn after_a_power_cut_one_machine_that_never_returns_stops_only_its_cell() {
+    for (servers, gone) in [(6, 4), (12, 10), (12, 0), (30, 29)] {
+        let mut shop = Shop::open(servers, servers);
+        let owners = shop.locate(ITEMS);
+        (0..servers).for_each(|server| shop.kill(server));
+        (0..servers).filter(|&it| it != gone).for_each(|server| shop.start(server));
+        shop.run(seconds(3));
+        for (item, _) in ITEMS.zip(owners).filter(|it| u32::from(it.1.0) != gone / 3).take(40) {
+            shop.read(item..item + 1);
+            shop.write(item..item + 1);
         }
     }
 }
 
 #[test]
-fn a_server_that_reaches_only_its_own_cell_goes_on_serving() {
-    let mut shop = Shop::open(9, 9);
-    shop.loses = Box::new(|packet| match packet {
-        Packet::Peer { from, to, .. } => from.0.max(to.0) == 8 && from.0.min(to.0) < 6,
-        _ => false,
-    });
-    for _ in 0..30_000 {
-        shop.step();
-        assert!(shop.node(8).reader().is_some());
-    }
-}
-
-#[test]
-fn a_leader_that_reaches_only_its_own_cell_has_a_peer_get_its_answers_countersigned() {
+fn a_leader_that_reaches_only_its_own_cell_goes_on_serving() {
     let mut shop = Shop::open(9, 9);
     let leader = ServerId(shop.leader_of(CellId(2)).unwrap());
     shop.loses = Box::new(move |packet| match *packet {
@@ -276,10 +314,10 @@ fn the_only_cell_is_not_written_off() {
 
 // Expected to fail: bug 29. It can't tell this from the other cell's death, in which it must go on.
 #[test]
-#[should_panic(expected = "written-off server 3 serves")]
-fn one_cell_of_two_that_is_only_cut_off_stops_too() {
+#[should_panic(expected = "a given-up cell was believed")]
+fn one_cell_of_two_that_is_only_cut_off_fools_no_router_either() {
     let mut shop = Shop::open(6, 6);
     cut_off(&mut shop, 3..6);
-    write_off(&mut shop, &[1]);
-    assert_serve_nothing(&mut shop, 3..6);
+    assert!(write_off(&mut shop, &[1]).needs_others_off);
+    assert_fool_no_router(&mut shop, 3..6);
 }

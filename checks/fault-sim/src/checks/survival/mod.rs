@@ -13,7 +13,6 @@ use huddle_base::probe;
 use huddle_node::Node;
 use huddle_replica::Replica;
 use huddle_wire::peer::{CellMessage, PeerMessage};
-use huddle_wire::recovery::vouchers_needed;
 use huddle_wire::replica::{Exclusion, ExclusionStage, Incarnation, ReplicaMessage, ReplicaStatus};
 use huddle_wire::{Group, Map, Seats, ServerId};
 
@@ -127,15 +126,6 @@ impl World {
     /// Whether it has a leader with nothing left to commit, and every running holder answers.
     fn serves(&self, group: Group, seats: Seats) -> bool {
         let mut living = holders(seats).into_iter().filter(|&it| Some(it) != self.dead_server());
-        let has_pass = |server: usize| {
-            self.servers[server].node.as_ref().is_some_and(|node| !node.awaits_roll_call())
-        };
-        self.could_serve(group, seats) && (group == Group::Coordinator || living.all(has_pass))
-    }
-
-    /// The same, but for the roll call.
-    fn could_serve(&self, group: Group, seats: Seats) -> bool {
-        let mut living = holders(seats).into_iter().filter(|&it| Some(it) != self.dead_server());
         let is_led = living
             .clone()
             .filter_map(|server| self.replica(server, group))
@@ -148,30 +138,7 @@ impl World {
             })
     }
 
-    /// Whether a cell lacks only a roll call, which no cell that serves and not every other cell can
-    /// answer. The one without a leader is judged by itself.
-    fn awaits_other_cell(&self, map: &Map, group: Group, seats: Seats) -> bool {
-        let mut cells = groups(map).filter(|&(it, _)| it != Group::Coordinator);
-        let is_led = |(group, seats)| {
-            let mut replicas = holders(seats).into_iter().filter_map(|it| self.replica(it, group));
-            replicas.any(Replica::leads)
-        };
-        // A cell that is being added helps only if enough started ones vouch too (bug 29).
-        let started = || map.live_cells().filter(|(_, entry)| !entry.is_being_added());
-        let others = started().map(|(cell, entry)| (Group::Cell(cell), entry.seats));
-        let led = others.filter(|&other| other.0 != group && is_led(other)).count();
-        let has_enough = led >= vouchers_needed(started().count());
-        let mut vouchers = map.live_cells().filter(|(_, it)| has_enough || !it.is_being_added());
-        self.could_serve(group, seats)
-            && !vouchers.any(|(cell, entry)| self.serves(Group::Cell(cell), entry.seats))
-            && !cells.all(is_led)
-    }
-
     fn judge(&self, map: &Map, group: Group, seats: Seats, dead: usize) -> Checked {
-        if self.awaits_other_cell(map, group, seats) {
-            probe::hit("sim: a roll call waits for a cell without a leader");
-            return Ok(());
-        }
         if let Some(wait) = self.named_wait(map, group, seats, dead) {
             probe::hit(wait.probe());
             return Ok(());

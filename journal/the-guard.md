@@ -1,0 +1,48 @@
+# Who keeps a cell that was given up from serving?
+
+**The problem.** [A recovery](generations.md) gives up servers that are silent. They may only be cut off, or frozen with their clocks, and then vouch for each other as before.
+Whoever believes them reads old values, and is told of writes that vanish.
+
+## The options
+
+| option | result |
+|---|---|
+| The servers ask other cells | 0.5 did this, in about 1,500 lines: [roll calls and passes](recovery.md#written-off-servers-that-come-back), collectors for large clusters, and [countersigns](frozen-clocks.md#a-whole-cell-that-was-frozen). After a power cut no cell served until *every* cell had a leader, so one dead machine stopped the cluster. Idle traffic grew with the square of the cells (bug 133). |
+| Only the operator's word | Nothing to build, but one mistake loses writes. It is what remains where no rule can help. |
+| **The router asks** | Chosen. Harm needs a router of the old generation, and every survivor refuses that router. Its queries visit several cells anyway. |
+
+## The rules
+
+They are in `crates/router/src/router/guard.rs`, and apply from three cells on.
+
+1. A result is passed on only once half of the cells, or four if that is fewer, have answered requests that were sent after its operation began. This needs no clock.
+   So one given-up cell of three or four, two of five or six, and three of more fool nobody, whatever freezes. Those are 0.5's numbers.
+2. A router serves only while half of the cells have answered what it sent in the last 8 s. A mend waits 10 s before any key becomes absent. So fewer than half fool nobody whose clock runs.
+
+Any query's visits count, and *pings*, which are reads without keys, make up the rest. They go out beside the visits, so they add no round trip. A busy router sends few, and an idle one none.
+Reads of a router that trusts clocks need only the second rule. Cells that are being added don't count, since they can't answer yet.
+
+Each request names its generation, and a server refuses any other. A router that hears of a descendant begins again under a new id: it drops its copies, and fails what is unfinished.
+
+A server that no coordinator answers, or that leads it, greets four servers of other cells each second. So those that were given up stop as soon as they reach a survivor.
+
+## What it costs
+
+- **Half of the cells, given up and booted again, serve a router that reaches no survivor.** 0.5 refused that, by the same wait that made it stop after a power cut: the two look alike.
+  A power cut with a dead machine is ordinary. The other takes an operator who passed `--others-are-off` though they weren't, and a partition too.
+- A router must reach half of the cells. Before, it needed only those that had its keys.
+- It counts by its own map. One that has been frozen since the cluster was smaller guards against fewer cells, until it has a later map.
+- Its speed against 0.5 was not measured when it was built.
+
+## Wrong guesses
+
+- Checking the generation in the handshake left a race, since a server enters a generation while its connections are open.
+- Holding queries back until the second rule was met added a round trip to the first, and opened more connections. Only writes wait for it, so that a refused one has surely had no effect.
+- Counting every reply. Some replies to a commit come from a leader's memory, and nobody has vouched for them. Only reads, scans and pings count.
+- Asking the same cells until they answer kept choosing the silent ones.
+- That roll calls only gave passes. They also were the one way in which servers that were given up together with the coordinator heard of it.
+
+## Tests
+
+`crates/router/tests/scenarios/guard.rs`, and `write_offs.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`. They catch the planted bugs `TrustOneCell`, `ServeWithoutHalf` and `AnswerAnyHistory`.
+`after_a_power_cut_one_machine_…` in `huddle/tests/cluster/recovery.rs` uses real processes.
