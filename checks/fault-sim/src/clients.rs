@@ -220,10 +220,9 @@ impl World {
                     }
                     Action::Read(Some(number))
                 }
-                Found::NotAString
-                | Found::Projected(_)
-                | Found::Replied { .. }
-                | Found::Record(_) => unreachable!("only strings are written"),
+                Found::NotAString | Found::Replied { .. } | Found::Record(_) => {
+                    unreachable!("only strings are written")
+                }
                 Found::Present(_) => Action::Exists,
                 Found::Absent(_) => Action::Read(None),
                 Found::Unreachable => {

@@ -344,7 +344,9 @@ fn every_planted_bug_is_caught() {
                 &[Promise::Latest]
             }
             Bug::ForgetAnswers => &[Promise::Survival],
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => &[Promise::Latest],
+            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+                &[Promise::Latest]
+            }
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
@@ -352,8 +354,6 @@ fn every_planted_bug_is_caught() {
             Bug::TrustOneCell | Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
-            // The tests of the crate `script` catch this one.
-            Bug::SwapOvertakenItem => continue,
             // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.
             Bug::RunForgottenCommit
             | Bug::HandOverLockedKey
@@ -374,7 +374,9 @@ fn every_planted_bug_is_caught() {
             | Bug::ScanSkipsPointers
             | Bug::ScanPastLock
             | Bug::RepeatUnknownWrite => Workload::Commands,
-            Bug::SwapChangedItem | Bug::WatchMissesAbsentKey => Workload::Scripts,
+            Bug::SwapChangedItem | Bug::SwapOvertakenItem | Bug::WatchMissesAbsentKey => {
+                Workload::Scripts
+            }
             _ => Workload::Strings,
         };
         let reading_threads = bug == Bug::PublishAfterSending;

@@ -240,12 +240,16 @@ impl Client {
 
     async fn project(
         &self,
-        mut asked: Vec<(Bytes, Projection)>,
+        asked: Vec<(Bytes, Projection)>,
         want: Want,
     ) -> Result<Fetched<Value>, Error> {
-        asked.iter_mut().for_each(|(key, _)| self.database.qualify(key));
-        let answered = self.ask(projecting(asked, want)).await?;
-        Ok(fetched(complete(answered)?, projected))
+        let answered = complete(self.ask(self.projecting(&asked, want)?).await?)?;
+        let Answered { found, fanout, hashed_fanout, .. } = answered;
+        Ok(Fetched {
+            values: per_key::values_of(asked, found).flatten().collect(),
+            fanout,
+            hashed_fanout,
+        })
     }
 
     async fn ask(&self, request: QueryRequest) -> Result<Answered, Error> {
@@ -277,22 +281,6 @@ fn complete(answered: Answered) -> Result<Answered, Error> {
         return Err(Error::Unreachable { keys, absent, fanout });
     }
     Ok(answered)
-}
-
-fn projecting(asked: Vec<(Bytes, Projection)>, want: Want) -> QueryRequest {
-    let ask = huddle_wire::ask::Ask::Projection;
-    let (keys, asks) = asked.into_iter().map(|(key, it)| (key, ask(it))).unzip();
-    QueryRequest { asks, ..QueryRequest::new(keys, want) }
-}
-
-fn projected(found: Found) -> Value {
-    match found {
-        Found::Value(value) => Value::Bytes(value),
-        Found::Projected(value) => value,
-        Found::NotAString => Value::Error(ItemError::WrongType),
-        Found::Absent(_) => Value::Absent,
-        _ => unreachable!("it was projected, and answered"),
-    }
 }
 
 fn fetched<T>(answered: Answered, value: impl Fn(Found) -> T) -> Fetched<T> {

@@ -2,9 +2,11 @@
 //! one.
 
 use bytes::Bytes;
-use huddle_router::{Found, QueryRequest, Want};
+use huddle_commands::operations::{projected, query_step};
+use huddle_router::{Answered, Found, QueryRequest, Want};
 
-use crate::{Client, Error, Projection, ServerId, Value, Waits, projected};
+use crate::questions::{reply_of, request_for};
+use crate::{Client, Error, Projection, ServerId, Value, Waits};
 
 /// What a query asks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,37 +46,54 @@ impl Asked {
 impl Client {
     /// One query, which is given up once its values pass `value_bytes_max`. An error means that
     /// nothing was sent.
-    pub async fn query_each(
-        &self,
-        mut asked: Asked,
-        value_bytes_max: usize,
-    ) -> Result<Each, Error> {
-        let wants_cells = matches!(asked, Asked::Cells(_));
-        let qualify = |key: &mut Bytes| self.database.qualify(key);
-        match &mut asked {
-            Asked::Strings(keys) | Asked::Cells(keys) => keys.iter_mut().for_each(qualify),
-            Asked::Projections(asked) => asked.iter_mut().for_each(|(key, _)| qualify(key)),
+    pub async fn query_each(&self, asked: Asked, value_bytes_max: usize) -> Result<Each, Error> {
+        let plain =
+            |keys: Vec<Bytes>| keys.into_iter().map(|key| (key, Projection::String)).collect();
+        let (asked, wants_cells): (Vec<_>, _) = match asked {
+            Asked::Strings(keys) => (plain(keys), false),
+            Asked::Projections(asked) => (asked, false),
+            Asked::Cells(keys) => (plain(keys), true),
+        };
+        let mut request =
+            QueryRequest { value_bytes_max, ..self.projecting(&asked, Want::Values)? };
+        if wants_cells {
+            (request.want, request.asks) = (Want::Presence, Vec::new());
         }
-        let request = match asked {
-            Asked::Strings(keys) => QueryRequest::new(keys, Want::Values),
-            Asked::Projections(all) => crate::projecting(all, Want::Values),
-            Asked::Cells(keys) => QueryRequest::new(keys, Want::Presence),
+        let Answered { found, servers, too_large, waits, .. } = self.ask(request).await?;
+        let values = if too_large {
+            Vec::new()
+        } else if wants_cells {
+            found.iter().map(cell_of).collect()
+        } else {
+            values_of(asked, found).collect()
         };
-        let answered = self.ask(QueryRequest { value_bytes_max, ..request }).await?;
-        let value = |found| match found {
-            Found::Unreachable => None,
-            Found::Present(cell) | Found::Absent(cell) if wants_cells => {
-                Some(Value::Integer(cell.0.into()))
-            }
-            found => Some(projected(found)),
-        };
-        let found = if answered.too_large { Vec::new() } else { answered.found };
-        let values = found.into_iter().map(value).collect();
-        Ok(Each {
-            values,
-            servers: answered.servers,
-            too_large: answered.too_large,
-            waits: answered.waits,
-        })
+        Ok(Each { values, servers, too_large, waits })
+    }
+
+    pub(crate) fn projecting(
+        &self,
+        asked: &[(Bytes, Projection)],
+        want: Want,
+    ) -> Result<QueryRequest, Error> {
+        let mut steps: Vec<_> = asked.iter().map(|(key, it)| query_step(key, it)).collect();
+        steps.iter_mut().for_each(|step| self.database.qualify(&mut step.key));
+        request_for(steps, want)
+    }
+}
+
+/// The value of each projection; none for a key that couldn't be reached.
+pub(crate) fn values_of(
+    asked: Vec<(Bytes, Projection)>,
+    found: Vec<Found>,
+) -> impl Iterator<Item = Option<Value>> {
+    asked.into_iter().zip(found).map(|((_, projection), found)| {
+        Some(projected(projection, !found.is_absent(), reply_of(found)?))
+    })
+}
+
+fn cell_of(found: &Found) -> Option<Value> {
+    match found {
+        Found::Present(cell) | Found::Absent(cell) => Some(Value::Integer(cell.0.into())),
+        _ => None,
     }
 }

@@ -78,6 +78,25 @@ pub fn steps_of(key: &Bytes, operation: &Operation) -> Vec<Step> {
     vec![step(key, name, words)]
 }
 
+/// The one step that a query asks for a projection. Its answer says whether the key exists.
+pub fn query_step(key: &Bytes, projection: &Projection) -> Step {
+    if let Projection::FieldLength(field) = projection {
+        return step(key, "hget", vec![field.clone()]);
+    }
+    let [_exists, step] = projection_steps(key, projection.clone());
+    step
+}
+
+/// What a projection has yielded, given the answer to its [`query_step`].
+pub fn projected(projection: Projection, exists: bool, reply: Reply) -> Value {
+    match (projection, reply) {
+        (Projection::FieldLength(_), Reply::Bulk(value)) => Value::Integer(value.len() as i64),
+        (projection, reply) => {
+            value_of(&Operation::Read(projection), &mut [Reply::flag(exists), reply].into_iter())
+        }
+    }
+}
+
 /// The first says whether there is anything to project.
 fn projection_steps(key: &Bytes, projection: Projection) -> [Step; 2] {
     let exists = step(key, "exists", Vec::new());

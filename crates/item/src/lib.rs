@@ -25,11 +25,6 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-use huddle_base::UnixMillis;
-use huddle_wire::ask::Told;
-use huddle_wire::data::Answer;
-use huddle_wire::item::Projection;
-
 pub use draft::Draft;
 pub use operations::work_bytes_max;
 pub use scratch::{Scratch, TimeUse};
@@ -37,19 +32,3 @@ pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,
     watched_placeholder,
 };
-
-/// Answers projections of the item that is stored as `bytes`.
-pub fn project(bytes: Option<&[u8]>, projections: &[&Projection], wall_time: UnixMillis) -> Answer {
-    if bytes.is_none() && !projections.iter().any(|it| it.is_snapshot()) {
-        return Answer::Absent;
-    }
-    let mut draft = Draft::new(bytes.map(Stored::parse), wall_time);
-    let told = projections.iter().map(|it| Told::Value(draft.project(it))).collect();
-    Answer::Told { exists: bytes.is_some(), told }
-}
-
-/// Whether [`project`] needs more of an item for this than its first [`HEAD_BYTES_MAX`] bytes.
-pub fn needs_payload(projection: &Projection) -> bool {
-    use Projection::{ExpiryTime, Kind, KindBefore0_4, TimeToLive};
-    !matches!(projection, Kind | KindBefore0_4 | TimeToLive | ExpiryTime)
-}

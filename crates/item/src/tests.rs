@@ -7,7 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use bytes::Bytes;
-use huddle_wire::item::Kind;
+use huddle_base::UnixMillis;
+use huddle_wire::item::{Kind, Projection};
 
 use super::*;
 

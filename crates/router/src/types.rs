@@ -70,8 +70,6 @@ pub enum Found {
     },
     /// The answer to [`Ask::Record`].
     Record(Box<Seen>),
-    /// The value of its projection. The key exists, unless a snapshot of it was asked for.
-    Projected(Value),
     /// It exists, and this cell owns it.
     Present(CellId),
     /// It doesn't exist, says this cell: its owner or its home.

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::Seen;
-use crate::item::{Projection, Value};
 use crate::step::{Call, WORD_OVERHEAD_BYTES};
 
 /// One question about one key.
@@ -23,8 +22,6 @@ pub enum Ask {
     },
     /// Its whole record, with its version and its leader's time of day.
     Record,
-    /// A part of it.
-    Projection(Projection),
 }
 
 /// The answer to an [`Ask`].
@@ -34,8 +31,6 @@ pub enum Told {
     Reply(Bytes),
     /// The record.
     Record(Box<Seen>),
-    /// The part.
-    Value(Value),
 }
 
 impl Ask {
@@ -45,7 +40,6 @@ impl Ask {
             Self::String => false,
             Self::Call { needs_leader, .. } => *needs_leader,
             Self::Record => true,
-            Self::Projection(projection) => projection.needs_leader(),
         }
     }
 
@@ -55,7 +49,6 @@ impl Ask {
             Self::Call { call, seed: 0, .. } => WORD_OVERHEAD_BYTES + call.size_bytes(),
             Self::Call { call, .. } => 4 * WORD_OVERHEAD_BYTES + call.size_bytes(),
             Self::String | Self::Record => WORD_OVERHEAD_BYTES,
-            Self::Projection(projection) => projection.size_bytes(),
         }
     }
 }
@@ -66,7 +59,6 @@ impl Told {
         match self {
             Self::Reply(reply) => 2 * WORD_OVERHEAD_BYTES + reply.len(),
             Self::Record(seen) => size_of::<Seen>() + seen.stored.as_ref().map_or(0, Bytes::len),
-            Self::Value(value) => value.size_bytes(),
         }
     }
 }

@@ -1,22 +1,21 @@
 //! The scripts and watched transactions of [`Workload::Scripts`](crate::Workload).
 //!
-//! Each takes the steps that a gateway takes, with the same `Keys`, but without Lua. Other clients and
+//! A script takes the steps of a gateway's own `Attempt`, but runs no Lua. Other clients and
 //! faults come between its steps, and a few keys get most of them. It goes into its key's history as one
 //! call. So a lock that two hold, or an increment that is lost or doubled, isn't linearizable.
 //!
 //! Half of the scripts read the time. One of those must fail if another was sent and saved between its
 //! snapshot and its commit.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_commands::dump::stamp_step;
 use huddle_commands::operations::{steps_of, value_of};
 use huddle_commands::{Keys, Reply as CommandReply};
 use huddle_history::commands::{Command, Lifetime, Reply, draw_writes};
 use huddle_router::{Found, QueryRequest, Ticket, Uncommitted, Want};
-use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
+use huddle_script::{Attempt, Circumstances, Ending, Next, Task, Work};
+use huddle_wire::ask::Ask;
+use huddle_wire::commit::{Commit, Committed, Locked, Version};
 use rand::Rng;
 
 use super::wall_clocks::WallClocks;
@@ -29,18 +28,11 @@ use crate::world::World;
 const WAITING_MAX: usize = 4;
 /// Two of each of the usual types.
 const BUSY_KEYS: usize = 6;
-/// How long a script holds its key after a conflict.
-const HOLD: Duration = Duration::from_millis(100);
 
 /// A script or a transaction, and what it does next or is doing.
 pub(super) struct Guarded {
     pub key: usize,
-    /// None for a transaction.
-    script: Option<Script>,
-    reads_time: bool,
     step: Step,
-    watched: Option<Version>,
-    rank: Option<Rank>,
     /// What it does if the commit that it has sent takes effect.
     sent: Option<(Vec<Command>, Vec<Reply>)>,
     /// If that commit rests on the time: when it was sent, and whether it must fail.
@@ -49,12 +41,19 @@ pub(super) struct Guarded {
 
 enum Step {
     Watch,
-    Lock,
-    /// With what the script runs on, and when that came.
-    Save(Seen, u64),
-    Read,
+    Read(Version),
     /// With what the client has read since the watch.
-    Execute(Reply),
+    Execute(Version, Reply),
+    Script(Box<Running>),
+}
+
+struct Running {
+    script: Script,
+    reads_time: bool,
+    attempt: Attempt,
+    next: Next,
+    /// When its record came.
+    seen_at: u64,
 }
 
 enum Script {
@@ -92,26 +91,23 @@ impl Script {
     }
 }
 
-impl Guarded {
-    /// What a script begins with, at each try.
-    fn first_step(&self) -> Step {
-        if self.reads_time || self.script.is_none() { Step::Watch } else { Step::Lock }
-    }
-
-    /// Runs the script, and gives the commit that makes it so.
-    fn save(&mut self, name: &Bytes, seen: &Seen) -> Commit {
-        let mut keys = Keys::new(seen.wall_time, 0, usize::MAX);
-        keys.load(name.clone(), seen.stored.clone());
-        self.sent = self.script.as_ref().map(|script| script.run(name, &mut keys));
+impl Running {
+    /// Runs the script, and gives its commands and their replies.
+    fn run(&mut self, work: &Work) -> (Vec<Command>, Vec<Reply>) {
+        let ((name, stored), mut keys) = (&work.records[0], Keys::new(work.time, 0, usize::MAX));
+        keys.load(name.clone(), stored.clone());
         if self.reads_time {
             keys.show_time();
         }
-        let mut commit = Commit { rank: self.rank, ..Commit::of(keys.into_steps()) };
-        commit.steps.extend(self.reads_time.then(|| stamp_step(name.clone())));
-        commit
-            .expected
-            .extend(self.watched.into_iter().chain([seen.version]).map(|it| (name.clone(), it)));
-        commit
+        let call = self.script.run(name, &mut keys);
+        let (time_use, touched) = (keys.time_use(), vec![(name.clone(), 0)]);
+        self.next = self.attempt.ran(Ending::Done {
+            replies: Vec::new(),
+            steps: keys.into_steps(),
+            touched,
+            time_use,
+        });
+        call
     }
 }
 
@@ -127,11 +123,21 @@ impl World {
         } else if self.random.random_ratio(1, 4) {
             return self.send_writes_to(router, vec![key]);
         } else if self.commands().may_write(key) {
-            let script = self.draw_script(key);
-            let (reads_time, step) = (script.is_some() && self.random.random(), Step::Watch);
-            let (watched, rank, sent, timed) = Default::default();
-            let mut guarded = Guarded { key, script, reads_time, step, watched, rank, sent, timed };
-            guarded.step = guarded.first_step();
+            let step = self.draw_script(key).map_or(Step::Watch, |script| {
+                let declared = huddle_script::Script {
+                    keys: vec![self.clients.keys[key].clone()],
+                    ..Default::default()
+                };
+                let (attempt, next) = Attempt::begin(
+                    [Task::Script(declared.into())].into(),
+                    Circumstances::default(),
+                );
+                Step::Script(
+                    Running { script, reads_time: self.random.random(), attempt, next, seen_at: 0 }
+                        .into(),
+                )
+            });
+            let guarded = Guarded { key, step, sent: None, timed: None };
             let (start, started_at) = (self.commands().tick(), self.now);
             self.take_step(
                 router,
@@ -157,42 +163,61 @@ impl World {
     /// One that its router turns down is given up, having done nothing.
     fn take_step(&mut self, router: usize, mut open: Open) {
         let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
-        let name = self.clients.keys[guarded.key].clone();
+        let (key, name) = (guarded.key, self.clients.keys[guarded.key].clone());
+        if let Step::Script(running) = &mut guarded.step
+            && let Next::Run(work) = &running.next
+        {
+            guarded.sent = Some(running.run(&work.clone()));
+        }
+        let request =
+            |asks, want| QueryRequest { asks, ..QueryRequest::new(vec![name.clone()], want) };
+        let is_asked = self.checks.fanout.is_asked(router, &name);
         let ticket = match &guarded.step {
-            Step::Read if self.checks.fanout.is_asked(router, &name) => {
-                return self.commands().waiting.push(open);
-            }
-            Step::Read => {
-                let request = QueryRequest::new(vec![name.clone()], Want::Values);
-                let ticket =
-                    self.give_router(router, |it, now| it.query(now, request)).and_then(Result::ok);
-                ticket.inspect(|&it| self.checks.fanout.began(router, it, vec![name]))
-            }
-            Step::Lock => {
-                let hold = guarded.rank.map_or(Duration::ZERO, |_| HOLD);
-                let lock = Lock { keys: vec![name], rank: guarded.rank, hold };
-                self.give_router(router, |it, now| it.lock(now, lock, Time::NEVER))
-                    .and_then(Result::ok)
-            }
+            Step::Read(_) if is_asked => return self.commands().waiting.push(open),
+            Step::Read(_) => self.begin_guarded_read(router, request(Vec::new(), Want::Values)),
             Step::Watch => {
                 self.begin_commit(router, Commit { watched: vec![name], ..Commit::default() })
             }
-            &Step::Save(ref seen, seen_at) => {
-                let must_fail = seen_at < self.commands().timed_saves[guarded.key];
-                guarded.timed = guarded.reads_time.then(|| (self.commands().tick(), must_fail));
-                let seen = seen.clone();
-                self.begin_commit(router, guarded.save(&name, &seen))
-            }
             // The read counts as a part of the transaction, which is what a watch is for.
-            Step::Execute(seen) => {
+            Step::Execute(version, seen) => {
                 let commands = [Command::Get, self.draw_watched_write()];
                 let steps = steps_of(&name, &translate::operation(&commands[1]));
-                let expected = Vec::from_iter(guarded.watched.map(|version| (name, version)));
                 guarded.sent = Some((commands.into(), vec![seen.clone()]));
-                self.begin_commit(router, Commit { expected, ..Commit::of(steps) })
+                self.begin_commit(
+                    router,
+                    Commit { expected: vec![(name, *version)], ..Commit::of(steps) },
+                )
             }
+            Step::Script(running) => match &running.next {
+                Next::Read(_) if is_asked => return self.commands().waiting.push(open),
+                Next::Read(_) => {
+                    self.begin_guarded_read(router, request(vec![Ask::Record], Want::Presence))
+                }
+                Next::Lock(lock) => self
+                    .give_router(router, |it, now| it.lock(now, lock.clone(), Time::NEVER))
+                    .and_then(Result::ok),
+                Next::Commit { commit, .. } => {
+                    guarded.sent.take_if(|_| !commit.watched.is_empty());
+                    let must_fail = running.seen_at < self.commands().timed_saves[key];
+                    let is_timed = running.reads_time && guarded.sent.is_some();
+                    guarded.timed = is_timed.then(|| (self.commands().tick(), must_fail));
+                    self.begin_commit(router, commit.clone())
+                }
+                Next::End(_) => {
+                    let (commands, replies) = guarded.sent.take().expect("it has run");
+                    return self.record_call(&open, key, &commands, Some(replies));
+                }
+                other => unreachable!("a script's next step is {other:?}"),
+            },
         };
         self.commands().open.extend(ticket.map(|ticket| ((router, ticket), open)));
+    }
+
+    fn begin_guarded_read(&mut self, router: usize, request: QueryRequest) -> Option<Ticket> {
+        let keys = request.keys.clone();
+        let ticket = self.give_router(router, |it, now| it.query(now, request))?.ok()?;
+        self.checks.fanout.began(router, ticket, keys);
+        Some(ticket)
     }
 
     fn begin_commit(&mut self, router: usize, commit: Commit) -> Option<Ticket> {
@@ -219,21 +244,27 @@ impl World {
 
     pub(super) fn guarded_answered(&mut self, mut open: Open, found: &Found) {
         let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
-        guarded.step = Step::Execute(match found {
-            Found::Unreachable => return,
-            Found::Value(value) => Reply::Text(String::from_utf8_lossy(value).into()),
-            Found::NotAString => Reply::WrongType,
-            Found::Absent(_) => Reply::Nil,
+        match (&mut guarded.step, found) {
+            (_, Found::Unreachable) => return,
+            (Step::Script(running), Found::Record(seen)) => {
+                running.next = running.attempt.seen(vec![*seen.clone()], None);
+                running.seen_at = self.commands().tick();
+            }
+            (&mut Step::Read(version), _) => {
+                let value = translate::value(&Command::Get, found).expect("it was reached");
+                guarded.step = Step::Execute(version, translate::reply(&Command::Get, &value));
+            }
             _ => panic!("a guarded read found {found:?}"),
-        });
+        }
         self.commands().waiting.push(open);
     }
 
     pub fn guarded_locked(&mut self, router: usize, ticket: Ticket, locked: Option<Locked>) {
         let mut open = self.close(router, ticket);
-        let (Asked::Guarded(guarded), Some(mut locked)) = (&mut open.asked, locked) else { return };
-        guarded.step = Step::Save(locked.seen.remove(0), self.commands().tick());
-        guarded.rank = Some(locked.rank);
+        let (Asked::Guarded(guarded), Some(locked)) = (&mut open.asked, locked) else { return };
+        let Step::Script(running) = &mut guarded.step else { unreachable!("only scripts lock") };
+        running.next = running.attempt.seen(locked.seen, Some(locked.rank));
+        running.seen_at = self.commands().tick();
         self.commands().waiting.push(open);
     }
 
@@ -243,16 +274,16 @@ impl World {
         ended: Result<Committed, Uncommitted>,
     ) {
         let Asked::Guarded(guarded) = &mut open.asked else { unreachable!() };
-        let (key, is_script) = (guarded.key, guarded.script.is_some());
+        let (key, is_script) = (guarded.key, matches!(guarded.step, Step::Script(_)));
         guarded.timed = None;
-        guarded.step = match (guarded.sent.take(), ended) {
-            (None, Ok(committed)) => {
-                guarded.watched = Some(committed.versions[0]);
-                if is_script { Step::Lock } else { Step::Read }
-            }
-            (_, Err(Uncommitted::Conflict)) if is_script => {
+        match (guarded.sent.take(), ended) {
+            (None, Ok(committed)) => match &mut guarded.step {
+                Step::Script(running) => running.next = running.attempt.committed(committed),
+                step => *step = Step::Read(committed.versions[0]),
+            },
+            (_, Err(Uncommitted::Conflict)) if let Step::Script(running) = &mut guarded.step => {
                 probe::hit("sim: a script found its item changed");
-                guarded.first_step()
+                running.next = running.attempt.conflicted();
             }
             (_, Err(Uncommitted::Conflict)) => return probe::hit("sim: a watched key had changed"),
             (Some((commands, mut replies)), Ok(committed)) => {
@@ -281,7 +312,7 @@ impl World {
                 ),
             ) => return,
             (_, Err(other)) => panic!("a guarded write ended as {other:?}"),
-        };
+        }
         self.commands().waiting.push(open);
     }
 }

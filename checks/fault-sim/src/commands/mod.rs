@@ -16,10 +16,10 @@ use huddle_commands::changes::{Change, Written, commit_of, written};
 use huddle_history::commands::{
     Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
 };
-use huddle_router::{Answered, Found, Ticket, Uncommitted, Want};
+use huddle_router::{Answered, QueryRequest, Ticket, Uncommitted, Want};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Committed;
-use huddle_wire::item::{ItemError, Value};
+use huddle_wire::item::Value;
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -149,12 +149,14 @@ impl World {
         let reads: Vec<_> =
             keys.iter().map(|&key| (key, draw_reads(&mut self.random, key))).collect();
         let asked = reads.iter().zip(&names).flat_map(|((_, commands), name)| {
-            commands.iter().map(|command| (name.clone(), translate::projection(command)))
+            commands.iter().map(|command| (name.clone(), translate::ask(name, command)))
         });
+        let (asked, asks) = asked.unzip();
         let want = if self.random.random_bool(0.9) { Want::Values } else { Want::Presence };
         if !keys.is_empty()
-            && let Some(Ok(ticket)) =
-                self.give_router(router, |it, now| it.project(now, asked.collect(), want))
+            && let Some(Ok(ticket)) = self.give_router(router, |it, now| {
+                it.query(now, QueryRequest { asks, ..QueryRequest::new(asked, want) })
+            })
         {
             self.checks.fanout.began(router, ticket, names);
             self.open(router, ticket, Asked::Read(reads));
@@ -228,14 +230,9 @@ impl World {
         let Asked::Read(reads) = &open.asked else { unreachable!("a query was answered") };
         let mut found = answered.found.iter();
         for (key, commands) in reads {
-            let values = commands.iter().map(|_| match found.next().expect("none is dropped") {
-                Found::Value(value) => Some(Value::Bytes(value.clone())),
-                Found::Projected(value) => Some(value.clone()),
-                Found::NotAString => Some(Value::Error(ItemError::WrongType)),
-                Found::Absent(_) => Some(Value::Absent),
-                Found::Unreachable => None,
-                _ => panic!("a projection had no value"),
-            });
+            let values = commands
+                .iter()
+                .map(|it| translate::value(it, found.next().expect("none is dropped")));
             match values.collect::<Vec<_>>().into_iter().collect::<Option<Vec<_>>>() {
                 Some(values) => self.record_values(&open, *key, commands, &values),
                 None => self.commands().keys_unreachable += 1,

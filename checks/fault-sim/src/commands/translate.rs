@@ -2,11 +2,15 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_commands::operations::{projected, query_step};
 use huddle_history::commands::{Command, ExpireOption, Lifetime, Reply};
+use huddle_router::Found;
+use huddle_wire::ask::Ask;
 use huddle_wire::data::Condition;
 use huddle_wire::item::{
     Deadline, ExpireIf, Expiry, ItemError, Kind, Operation, Projection, Value,
 };
+use huddle_wire::step::Action;
 
 pub(super) fn operation(command: &Command) -> Operation {
     match command.clone() {
@@ -54,7 +58,27 @@ pub(super) fn operation(command: &Command) -> Operation {
     }
 }
 
-pub(super) fn projection(command: &Command) -> Projection {
+/// What a query asks for a command that only reads.
+pub(super) fn ask(key: &Bytes, command: &Command) -> Ask {
+    let Action::Call(call) = query_step(key, &projection(command)).action else { unreachable!() };
+    huddle_commands::ask(call, || 0)
+}
+
+/// None if its key wasn't reached.
+pub(super) fn value(command: &Command, found: &Found) -> Option<Value> {
+    Some(match found {
+        Found::Value(value) => Value::Bytes(value.clone()),
+        Found::Replied { reply, exists } => {
+            projected(projection(command), *exists, huddle_commands::Reply::decode(reply.clone()))
+        }
+        Found::NotAString => Value::Error(ItemError::WrongType),
+        Found::Absent(_) => Value::Absent,
+        Found::Unreachable => return None,
+        _ => panic!("{command:?} found {found:?}"),
+    })
+}
+
+fn projection(command: &Command) -> Projection {
     match operation(command) {
         Operation::Read(projection) => projection,
         _ => unreachable!("{command:?} writes"),

@@ -11,8 +11,6 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::commit::{Seen, Version};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
-use huddle_wire::guard::Place;
-use huddle_wire::item::Projection;
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::Dates;
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
@@ -175,9 +173,6 @@ pub(super) fn look_up(
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
             Some(stored) if asks.is_empty() => commands::answer_string(stored),
-            stored if matches!(asks[0], Ask::Projection(_)) => {
-                project(stored.as_deref(), asks, wall_time, Place { cell: id, index: applied })
-            }
             stored => {
                 let version = versions.of(index, true);
                 let version = if stored.is_some() { version } else { Version::ABSENT };
@@ -223,21 +218,6 @@ fn lend_changed(
         .collect()
 }
 
-fn project(stored: Option<&[u8]>, asks: &[Ask], wall_time: UnixMillis, here: Place) -> Answer {
-    let projections =
-        asks.iter().filter_map(|ask| if let Ask::Projection(it) = ask { Some(it) } else { None });
-    let projections: Vec<_> = projections.collect();
-    let mut answer = huddle_item::project(stored, &projections, wall_time);
-    if let Answer::Told { told, .. } = &mut answer {
-        for pair in projections.into_iter().zip(told) {
-            if let (Projection::PlacedSnapshot, Told::Value(value)) = pair {
-                value.place(here);
-            }
-        }
-    }
-    answer
-}
-
 fn is_served(answer: &Answer) -> bool {
     matches!(answer, Answer::Value { .. } | Answer::Told { exists: true, .. })
 }
@@ -270,13 +250,9 @@ fn reply_bytes_max(read: &Read) -> usize {
 /// A scan reads no value. That spares the disk, and the table doesn't learn to pack its pages together.
 /// An ask may take little of a large item, so only strings are lent by what the reply may have.
 fn lent_bytes_max(read: &Read) -> usize {
-    let needs_value = |ask: &Ask| match ask {
-        Ask::Projection(projection) => huddle_item::needs_payload(projection),
-        _ => commands::ask_needs_value(ask),
-    };
     match (read.wants_values, read.asks.is_empty()) {
         (true, true) => reply_bytes_max(read),
-        (false, _) if !read.asks.iter().flatten().any(needs_value) => HEADS_ONLY,
+        (false, _) if !read.asks.iter().flatten().any(commands::ask_needs_value) => HEADS_ONLY,
         _ => REPLY_BYTES_MAX,
     }
 }

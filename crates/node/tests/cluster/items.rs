@@ -6,16 +6,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::WallClock;
+use huddle_commands::Reply;
 use huddle_commands::changes::{Change, Written};
+use huddle_commands::dump::record_call;
 use huddle_node::Group;
-use huddle_router::{Answered, Found, Output, Want};
+use huddle_router::{Answered, Found, Output, QueryRequest, Ticket, Want};
+use huddle_wire::ask::Ask;
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::Request;
-use huddle_wire::item::{Deadline, Expiry, Kind, Operation, Projection, Value};
+use huddle_wire::item::{Deadline, Expiry, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::step::Call;
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 
 use crate::harness::{Packet, write_request};
@@ -37,9 +41,29 @@ pub fn run_all(shop: &mut Shop, changes: Vec<Change>) -> Vec<Value> {
     shop.try_change(changes).into_iter().flat_map(values).collect()
 }
 
-fn project(shop: &mut Shop, asked: Vec<(Bytes, Projection)>, want: Want) -> Answered {
-    let now = shop.now;
-    let ticket = shop.router().project(now, asked, want).unwrap();
+/// What a query asks for a command without its key, such as `HMGET price`.
+fn ask_for(command: &str) -> Ask {
+    let mut words = command.split(' ').map(|word| Bytes::from(word.to_owned()));
+    let command = huddle_commands::find(&words.next().unwrap()).unwrap().number().unwrap();
+    huddle_commands::ask(Call { command, words: words.collect() }, || 0)
+}
+
+fn replied(reply: Reply, exists: bool) -> Found {
+    Found::Replied { reply: reply.encode(), exists }
+}
+
+fn reply_of(found: &Found) -> Reply {
+    let Found::Replied { reply, .. } = found else { panic!("{found:?}") };
+    Reply::decode(reply.clone())
+}
+
+fn begin_asking(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Ticket {
+    let (now, (keys, asks)) = (shop.now, asked.into_iter().unzip());
+    shop.router().query(now, QueryRequest { asks, ..QueryRequest::new(keys, want) }).unwrap()
+}
+
+fn project(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Answered {
+    let ticket = begin_asking(shop, asked, want);
     let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
     answered
 }
@@ -83,13 +107,12 @@ fn a_follower_whose_clock_is_ahead_expires_nothing() {
 }
 
 /// Asks often enough for every replica to have had its turn, while the followers' clocks are wrong.
-fn ask_beside_wrong_clocks(projection: Projection, check: impl Fn(&Shop, &Value)) {
+fn ask_beside_wrong_clocks(asked: Ask, check: impl Fn(&Shop, &Found)) {
     let mut shop = Shop::open(3, 3);
     run_all(&mut shop, vec![set_for("lock".into(), "mine", 60_000)]);
     let ask = |shop: &mut Shop| {
-        let answered = project(shop, vec![("lock".into(), projection.clone())], Want::Values);
-        let Found::Projected(value) = &answered.found[0] else { panic!("{:?}", answered.found) };
-        check(shop, value);
+        let answered = project(shop, vec![("lock".into(), asked.clone())], Want::Values);
+        check(shop, &answered.found[0]);
         answered.fanout
     };
     set_followers_clocks_apart(&mut shop);
@@ -103,17 +126,17 @@ fn ask_beside_wrong_clocks(projection: Projection, check: impl Fn(&Shop, &Value)
 
 #[test]
 fn a_script_starts_from_the_leaders_time_of_day() {
-    ask_beside_wrong_clocks(Projection::Snapshot, |shop, value| {
-        let Value::Snapshot(snapshot) = value else { panic!("{value:?}") };
-        let behind_millis = WallClock { offset_micros: 0 }.at(shop.now).0 - snapshot.wall_time.0;
+    ask_beside_wrong_clocks(Ask::Record, |shop, found| {
+        let Found::Record(seen) = found else { panic!("{found:?}") };
+        let behind_millis = WallClock { offset_micros: 0 }.at(shop.now).0 - seen.wall_time.0;
         assert!((0..1000).contains(&behind_millis), "it is {behind_millis} ms behind");
     });
 }
 
 #[test]
 fn a_time_to_live_is_by_the_leaders_clock() {
-    ask_beside_wrong_clocks(Projection::TimeToLive, |_, value| {
-        assert!(matches!(value, Value::Integer(30_000..=60_000)), "{value:?}");
+    ask_beside_wrong_clocks(ask_for("pttl"), |_, found| {
+        assert!(matches!(reply_of(found), Reply::Integer(30_000..=60_000)), "{found:?}");
     });
 }
 
@@ -143,16 +166,14 @@ fn a_read_that_waited_for_an_expiry_sees_no_later_write_by_an_earlier_clock() {
     // The leader's entries wait, while the key expires, is read, and is then written again.
     shop.loses = Box::new(|packet| matches!(packet, Packet::Peer { .. }));
     set_clocks(&mut shop, 0..3, HOUR_MILLIS);
-    let (now, asked) = (shop.now, vec![("window".into(), Projection::TimeToLive)]);
-    let read = shop.router().project(now, asked, Want::Values).unwrap();
+    let read = begin_asking(&mut shop, vec![("window".into(), ask_for("pttl"))], Want::Values);
     shop.run(Duration::from_millis(15));
     shop.begin_write(vec![set_for("window".into(), "2", 5000)]);
     shop.run(Duration::from_millis(5));
     shop.loses = Box::new(|_| false);
     let Output::Answered(_, answered) = shop.finish(read) else { unreachable!() };
-    let is_possible =
-        matches!(answered.found[0], Found::Absent(_) | Found::Projected(Value::Integer(..=5000)));
-    assert!(is_possible, "{:?}", answered.found);
+    let reply = reply_of(&answered.found[0]);
+    assert!(matches!(reply, Reply::Integer(..=5000)), "{reply:?}");
 }
 
 #[test]
@@ -227,7 +248,12 @@ fn the_largest_key_and_value_move_with_their_database_and_expiry() {
     Database::new(15).unwrap().qualify(&mut name);
     run_all(&mut shop, vec![set_for(name.clone(), vec![7; VALUE_BYTES_MAX], HOUR_MILLIS)]);
     let whole = |shop: &mut Shop| {
-        project(shop, vec![(name.clone(), Projection::Item)], Want::Presence).found
+        project(
+            shop,
+            vec![(name.clone(), huddle_commands::ask(record_call(), || 0))],
+            Want::Presence,
+        )
+        .found
     };
     let before = whole(&mut shop);
 
@@ -236,7 +262,7 @@ fn the_largest_key_and_value_move_with_their_database_and_expiry() {
     shop.tell(leader, Control::Move { id: RequestId(1), target, keys: vec![name.clone()] });
     shop.wait_until("it has moved", |cluster| !cluster.notices.is_empty());
     assert!(matches!(shop.notices.remove(0), Notice::Moved { count: 1, .. }));
-    assert!(whole(&mut shop) == before && matches!(before[..], [Found::Projected(Value::Item(_))]));
+    assert!(whole(&mut shop) == before && matches!(reply_of(&before[0]), Reply::Bulk(_)));
 
     shop.order(Order::DrainCell(home)).unwrap();
     shop.trade_until("its first home is gone", |shop| shop.is_removed(home));
@@ -264,21 +290,20 @@ fn only_the_fields_asked_for_cross_the_network() {
         |packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > 200),
     );
 
-    let price = || Projection::Fields(vec!["price".into(), "colour".into()]);
     let tea =
-        [price(), Projection::TimeToLive, Projection::String, price()].map(|it| ("tea".into(), it));
-    let others =
-        [(key(0), Projection::String), (key(1), Projection::Length), ("cup".into(), price())];
-    let answered = project(&mut shop, tea.into_iter().chain(others).collect(), Want::Values);
-    let price = Found::Projected(Value::List(vec![Some("4.50".into()), None]));
+        ["hmget price colour", "pttl", "get", "hmget price colour"].map(|it| ("tea".into(), it));
+    let others = [(key(0), "get"), (key(1), "strlen"), ("cup".into(), "hmget price")];
+    let asked = tea.into_iter().chain(others).map(|(key, command)| (key, ask_for(command)));
+    let answered = project(&mut shop, asked.collect(), Want::Values);
+    let price = replied(Reply::Array(vec![Reply::bulk("4.50"), Reply::Null]), true);
     let expected = [
         price.clone(),
-        Found::Projected(Value::Integer(-1)),
-        Found::Projected(Value::Error(huddle_wire::item::ItemError::WrongType)),
+        replied(Reply::Integer(-1), true),
+        replied(Reply::Error(huddle_commands::Error::WrongType), true),
         price,
         Found::Value("write 1".into()),
-        Found::Projected(Value::Integer(7)),
-        Found::Absent(CellId(0)),
+        replied(Reply::Integer(7), true),
+        replied(Reply::Array(vec![Reply::Null]), false),
     ];
     assert_eq!((&answered.found[..], answered.fanout), (&expected[..], 1));
 }
@@ -289,7 +314,7 @@ fn hashes_that_are_read_together_gather_unless_they_are_only_peeked_at() {
     let fields = || vec![Operation::SetFields(vec![("price".into(), "4.50".into())])];
     run_all(&mut shop, CARTS.map(|cart| Change::run(key(cart), fields())).collect());
     let read_often = |shop: &mut Shop, want| {
-        let asked: Vec<_> = CARTS.map(|cart| (key(cart), Projection::AllFields)).collect();
+        let asked: Vec<_> = CARTS.map(|cart| (key(cart), ask_for("hgetall"))).collect();
         for _ in 0..600 {
             project(shop, asked.clone(), want);
             shop.run(Duration::from_millis(30));
@@ -325,9 +350,9 @@ fn a_page_of_a_scan_and_the_types_of_its_keys_cost_no_value() {
     };
     let before = bytes_read(&shop);
     let keys = list(&mut shop, Cursor(0), 1000).keys;
-    let asked = keys.into_iter().map(|key| (key, Projection::Kind)).collect();
+    let asked = keys.into_iter().map(|key| (key, ask_for("type"))).collect();
     let found = project(&mut shop, asked, Want::Presence).found;
-    assert_eq!(found, vec![Found::Projected(Value::Kind(Kind::String)); ITEMS.len()]);
+    assert_eq!(found, vec![replied(Reply::status("string"), true); ITEMS.len()]);
     assert_eq!(bytes_read(&shop), before);
 }
 

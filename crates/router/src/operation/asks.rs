@@ -6,7 +6,6 @@
 use std::collections::HashMap;
 
 use huddle_wire::ask::{Ask, Told};
-use huddle_wire::item::Projection;
 
 use super::key_search::{KeySearch, Stage};
 use crate::Found;
@@ -46,10 +45,7 @@ impl Asks {
             };
             places.push((first, place));
         }
-        let is_plain = |list: &&mut Vec<_>| {
-            strings_are_plain
-                && matches!(list[..], [Ask::String | Ask::Projection(Projection::String)])
-        };
+        let is_plain = |list: &&mut Vec<_>| strings_are_plain && **list == [Ask::String];
         lists.iter_mut().filter(is_plain).for_each(Vec::clear);
         Self { told: vec![Vec::new(); lists.len()], lists, places }
     }
@@ -75,7 +71,6 @@ impl Asks {
             *found = match self.told[first as usize].get(place as usize).cloned() {
                 Some(Told::Reply(reply)) => Found::Replied { reply, exists },
                 Some(Told::Record(seen)) => Found::Record(seen),
-                Some(Told::Value(value)) => Found::Projected(value),
                 None => continue,
             };
         }

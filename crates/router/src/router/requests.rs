@@ -7,7 +7,6 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::{Commit, Lock};
-use huddle_wire::item::Projection;
 use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
@@ -23,12 +22,7 @@ impl Router {
     /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
     pub fn query(&mut self, now: Time, mut request: QueryRequest) -> Result<Ticket, Rejected> {
         assert!([0, request.keys.len()].contains(&request.asks.len()), "each key has its ask");
-        if request.want == Want::Values
-            && request
-                .asks
-                .iter()
-                .all(|ask| matches!(ask, Ask::String | Ask::Projection(Projection::String)))
-        {
+        if request.want == Want::Values && request.asks.iter().all(|ask| *ask == Ask::String) {
             request.asks.clear();
         }
         if request.asks.iter().map(Ask::size_bytes).sum::<usize>() > ARGUMENTS_BYTES_MAX {
@@ -49,17 +43,6 @@ impl Router {
     /// The same, for strings or for presence.
     pub fn read(&mut self, now: Time, keys: Vec<Bytes>, want: Want) -> Result<Ticket, Rejected> {
         self.query(now, QueryRequest::new(keys, want))
-    }
-
-    /// Begins a query for a projection of each key.
-    pub fn project(
-        &mut self,
-        now: Time,
-        asked: Vec<(Bytes, Projection)>,
-        want: Want,
-    ) -> Result<Ticket, Rejected> {
-        let (keys, asks) = asked.into_iter().map(|(key, it)| (key, Ask::Projection(it))).unzip();
-        self.query(now, QueryRequest { asks, ..QueryRequest::new(keys, want) })
     }
 
     /// Makes an operation that has just begun give up, without waiting, its keys in any cell that has
