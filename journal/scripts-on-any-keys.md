@@ -39,6 +39,19 @@ With locks alone, a key takes one script for each commit, which is a few hundred
 A group has its oldest call's deadline, which replaces 0.5's answering of each call in mid-wait. If a group fails for anything that one member may have caused, that member, or each, runs again alone.
 Locks hold for 50 ms and then twice as long, so a slow script on a busy key now gets its turn. In 0.5 it never did.
 
+## What it costs
+
+`redis-benchmark` against three servers on three cores, in scripts a second, two runs of each alternately. The machine was overloaded, the new program was a dev build and 0.5 a release build, so only the last row's gap means much.
+
+| script | 0.5 | now |
+|---|---|---|
+| one client, one key | 154, 544 | 239, 138 |
+| 50 clients, one key | 1,215, 2,915 | 1,727, 1,362 |
+| 50 clients, new keys | 1,330, 2,051 | 1,583, 1,393 |
+| the same, reading `TIME` | 1,343, 2,068 | 847, 724 |
+
+The simulation's scripts now take the steps of the real `Attempt`. In its first 150 seeds it found that a query gave out a command's reply after the router's guard had dropped that cell's answer.
+
 ## Matching Redis 7.2
 
 The gateway said that it was 7.2, while the comparison ran against Debian's 7.0, so `19.99` was stored as `19.989999999999998` and the check agreed. It now installs 7.2.

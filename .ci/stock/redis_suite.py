@@ -1,6 +1,6 @@
 """Runs Redis's own tests against a gateway. They come from Debian's source package.
 
-Every test must pass, unless docs/gateway.md lists it with a reason, or it fails only because it sends a
+Every test must pass, unless README.md lists it with a reason, or it fails only because it sends a
 command that Huddle doesn't offer. A listed test that passes is an error too, so the list stays true.
 """
 
@@ -15,7 +15,7 @@ from pathlib import Path
 UNITS = ["unit/type/string", "unit/type/incr", "unit/type/hash", "unit/expire", "unit/scan", "unit/keyspace",
          "unit/type/set"]
 OPTIONS = ["--durable", "--clients", "1", "--ignore-encoding", "--ignore-digest", "--tags", "-needs:debug -needs:repl"]
-GUIDE = Path(__file__).parents[2] / "docs" / "gateway.md"
+GUIDE = Path(__file__).with_name("README.md")
 CACHE = Path("target/stock/redis-source").resolve()
 
 
@@ -37,7 +37,7 @@ def fetch_source():
 
 def listed_patterns():
     """The names in the first column of the guide's table. They may have a `*`."""
-    section = GUIDE.read_text().split("## Redis's own tests")[1].split("\n## ")[0]
+    section = GUIDE.read_text()
     return [name for cell in re.findall(r"(?m)^\| (`.*?) \|", section) for name in re.findall("`(.*?)`", cell)]
 
 
