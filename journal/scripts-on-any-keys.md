@@ -51,6 +51,7 @@ Locks hold for 50 ms and then twice as long, so a slow script on a busy key now 
 | the same, reading `TIME` | 1,343, 2,068 | 847, 724 |
 
 The simulation's scripts now take the steps of the real `Attempt`. In its first 150 seeds it found that a query gave out a command's reply after the router's guard had dropped that cell's answer.
+In 200 it found that a key which a script made and deleted again was committed as a delete of nothing, which neither a watch nor a script with an earlier time could notice.
 
 ## Matching Redis 7.2
 

@@ -24,7 +24,7 @@ use huddle_commands::{Reply, TimeUse};
 use huddle_wire::commit::{
     COMMIT_BYTES_MAX, COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
 };
-use huddle_wire::step::{Limit, Step};
+use huddle_wire::step::{Action, Limit, Step};
 use indexmap::IndexMap;
 
 use crate::work::{Ending, Stop, Task, Work};
@@ -322,6 +322,12 @@ impl Attempt {
         writers: Vec<usize>,
         has_read_clock: bool,
     ) -> Next {
+        // Deleting an absent key does nothing, but a watch must notice a key that came and went.
+        for step in steps.iter_mut().filter(|step| step.action == Action::Delete) {
+            if self.keys.get(&step.key).is_some_and(|held| !held.version().exists) {
+                *step = stamp_step(step.key.clone());
+            }
+        }
         if has_read_clock && !planted::is_on(Bug::SwapOvertakenItem) {
             let written: BTreeSet<_> = steps.iter().map(|step| step.key.clone()).collect();
             steps.extend(

@@ -222,6 +222,15 @@ fn a_script_that_saw_the_time_notices_a_key_that_came_and_went() {
 }
 
 #[test]
+fn a_watch_notices_a_key_that_came_and_went_within_a_script() {
+    let store = &mut Store::default();
+    let watch = Commit { watched: vec!["k".into()], ..Commit::default() };
+    let version = store.commit(&watch).unwrap().versions[0];
+    Caller::script("redis.call('SET', 'k', 1) redis.call('DEL', 'k')", &["k"]).finish(store);
+    assert_ne!(store.version(&"k".into()), Some(version));
+}
+
+#[test]
 fn a_key_may_be_named_after_the_microsecond() {
     let store = &mut Store::default();
     let text = "return redis.call('INCR', 'at:' .. redis.call('TIME')[2])";
