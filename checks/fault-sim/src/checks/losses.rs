@@ -78,6 +78,10 @@ impl Losses {
         hash
     }
 
+    pub fn needs_others_off(&self, hash: PlanHash) -> bool {
+        self.printed.iter().rfind(|it| it.hash == hash).is_some_and(|it| it.needs_others_off)
+    }
+
     /// Whether `plan` is for servers that are still locked, while all that have entered are silent.
     pub fn may_replace(&self, plan: &Plan) -> bool {
         plan.is_paused && plan.map.generation().count + 1 == self.generation().count

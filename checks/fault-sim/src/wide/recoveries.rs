@@ -108,7 +108,7 @@ impl World {
 
     /// With `has_mishaps`, a second operator may apply it too, and either run may die.
     fn apply(&mut self, beside: usize, hash: PlanHash, has_mishaps: bool) -> Checked<bool> {
-        let others_are_off = !self.wide().operator.switched_off.is_empty();
+        let others_are_off = self.checks.losses.needs_others_off(hash);
         let options = Options { apply: Some(hash), others_are_off, ..Options::default() };
         let has_mishaps = has_mishaps && self.is_fault_phase;
         let count = if has_mishaps && self.random.random_bool(0.3) { 2 } else { 1 };
