@@ -76,4 +76,6 @@ Tags put such keys together from the start.
 
 - A Decide that waited at a healthy leader for half a second made the router take that leader for silent, and hold back further writes, as it must for a write that can't be repeated. That held back the cancellation too, so the commit ended as unknown.
   Now only a *new* attempt asks whether the leader is silent, and asks it for a mark if so.
+- A drain freezes an item that keeps changing, and offers it once the log's entries are applied. A share that was prepared before the freeze changed it after that, every time, so a busy counter held a drain up for ever.
+  The offer now waits for those shares too.
 - The first rule for "too old" applied only to lanes without a record. Marks from a new leader may be lower than the last one's, so that rule wasn't monotonic. It now applies to every id.

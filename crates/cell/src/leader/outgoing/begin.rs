@@ -116,8 +116,8 @@ impl Leader {
             self.in_flight.insert(&hashes, size.bytes, frozen_until);
             let route = Route { rent_per_second: rent_per_item * items.len() as f32, ..route };
             let offer = Offer { route, contents: Contents::Items(items), size };
-            if blocks_writes && context.replica.applied() < context.replica.last_index() {
-                self.offers.make_after_writes(context, offer);
+            if blocks_writes {
+                self.offers.make_frozen(now, context, offer, frozen_until);
             } else {
                 self.offers.make(now, context, offer);
             }

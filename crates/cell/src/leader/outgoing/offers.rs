@@ -6,7 +6,7 @@
 //!
 //! An offer promises nothing, and may be given up at any time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,8 +34,7 @@ const UNINVITED_PERIOD: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub(in crate::leader) struct Offers {
     open: BTreeMap<OfferId, (Offer, Progress)>,
-    /// Offers that are made once the entry with this index is applied.
-    held: VecDeque<(u64, Offer)>,
+    held: Vec<Held>,
     /// Offers that are made once their values have been read from the disk.
     cold: Vec<(Awaited, Offer)>,
     last_id: OfferId,
@@ -60,6 +59,23 @@ pub(super) enum Contents {
     /// Each key with the tag that it is to have at the target.
     Items(Vec<(Bytes, PlacementTag)>),
     Slots(Handover),
+}
+
+/// An offer of frozen items, which waits for the changes that were admitted before the freeze. Made
+/// sooner, it would name versions that are about to change.
+#[derive(Debug)]
+struct Held {
+    offer: Offer,
+    last_index: u64,
+    frozen_until: Time,
+}
+
+impl Held {
+    fn is_ready(&self, now: Time, context: &Context) -> bool {
+        let is_locked = |(key, _): &(Bytes, _)| context.state.shares.locks().has(key);
+        self.last_index <= context.replica.applied()
+            && (now >= self.frozen_until || !self.offer.items().iter().any(is_locked))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,7 +125,7 @@ impl Offers {
     pub fn new(term: u64) -> Self {
         Self {
             open: BTreeMap::new(),
-            held: VecDeque::new(),
+            held: Vec::new(),
             cold: Vec::new(),
             last_id: OfferId(term << 32),
             outdated_through: OfferId(0),
@@ -123,9 +139,20 @@ impl Offers {
         self.open.len() + self.held.len() + self.cold.len()
     }
 
-    /// Makes an offer once the writes that are in the log now have been applied.
-    pub(super) fn make_after_writes(&mut self, context: &Context, offer: Offer) {
-        self.held.push_back((context.replica.last_index(), offer));
+    /// Makes an offer once the log's entries have been applied, and its items' shares are settled.
+    pub(super) fn make_frozen(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        offer: Offer,
+        frozen_until: Time,
+    ) {
+        let held = Held { offer, last_index: context.replica.last_index(), frozen_until };
+        if held.is_ready(now, context) {
+            self.make(now, context, held.offer)
+        } else {
+            self.held.push(held)
+        }
     }
 
     pub(super) fn make(&mut self, now: Time, context: &mut Context, offer: Offer) {
@@ -182,10 +209,8 @@ impl Offers {
         if context.state.totals.recovery.is_under_way() {
             self.outdated_through = self.last_id;
         }
-        while let Some((_, offer)) = self.held.pop_front_if(|it| it.0 <= context.replica.applied())
-        {
-            self.make(now, context, offer);
-        }
+        let ready: Vec<_> = self.held.extract_if(.., |held| held.is_ready(now, context)).collect();
+        ready.into_iter().for_each(|held| self.make(now, context, held.offer));
         while let Some(at) = self.cold.iter().position(|(awaited, _)| awaited.has_ended()) {
             let (_, offer) = self.cold.remove(at);
             self.make_from_memory(now, context, offer);

@@ -215,6 +215,23 @@ fn commits_go_on_while_a_cell_is_added_and_others_are_drained() {
 }
 
 #[test]
+fn a_drain_moves_an_item_that_is_locked_nearly_all_the_time() {
+    let mut shop = Shop::open(9, 9);
+    let counters = shop.spread_keys();
+    shop.order(Order::DrainCell(CellId(0))).unwrap();
+    let (deadline, mut count) = (shop.now + seconds(60), 0);
+    while !shop.is_removed(CellId(0)) {
+        assert!(shop.now < deadline, "the item stays");
+        let ticket = shop.begin(on_all("incr", &counters, &[]));
+        shop.loses = Box::new(is_decide);
+        shop.run(seconds(1) / 5);
+        shop.loses = Box::new(|_| false);
+        count += 1;
+        assert_eq!(replies(shop.end(ticket)), vec![Reply::Integer(count); 3]);
+    }
+}
+
+#[test]
 fn an_order_finds_the_keys_of_a_commit_that_is_only_just_confirmed() {
     let mut shop = Shop::open(6, 6);
     shop.write(1000..1020);
