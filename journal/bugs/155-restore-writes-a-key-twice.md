@@ -35,3 +35,6 @@ It now checks first that only the keys in doubt differ. It doesn't check that th
 **Still open.** That failure breaks the promise that an import copies every database. A tester of the clients saw it in 2 of 6 runs of the check's `imports`, where no client wrote the keys: they had only moved.
 The first fix above was the attempt to go on, and it undid clients' writes. A sound one needs a move to carry its item's version.
 `a_restore_goes_on_if_a_key_in_doubt_has_only_moved` is expected to fail.
+
+**Since [commits](../commits.md)** the gateway repeats a write until it hears the outcome, so an election leaves nothing in doubt.
+What is left needs the tool to lose its gateway, or a cell to stay down past the deadline.

@@ -177,7 +177,6 @@ impl World {
             Output::Listed(ticket, page) => self.listed(router, ticket, page)?,
             Output::Committed(ticket, ended) => self.committed(router, ticket, ended),
             Output::Resolved(ticket, resolution) => self.resolved(router, ticket, resolution),
-            Output::Written(..) => unreachable!("all writes are commits"),
         }
         Ok(())
     }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_replica::Event;
 use huddle_wire::KeyHash;
-use huddle_wire::data::ReplyBody;
 use huddle_wire::peer::CellMessage;
 
 use crate::Cell;
@@ -90,9 +89,6 @@ impl Cell {
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)
             });
             self.pending.applied(entry.index);
-            if let Applied::Written(outcomes) = &applied {
-                writes += outcomes.len();
-            }
             if let Applied::Steps(steps) = &applied {
                 for step in steps {
                     let Applied::Decided(id) = step else { continue };
@@ -131,10 +127,6 @@ impl Cell {
         let (context, leader) =
             (&mut self.context, self.leader.as_mut().filter(|it| it.term == term));
         match (own, applied, leader) {
-            (Some(Purpose::Write(requester)), Applied::Written(outcomes), _) => {
-                self.turns.handle_outcomes(now, requester, &outcomes);
-                context.reply(requester, ReplyBody::Write(outcomes));
-            }
             (Some(Purpose::Commit(asker)), Applied::Commit(outcome), _) => {
                 self.writing().conclude_commit(now, asker, index, outcome);
             }

@@ -94,14 +94,6 @@ impl Cell {
             }
             RequestBody::Read(read) => self.reading().read(now, requester, read),
             RequestBody::Commit(request) => self.writing().commit(now, requester, *request),
-            RequestBody::Write(writes) => self.writing().write(now, requester, writes),
-            RequestBody::WriteInTerm(writer, term, writes) => {
-                let requester = Requester { writer: Some(writer), ..requester };
-                self.writing().write_in_term(now, requester, term, writes)
-            }
-            RequestBody::Fence(writer, through) => {
-                self.writing().fence(now, requester, writer, through)
-            }
             // A follower may not have applied the entry that created a key.
             RequestBody::List(_) if !self.context.replica.leads() => {
                 self.context.refuse(requester, Refusal::NotLeader)

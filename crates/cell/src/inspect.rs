@@ -3,7 +3,7 @@
 //! Nothing here changes any state or checks a lease, so a view may be stale.
 
 use huddle_base::{Time, UnixMillis};
-use huddle_item::Stored;
+use huddle_commands::Stored;
 use huddle_store::Table;
 use huddle_wire::control::CellStatus;
 use huddle_wire::control::survey::TableSurvey;

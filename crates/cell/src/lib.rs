@@ -61,14 +61,18 @@
 //! steps of all its moves into one entry (`round`), and its messages for another cell into one frame
 //! (`outbox`).
 //!
-//! # Writes
+//! # Writes: commits
 //!
-//! A write is a log entry (`writing`). Ownership, its condition and the capacity are judged when it
-//! is *applied* (`applying`), because a Release may have landed first. Until then its keys are
-//! `pending`: a follower makes their readers wait. Before it enters the log, it waits for any script's
-//! turn on those keys (`turns`), and until routers and mirrors have given up their `copies` of them.
-//! It also waits while the log holds as much work as can be applied in a moment (`backlog`).
-//! A script that has used the time fails if its key has been dealt with since it read (`overtaking`).
+//! A write is a *commit*: steps on any keys, with an id (`huddle_wire::commit`). One whose keys are all here
+//! is one log entry (`writing`). Ownership, its conditions and the capacity are judged when it is
+//! *applied* (`applying`), because a Release may have landed first. The entry also records the outcome, so
+//! the router may send it again. Until then its keys are `pending`: a follower makes their readers wait.
+//!
+//! Before it enters the log, it waits until routers and mirrors have given up their `copies` of its keys,
+//! and while the log holds as much work as can be applied in a moment (`backlog`).
+//!
+//! A commit across cells is a two-phase commit too, but with locks. Each cell but one *prepares* its share,
+//! the last *decides*, and the others *settle*. Whoever wants a locked key waits (`committing`).
 //!
 //! # Using it
 //!
@@ -81,7 +85,7 @@
 //! wrong: a new leader works it out again, and each entry is judged when it is applied. The crate
 //! leaves out sockets and disks (`huddle-server`), and what is worth moving (`huddle-placement`).
 //!
-//! The journal has the reasons: `moving.md`, `cheap-moves.md`, `follower-reads-and-copies.md` and
+//! The journal has the reasons: `moving.md`, `commits.md`, `cheap-moves.md`, `follower-reads-and-copies.md` and
 //! `expiry.md`.
 
 mod applying;
@@ -92,7 +96,6 @@ mod copies;
 mod evidence;
 mod expiry;
 mod feed;
-mod fences;
 mod fetching;
 mod hints;
 mod inputs;
@@ -102,7 +105,6 @@ mod listing;
 mod meter;
 mod mirrors;
 mod outbox;
-mod overtaking;
 mod pending;
 mod proposal;
 mod reachability;
@@ -112,7 +114,6 @@ mod round;
 mod space;
 mod starvation;
 mod state;
-mod turns;
 mod writing;
 
 use std::sync::Arc;
@@ -139,7 +140,6 @@ use reachability::Reachability;
 use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
 pub use reading::{Reader, Served, WaitCounts};
 use starvation::Starvation;
-use turns::Turns;
 use writing::Writing;
 
 /// Which replica this is.
@@ -160,7 +160,6 @@ pub struct CellConfig {
 pub struct Cell {
     context: Context,
     pending: Pending,
-    turns: Turns,
     copies: Copies,
     backlog: Backlog,
     feed: Feed,
@@ -193,7 +192,6 @@ impl Cell {
             unchecked: Unchecked::default(),
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
-            turns: Turns::default(),
             copies: Copies::new(config.revocation_interval),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
@@ -297,7 +295,6 @@ impl Cell {
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
-            .min(self.turns.poll_timeout())
             .min(self.backlog.poll_timeout())
     }
 
@@ -341,7 +338,6 @@ impl Cell {
     fn writing(&mut self) -> Writing<'_> {
         Writing {
             context: &mut self.context,
-            turns: &mut self.turns,
             copies: &mut self.copies,
             backlog: &mut self.backlog,
             pending: &mut self.pending,

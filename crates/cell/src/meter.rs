@@ -39,10 +39,7 @@ impl Meter {
     }
 
     pub fn count_entry(&mut self, command: &Command) {
-        if let Command::Write { writes, .. } = command {
-            self.work.write_entries += 1;
-            self.work.writes += writes.len() as u64;
-        } else if let Command::Commit(command) = command {
+        if let Command::Commit(command) = command {
             self.work.write_entries += 1;
             self.work.writes += command.keys().len() as u64;
         } else if let Command::Round(_) = command {

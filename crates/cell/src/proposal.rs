@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use huddle_wire::commit::Rank;
 use huddle_wire::commit::shares::{CommitId, Prepared, Share, ShareId};
-use huddle_wire::data::{Write, Writer};
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
 use crate::leader::RecoveryFollowUp;
@@ -18,21 +17,18 @@ use crate::state::Sharing;
 pub(crate) struct Requester {
     pub connection: ConnectionId,
     pub id: RequestId,
-    /// Only for a write that can be fenced.
-    pub writer: Option<Writer>,
 }
 
 impl Requester {
     pub fn new(connection: ConnectionId, id: RequestId) -> Self {
-        Self { connection, id, writer: None }
+        Self { connection, id }
     }
 }
 
 /// Why this replica proposed an entry.
 #[derive(Debug)]
 pub(crate) enum Purpose {
-    /// A writer is owed an answer, even if this replica stops leading.
-    Write(Requester),
+    /// A step of a commit.
     Commit(Asker),
     /// Other cells are owed answers, while this replica leads. They ask the next leader again.
     Moves,
@@ -45,11 +41,7 @@ pub(crate) enum Purpose {
 impl Purpose {
     /// The router that is owed an answer, even if this replica stops leading.
     pub fn requester(&self) -> Option<Requester> {
-        match self {
-            Self::Write(requester) => Some(*requester),
-            Self::Commit(asker) => asker.requester(),
-            _ => None,
-        }
+        if let Self::Commit(asker) = self { asker.requester() } else { None }
     }
 }
 
@@ -93,29 +85,9 @@ impl ShareWrite {
     pub fn rank(&self) -> Rank {
         self.share.commit.rank.unwrap_or_default()
     }
-}
 
-/// What one request would write.
-#[derive(Debug)]
-pub(crate) enum Writes {
-    Edits(Vec<Write>),
-    Share(ShareWrite),
-}
-
-impl Writes {
+    /// The item at each position.
     pub fn items(&self) -> Vec<KeyHash> {
-        match self {
-            Self::Edits(writes) => writes.iter().map(|write| KeyHash::of(&write.key)).collect(),
-            Self::Share(write) => write.share.commit.keys().map(|key| KeyHash::of(key)).collect(),
-        }
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Edits(writes) => {
-                writes.iter().map(|it| it.key.len() + it.edit.size_bytes()).sum()
-            }
-            Self::Share(write) => write.share.commit.size_bytes(),
-        }
+        self.share.commit.keys().map(|key| KeyHash::of(key)).collect()
     }
 }

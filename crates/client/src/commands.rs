@@ -32,7 +32,7 @@ impl Client {
         self.mset([(key, value)]).await
     }
 
-    /// The same for many keys, not atomically.
+    /// The same for many keys, at one instant.
     pub async fn mset(
         &self,
         pairs: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_net::clock;
 use huddle_router::{
-    Answered, Change, Common, Counters, Output, QueryRequest, Rejected, Resolution, Router, Ticket,
-    Uncommitted, Written,
+    Answered, Common, Counters, Output, QueryRequest, Rejected, Resolution, Router, Ticket,
+    Uncommitted,
 };
 use huddle_wire::commit::{Commit, Committed, Lock, Locked};
 use huddle_wire::keyspace::{List, Page};
@@ -41,7 +41,6 @@ pub(crate) type CommitEnd =
 
 pub(crate) enum Call {
     Query(QueryRequest, Caller<Answered>),
-    Write(Vec<Change>, Caller<Vec<Written>>),
     Commit(Commit, Caller<CommitEnd>),
     Lock(Lock, Caller<Result<Locked, Vec<Bytes>>>),
     List(List, Caller<Option<Page>>),
@@ -55,8 +54,6 @@ pub(crate) struct Patience {
     pub is_hasty: bool,
     /// As in [`Router::end_by`].
     pub ends_by: Option<Time>,
-    /// As in [`Router::follow_writes`].
-    pub follows: Option<Time>,
 }
 
 type Queued = (Call, Patience);
@@ -87,7 +84,6 @@ struct Driver {
     calls: mpsc::Receiver<Queued>,
     taken: Vec<Queued>,
     readers: FxHashMap<Ticket, Caller<Answered>>,
-    writers: FxHashMap<Ticket, Caller<Vec<Written>>>,
     committers: FxHashMap<Ticket, Caller<CommitEnd>>,
     unresolved: FxHashMap<Ticket, watch::Sender<Option<Resolution>>>,
     lockers: FxHashMap<Ticket, Caller<Result<Locked, Vec<Bytes>>>>,
@@ -114,7 +110,6 @@ impl Driver {
             calls,
             taken: Vec::new(),
             readers: FxHashMap::default(),
-            writers: FxHashMap::default(),
             committers: FxHashMap::default(),
             unresolved: FxHashMap::default(),
             lockers: FxHashMap::default(),
@@ -162,17 +157,13 @@ impl Driver {
     }
 
     fn begin_calls(&mut self, now: Time) {
-        for (call, Patience { is_hasty, ends_by, follows }) in self.taken.drain(..) {
-            self.router.follow_writes(follows);
+        for (call, Patience { is_hasty, ends_by }) in self.taken.drain(..) {
             let ticket = match call {
                 Call::Query(request, caller) => {
                     register(self.router.query(now, request), caller, &mut self.readers)
                 }
                 Call::List(list, caller) => {
                     register(self.router.list(now, list), caller, &mut self.listers)
-                }
-                Call::Write(changes, caller) => {
-                    register(self.router.write(now, changes), caller, &mut self.writers)
                 }
                 Call::Commit(commit, caller) => register(
                     self.router.commit(now, commit, Time::NEVER),
@@ -223,7 +214,6 @@ impl Driver {
                         .into_iter()
                         .for_each(|caller| drop(caller.send(Err(Rejected::Overloaded))));
                 }
-                Output::Written(ticket, written) => answer(self.writers.remove(&ticket), written),
                 Output::Committed(ticket, result) => {
                     let is_unknown = matches!(result, Err(Uncommitted::Unknown { .. }));
                     let outcome =

@@ -16,6 +16,7 @@ mod questions;
 mod rediscovery;
 mod types;
 mod unsaved;
+mod writing;
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -33,14 +34,15 @@ pub use commit::{CommitError, Pending};
 pub use dump::DumpPage;
 pub use huddle_base::Time;
 pub use huddle_base::UnixMillis;
+pub use huddle_commands::changes::{Change, Edit, Written};
 pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Change, Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Resolution,
-    Shedding, Uncommitted, Waits, Written,
+    Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Resolution,
+    Shedding, Uncommitted, Waits,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
-pub use huddle_wire::data::{Condition, Edit};
+pub use huddle_wire::data::Condition;
 pub use huddle_wire::founding::ClusterId;
 pub use huddle_wire::item::{
     Contents, Deadline, ExpireIf, Expiry, Item, ItemError, Kind, Operation, Projection, Value,
@@ -147,13 +149,6 @@ impl Client {
         Self { patience: Patience { ends_by, ..self.patience }, ..self }
     }
 
-    /// A handle whose calls aren't overtaken by any write, of this client or a sibling, that had ended
-    /// as unknown by this time of [`huddle_net::clock`]. They wait until it has been applied, or never will be.
-    #[must_use]
-    pub fn after_writes(self, ended_by: Option<Time>) -> Self {
-        Self { patience: Patience { follows: ended_by, ..self.patience }, ..self }
-    }
-
     /// Lets this client's calls of many keys give up those in a cell that is down or has long been silent. It is
     /// for a caller who needs their memory, and who repeats this while that lasts.
     pub fn make_way(&self) {
@@ -195,21 +190,6 @@ impl Client {
     /// would own it if it were set now.
     pub async fn locate(&self, keys: Vec<Bytes>) -> Result<Fetched<CellId>, Error> {
         Ok(fetched(self.read(keys, Want::Presence).await?, |found| answering_cell(&found)))
-    }
-
-    /// Makes many changes, not atomically. Changes to one key are applied in order. If any is
-    /// refused, fails or has an unknown outcome, that is [`Error::Unsaved`]. So each result is
-    /// [`Written::Applied`], [`Written::Ran`] or [`Written::ConditionFailed`].
-    pub async fn write(&self, changes: Vec<Change>) -> Result<Vec<Written>, Error> {
-        let keys = changes.iter().map(|change| change.key.clone()).collect();
-        unsaved::check(keys, self.write_each(changes).await?)
-    }
-
-    /// Like [`Self::write`], but each change succeeds or fails alone: `Ok` doesn't mean that any
-    /// was saved, so look at every result.
-    pub async fn write_each(&self, mut changes: Vec<Change>) -> Result<Vec<Written>, Error> {
-        changes.iter_mut().for_each(|change| self.database.qualify(&mut change.key));
-        self.call(|caller| Call::Write(changes, caller)).await
     }
 
     /// The newest map seen.

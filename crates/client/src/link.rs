@@ -215,13 +215,12 @@ fn push_if_fit(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use huddle_net::{Call, HANDSHAKE_TIMEOUT, Hello, Security, Stream, Welcome, clock};
-    use huddle_wire::data::{Read, Write};
+    use huddle_wire::data::Read;
     use huddle_wire::version::Versions;
     use huddle_wire::{CellId, RouterId};
     use tokio::net::TcpSocket;
 
     use super::*;
-    use crate::Change;
 
     /// A connection, and its other end, which has little room and reads nothing.
     async fn to_a_silent_server() -> (Link, Connection) {
@@ -254,8 +253,11 @@ mod tests {
     }
 
     fn queue(link: &mut Link, value_bytes: usize) {
-        let Change { key, edit } = Change::set("key", vec![0; value_bytes]);
-        let body = RequestBody::Write(vec![Write { key, proof: None, edit }]);
+        let (keys, rank, hold) =
+            (vec![(vec![0; value_bytes].into(), None)], Default::default(), Default::default());
+        let body = RequestBody::Commit(
+            huddle_wire::commit::shares::CommitRequest::Lock { keys, rank, hold }.into(),
+        );
         link.queue(Request { id: RequestId(1), cell: CellId(0), history: 0, body });
     }
 

@@ -1,7 +1,6 @@
 //! Turns the results of a write into an error, unless every change was saved or its condition
 //! failed. So a caller that writes `write(..).await?` can't overlook a refusal.
 
-use std::collections::HashSet;
 use std::fmt;
 
 use bytes::Bytes;
@@ -9,7 +8,8 @@ use bytes::Bytes;
 use crate::types::name_keys;
 use crate::{Error, ItemError, Value, Written};
 
-/// The keys of a write that went wrong, in the order given. The write's other changes were made.
+/// The keys of a write that went wrong, in the order given. Unless only `failed` has any, the
+/// write has taken effect whole or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Unsaved {
@@ -19,12 +19,8 @@ pub struct Unsaved {
     pub not_applied: Vec<Bytes>,
     /// There was no room for these, and nothing changed.
     pub full: Vec<Bytes>,
-    /// Each of these came several times. Some of its changes were saved, or may have been, and others
-    /// weren't, so sending them all again could repeat one. It is in neither of the two lists above.
-    /// [`Client::write_each`](crate::Client::write_each) tells changes apart.
-    pub in_part: Vec<Bytes>,
-    /// An operation on each of these failed, such as an increment of a word. The same change's
-    /// other operations may have taken effect.
+    /// An operation on each of these failed, such as an increment of a word. The rest of the
+    /// write has taken effect, unless that was one of Huddle's own limits.
     pub failed: Vec<(Bytes, ItemError)>,
 }
 
@@ -43,22 +39,7 @@ pub(crate) fn check(keys: Vec<Bytes>, written: Vec<Written>) -> Result<Vec<Writt
     if unsaved == Unsaved::default() {
         return Ok(written);
     }
-    unsaved.set_apart_those_in_part(&keys, &written);
     Err(Error::Unsaved(Box::new(unsaved)))
-}
-
-impl Unsaved {
-    fn set_apart_those_in_part(&mut self, keys: &[Bytes], written: &[Written]) {
-        let may_be_saved = |it: &Written| {
-            matches!(it, Written::Applied { .. } | Written::Ran(_) | Written::Unknown)
-        };
-        let saved = keys.iter().zip(written).filter(|(_, it)| may_be_saved(it));
-        let saved: HashSet<_> = saved.map(|(key, _)| key).collect();
-        let left = self.not_applied.extract_if(.., |key| saved.contains(key));
-        let mut in_part: HashSet<_> = left.collect();
-        in_part.extend(self.full.extract_if(.., |key| saved.contains(key)));
-        self.in_part = keys.iter().filter(|key| in_part.remove(*key)).cloned().collect();
-    }
 }
 
 fn first_error(values: &[Value]) -> Option<ItemError> {
@@ -73,7 +54,6 @@ impl fmt::Display for Unsaved {
             ("may or may not have written", &self.unknown),
             ("didn't write", &self.not_applied),
             ("no room for", &self.full),
-            ("didn't make every change to", &self.in_part),
         ];
         let groups = groups.into_iter().filter(|(_, keys)| !keys.is_empty());
         let parts: Vec<_> = groups
@@ -98,17 +78,5 @@ mod tests {
         let error = check(keys(), written).unwrap_err().to_string();
         assert_eq!(error, "may or may not have written c; didn't write d; no room for a");
         assert!(check(keys(), vec![saved, Written::ConditionFailed]).is_ok());
-    }
-
-    #[test]
-    fn a_key_that_had_some_of_its_changes_saved_is_not_called_unwritten() {
-        let keys = ["a", "a", "a", "b", "b", "c", "c", "d"].map(Bytes::from).to_vec();
-        let (saved, left) = (Written::Ran(vec![Value::Integer(1)]), Written::NotApplied);
-        let of_a = [saved.clone(), left.clone(), left.clone()];
-        let others = [Written::Full, saved, Written::Unknown, left.clone(), left];
-        assert_eq!(
-            check(keys, of_a.into_iter().chain(others).collect()).unwrap_err().to_string(),
-            "may or may not have written c; didn't write d; didn't make every change to a b c"
-        );
     }
 }

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_commands::legacy::{self, Effect};
+use huddle_commands::legacy;
 use huddle_wire::data::Condition;
-use huddle_wire::item::{Contents, Deadline, ExpireIf, Expiry, Item, Operation, Projection, Value};
+use huddle_wire::item::{Contents, Deadline, ExpireIf, Expiry, Item, Operation, Projection};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const TIME: UnixMillis = UnixMillis(1_000_000);
@@ -128,28 +128,6 @@ impl Draws {
     }
 }
 
-fn as_before(operations: &[Operation], is_transaction: bool, stored: Option<&[u8]>) -> Effect {
-    let stored = stored.map(huddle_item::Stored::parse);
-    let mut draft = huddle_item::Draft::new(stored, TIME);
-    let read_bytes = stored.map_or(0, |stored| stored.payload.len());
-    let mut results: Vec<_> = operations.iter().map(|it| draft.run(it)).collect();
-    let limit = operations.iter().zip(&results).find_map(|step| match step {
-        (Operation::Read(_), _) => None,
-        (_, &Value::Error(error)) if error.is_own_limit() && is_transaction => Some(error),
-        _ => None,
-    });
-    if let Some(limit) = limit {
-        results.fill(Value::Error(limit));
-    }
-    let new_value = (draft.is_changed() && limit.is_none()).then(|| draft.encode());
-    let written_bytes = new_value.iter().flatten().map(Vec::len).sum::<usize>();
-    let result_bytes = results.iter().map(Value::size_bytes).sum::<usize>();
-    Effect {
-        new_value,
-        work_bytes: read_bytes.max(written_bytes) + result_bytes.max(draft.spent_bytes()),
-    }
-}
-
 /// The digest is of the effects that release 0.5's own code gives for these operations.
 #[test]
 fn random_operations_have_the_effects_that_they_had_in_format_7() {
@@ -162,14 +140,6 @@ fn random_operations_have_the_effects_that_they_had_in_format_7() {
         }
         let is_transaction = draws.flag();
         let effect = legacy::run(&operations, is_transaction, stored.as_deref(), TIME);
-        let before = as_before(&operations, is_transaction, stored.as_deref());
-        assert!(
-            effect == before,
-            "{} {} {:.900}",
-            effect.work_bytes,
-            before.work_bytes,
-            format!("{operations:?}")
-        );
         digest.update(&postcard::to_stdvec(&(&effect.new_value, effect.work_bytes)).unwrap());
         stored = effect.new_value.unwrap_or(stored);
     }

@@ -49,8 +49,6 @@ const MIRROR_CHOICES: usize = 3;
 pub(crate) struct Leadership {
     term: u64,
     leader: Option<ServerId>,
-    /// The last term that is known to have had a leader, so that no earlier one can commit a fence.
-    led_term: u64,
 }
 
 pub(crate) struct Cluster {
@@ -188,11 +186,6 @@ impl Cluster {
         self.seats(cell)?.contains(&leader).then_some(leader)
     }
 
-    /// The last term in which a write that is sent now may be proposed.
-    pub fn term_for_writes(&self, cell: CellId) -> u64 {
-        self.common.leaderships.read().get(usize::from(cell.0)).map_or(0, |it| it.led_term)
-    }
-
     /// Queues a request, which only a server of the map's history will take.
     pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, body: RequestBody) {
         let history = self.map.history();
@@ -231,9 +224,8 @@ impl Cluster {
             let credible = term > known.term
                 || (term == known.term && leader.is_some())
                 || known.leader == Some(speaker);
-            let led_term = known.led_term.max(if leader.is_some() { term } else { 0 });
             let leader = if credible { leader } else { known.leader };
-            Leadership { term: known.term.max(term), leader, led_term }
+            Leadership { term: known.term.max(term), leader }
         })
     }
 

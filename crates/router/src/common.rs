@@ -21,13 +21,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
 use huddle_base::Time;
 use huddle_copies::{Copies, Held, Lock, POISONED, Signal};
 use huddle_wire::control::Control;
-use huddle_wire::data::Writer;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
-use crate::doubts::Doubts;
 use crate::overload::Starvation;
 use crate::progress::Progress;
 use crate::proofs::Proofs;
@@ -42,7 +40,6 @@ pub struct Common {
     pub(crate) hints: Lock<Hints>,
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) progress: Progress,
-    pub(crate) doubts: Lock<Doubts>,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
@@ -81,8 +78,6 @@ pub(crate) struct Errands {
     pub map_is_old: bool,
     /// The latest report of each cell's silent leader.
     pub reports: Vec<(CellId, Control)>,
-    /// What siblings that have gone had yet to get fenced.
-    pub fences: Vec<(Writer, CellId)>,
 }
 
 impl Common {
@@ -93,7 +88,6 @@ impl Common {
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             proofs: Lock::default(),
             progress: Progress::default(),
-            doubts: Lock::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
             write_windows: Lock::default(),

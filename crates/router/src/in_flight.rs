@@ -47,8 +47,6 @@ pub(crate) enum Purpose {
     Mirror,
     /// A read without keys, for the guard.
     Ping,
-    Write,
-    Fence,
     /// A part of a commit's attempt with this number.
     Commit {
         attempt: u64,

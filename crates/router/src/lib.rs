@@ -67,8 +67,8 @@
 //!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
 //!   the deadline.
 //! - No result is passed on until several cells have shown that the router's generation is still theirs (`router::guard`).
-//! - A write is sent at most once, unless it is certain that the first attempt did nothing
-//!   (`operation::batch`).
+//! - A commit is repeated under one id until its outcome is heard, and gets a new id only if it is certain
+//!   that the last one will never take effect (`operation::commit`).
 //! - A query's fan-out counts exactly the servers to whose sockets a request was written.
 //!
 //! # Using it
@@ -95,7 +95,6 @@
 mod background;
 mod cluster;
 mod common;
-mod doubts;
 mod hints;
 mod in_flight;
 mod operation;

@@ -9,8 +9,6 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_wire::CellId;
 
-use crate::router::sweep::FORMER_LEADER_TIMEOUT;
-
 /// A cell is to blame for a missed deadline if it was silent for one part in this many of it. Guessed.
 const SILENCE_DIVISOR: u32 = 2;
 /// A cell that takes no writes may still answer reads. It gets one part in this many of a deadline to
@@ -57,13 +55,6 @@ impl Outages {
         }
     }
 
-    /// A write has been given up before its deadline. A broken connection does that at once, and shows nothing.
-    pub fn note_lost_write(&mut self, now: Time, sent_at: Time, cell: CellId) {
-        if now - sent_at >= FORMER_LEADER_TIMEOUT.min(self.deadline / TRIAL_DIVISOR) {
-            self.note_miss(now, cell, Service::Writes);
-        }
-    }
-
     /// A query that began at `began_at` still waits for `cell`, while others wait for its memory.
     pub fn note_holdup(&mut self, now: Time, began_at: Time, cell: CellId) {
         if now - began_at >= self.deadline / TRIAL_DIVISOR
@@ -95,15 +86,6 @@ impl Outages {
         }
     }
 
-    /// Whether a hasty read should stop waiting for a fence. That it is still missing renews the note.
-    pub fn gives_up_fence(&mut self, now: Time, cell: CellId) -> bool {
-        let is_down = now < self.record(cell, Service::Writes).down_until;
-        if is_down {
-            self.note_miss(now, cell, Service::Writes);
-        }
-        is_down
-    }
-
     fn is_silent(&self, now: Time, cell: CellId, service: Service) -> bool {
         self.silence(now, cell, service) >= self.deadline / SILENCE_DIVISOR
     }
@@ -116,20 +98,5 @@ impl Outages {
         let cells = self.records.len().max(usize::from(cell.0) + 1);
         self.records.resize(cells, Default::default());
         &mut self.records[usize::from(cell.0)][service as usize]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_write_that_a_former_leader_kept_waiting_counts_however_long_the_deadline_is() {
-        for deadline in [3, 15, 60].map(Duration::from_secs) {
-            let (mut outages, sent_at) = (Outages::new(deadline), Time::ZERO + deadline);
-            let now = sent_at + FORMER_LEADER_TIMEOUT;
-            outages.note_lost_write(now, sent_at, CellId(0));
-            assert!(outages.gives_up(now, now, CellId(0), Service::Writes), "{deadline:?}");
-        }
     }
 }

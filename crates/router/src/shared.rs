@@ -1,15 +1,14 @@
 //! The state that all of a router's queries and writes use. It is apart from the table of
 //! operations so that one operation can borrow all of it. What other routers use too is in `common`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
 use huddle_copies::{Copies, Signal, Uncounted};
 use huddle_placement::{MirrorChooser, Planner};
-use huddle_wire::data::Writer;
-use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
+use huddle_wire::commit::shares::Writer;
+use huddle_wire::{CellId, KeyHash, RouterId};
 
 use crate::cluster::Cluster;
 use crate::common::Common;
@@ -18,13 +17,12 @@ use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
 use crate::overload::Budget;
 use crate::progress::{Heard, Lagging};
-use crate::router::{Fencing, Guard};
+use crate::router::Guard;
 use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
 
 pub(crate) struct Shared {
     pub id: RouterId,
-    pub writer: Writer,
     pub options: Options,
     pub common: Arc<Common>,
     /// How its siblings wake this router.
@@ -36,8 +34,6 @@ pub(crate) struct Shared {
     /// Only kept up if clocks are trusted.
     pub lagging: Lagging,
     pub write_windows: WriteWindows,
-    /// The cells in which writes are in doubt: its own, and those of siblings that have gone.
-    pub fencing: BTreeMap<(Writer, CellId), Fencing>,
     pub lanes: Lanes,
     pub closings: Closings,
     pub mirrors: MirrorChooser,
@@ -49,8 +45,6 @@ pub(crate) struct Shared {
     pub fallback_budget: Budget,
     /// The memory of the values that unfinished queries hold.
     pub value_bytes: usize,
-    /// That of the results that unfinished writes hold.
-    pub result_bytes: usize,
     /// What the reply in hand has shown, so that the hints are locked once for all its keys.
     pub sightings: Vec<Sighting>,
     pub uncounted: Uncounted,
@@ -103,8 +97,6 @@ impl Shared {
         guard.follow_map(&cluster.map().clone(), &mut cluster.random);
         Self {
             id: common.id,
-            writer: Writer(common.id, number),
-            fencing: BTreeMap::new(),
             lanes: Lanes::new(Writer(common.id, number)),
             closings: Closings::default(),
             options: common.options.clone(),
@@ -119,19 +111,12 @@ impl Shared {
             hedge_budget: Budget::full(now),
             fallback_budget: Budget::full(now),
             value_bytes: 0,
-            result_bytes: 0,
             sightings: Vec::new(),
             uncounted: Uncounted::default(),
             cluster,
             common,
             signal,
         }
-    }
-
-    /// The request `id`, which writes `key`, will never be answered, and is to be fenced.
-    pub fn doubt(&mut self, now: Time, cell: CellId, id: RequestId, key: KeyHash) {
-        self.common.doubts.write().add(now, self.writer, cell, id, key);
-        self.fencing.entry((self.writer, cell)).or_insert_with(|| Fencing::new(now));
     }
 
     /// Corrects the hints by the sightings so far.

@@ -8,8 +8,7 @@ use huddle_wire::ask::Ask;
 pub use huddle_wire::commit::Uncommitted;
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked, Seen};
 use huddle_wire::control::Control;
-use huddle_wire::data::{Condition, Edit, Request};
-use huddle_wire::item::{Operation, Value};
+use huddle_wire::data::Request;
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, Port, ServerId};
@@ -133,65 +132,6 @@ pub struct LongestWait {
     pub duration: Duration,
 }
 
-/// One key's part in a write.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Change {
-    /// The key.
-    pub key: Bytes,
-    /// What to do to it.
-    pub edit: Edit,
-}
-
-impl Change {
-    /// Makes `key` a string without an expiry, whatever it holds.
-    pub fn set(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
-        Self::set_if(key, value, Condition::Always)
-    }
-
-    /// The same, if `condition` holds.
-    pub fn set_if(key: impl Into<Bytes>, value: impl Into<Bytes>, condition: Condition) -> Self {
-        Self { key: key.into(), edit: Edit::Replace { value: Some(value.into()), condition } }
-    }
-
-    /// Deletes `key`, whatever it holds.
-    pub fn delete(key: impl Into<Bytes>) -> Self {
-        Self::delete_if(key, Condition::Always)
-    }
-
-    /// The same, if `condition` holds.
-    pub fn delete_if(key: impl Into<Bytes>, condition: Condition) -> Self {
-        Self { key: key.into(), edit: Edit::Replace { value: None, condition } }
-    }
-
-    /// Runs operations on `key`, in order and all at one instant. If there is no room for the
-    /// result, none of them takes effect.
-    pub fn run(key: impl Into<Bytes>, operations: Vec<Operation>) -> Self {
-        Self { key: key.into(), edit: Edit::Run(operations) }
-    }
-}
-
-/// What became of one change.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[must_use = "a change may not have been applied"]
-pub enum Written {
-    /// It was made by [`Change::set`] or [`Change::delete`], and is saved.
-    Applied {
-        /// Whether the key existed before.
-        existed: bool,
-    },
-    /// It was made by [`Change::run`], and is saved. Each operation yielded a value.
-    Ran(Vec<Value>),
-    /// Its condition didn't hold, and nothing changed.
-    ConditionFailed,
-    /// There is no room, and nothing changed.
-    Full,
-    /// Its cell couldn't be reached, or the results of the batch's other changes had filled the
-    /// router's memory. It was certainly not applied, and never will be.
-    NotApplied,
-    /// It may have been applied, may be applied later, or may never be.
-    Unknown,
-}
-
 /// How a commit has ended whose outcome was unknown. It can take no effect after this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resolution {
@@ -241,8 +181,6 @@ pub enum Output {
     Answered(Ticket, Answered),
     /// A query has waited too long for its turn, as by [`Rejected::Overloaded`]. Nothing was sent.
     Refused(Ticket),
-    /// A write has ended, with one result for each change, in order.
-    Written(Ticket, Vec<Written>),
     /// A commit has ended.
     Committed(Ticket, Result<Committed, Uncommitted>),
     /// One that ended as unknown can take no effect from now on.

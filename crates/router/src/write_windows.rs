@@ -24,10 +24,8 @@ pub(crate) const SMALL_WRITE_BYTES_MAX: usize = 16 << 10;
 const WINDOW_BYTES: usize = 8 << 20;
 /// After a refusal, the cell is sent no large write for this long. Guessed.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(50);
-/// A write is expected to take at most one part in this many of the deadline. Guessed.
-const LATENCY_DIVISOR: u32 = 3;
 
-/// A batch's place in a queue.
+/// A commit's place in a queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     began_at: Time,
@@ -41,8 +39,6 @@ pub(crate) struct Window {
     sent_bytes: usize,
     /// If the last request was refused, when the next may go. Only one is then sent at a time.
     paused_until: Option<Time>,
-    /// How long the last request took.
-    latency: Duration,
     waiting: BTreeMap<Place, Arc<Signal>>,
 }
 
@@ -64,7 +60,7 @@ pub(crate) struct WriteWindows {
     common: Arc<Common>,
     router: u64,
     signal: Arc<Signal>,
-    /// When each waiting batch began, and the cells that it waits for.
+    /// When each waiting commit began, and the cells that it waits for.
     waiting: BTreeMap<Ticket, (Time, BTreeSet<CellId>)>,
     /// The large requests in flight, with their weights.
     sent: BTreeMap<RequestId, (CellId, usize)>,
@@ -79,13 +75,7 @@ impl WriteWindows {
         Self { common, router, signal, waiting, sent, has_changed: false }
     }
 
-    /// How long a large write to `cell` is likely to take.
-    pub fn latency(&self, cell: CellId) -> Duration {
-        let latency = self.common.write_windows.read().get(&cell).map(|window| window.latency);
-        latency.unwrap_or_default().min(self.common.options.deadline / LATENCY_DIVISOR)
-    }
-
-    /// Whether a batch may send `cell` a large request now. If not, it waits until it
+    /// Whether a commit may send `cell` a large request now. If not, it waits until it
     /// [leaves](Self::leave).
     pub fn enter(&mut self, now: Time, cell: CellId, ticket: Ticket, began_at: Time) -> bool {
         let place = Place { began_at, router: self.router, ticket };
@@ -99,7 +89,7 @@ impl WriteWindows {
         false
     }
 
-    /// The batch waits for no cell any more.
+    /// The commit waits for no cell any more.
     pub fn leave(&mut self, ticket: Ticket) {
         let Some((began_at, cells)) = self.waiting.remove(&ticket) else { return };
         let place = Place { began_at, router: self.router, ticket };
@@ -108,7 +98,7 @@ impl WriteWindows {
         }
     }
 
-    /// Its own waiting batches that may now send. It wakes the siblings that have any.
+    /// Its own waiting commites that may now send. It wakes the siblings that have any.
     pub fn next_in_turn(&mut self, now: Time) -> Vec<Ticket> {
         let has_changed = std::mem::take(&mut self.has_changed);
         if !has_changed && self.waiting.is_empty() {
@@ -136,11 +126,10 @@ impl WriteWindows {
     }
 
     /// A request of any kind is no longer in flight.
-    pub fn note_ended(&mut self, now: Time, id: RequestId, sent_at: Time, was_refused: bool) {
+    pub fn note_ended(&mut self, now: Time, id: RequestId, was_refused: bool) {
         let Some((cell, bytes)) = self.sent.remove(&id) else { return };
         self.change(cell, |window| {
             window.sent_bytes -= bytes;
-            window.latency = now - sent_at;
             window.paused_until = was_refused.then_some(now + REFUSAL_PAUSE);
         });
     }

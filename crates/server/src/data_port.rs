@@ -275,7 +275,10 @@ mod tests {
                 let (reader, writer) = split(stream);
                 Connection::new(reader, writer)
             });
-            let (id, body) = (RequestId(1), RequestBody::Write(Vec::new()));
+            let (id, body) = (
+                RequestId(1),
+                RequestBody::Commit(huddle_wire::commit::shares::CommitRequest::Mark.into()),
+            );
             let request = Request { id, cell: CellId(0), history: 0, body };
             (0..QueueLimit::PLACES).for_each(|_| router.writer.push(&request));
             poll_fn(|context| router.writer.poll_flush(context)).await.unwrap();

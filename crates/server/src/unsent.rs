@@ -7,8 +7,7 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use huddle_wire::ConnectionId;
-use huddle_wire::data::{Outcome, Reply, ReplyBody};
-use huddle_wire::item::Value;
+use huddle_wire::data::{Reply, ReplyBody};
 use rustc_hash::FxHashMap;
 
 /// Bytes are counted in units of this many, so that short replies take no lock. Guessed.
@@ -47,15 +46,7 @@ impl Unsent {
 
 /// What the results of writes take in a reply.
 pub fn result_bytes(reply: &Reply) -> usize {
-    if let ReplyBody::Commit(reply) = &reply.body {
-        return reply.outcome.size_bytes();
-    }
-    let ReplyBody::Write(outcomes) = &reply.body else { return 0 };
-    let bytes = |outcome: &Outcome| match outcome {
-        Outcome::Ran(values) => values.iter().map(Value::size_bytes).sum(),
-        _ => 0,
-    };
-    outcomes.iter().map(bytes).sum()
+    if let ReplyBody::Commit(reply) = &reply.body { reply.outcome.size_bytes() } else { 0 }
 }
 
 #[cfg(test)]

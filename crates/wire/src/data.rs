@@ -5,13 +5,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
 use crate::ask::{Ask, Told};
-pub use crate::commit::shares::Writer;
 use crate::commit::shares::{CommitReply, CommitRequest};
-use crate::guard::{PlacedSwap, Swap, Version};
 pub use crate::item::Condition;
-use crate::item::{Operation, Value};
 use crate::keyspace::{List, Page};
-use crate::limits::{ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
@@ -20,7 +16,7 @@ use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
 /// A router's request to one server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// Echoed in the reply. A server ignores a write whose id is no higher than an earlier write's
+    /// Echoed in the reply. A server ignores a commit's request whose id is no higher than an earlier one's
     /// on that connection.
     pub id: RequestId,
     /// The cell that the router takes this server to be in.
@@ -36,18 +32,10 @@ pub struct Request {
 pub enum RequestBody {
     /// One cell's share of a query.
     Read(Read),
-    /// Writes, applied in order. Only the leader takes them.
-    Write(Vec<Write>),
     /// Keys of a query that the server may hold copies of, as a mirror.
     Mirror(MirrorRead),
     /// A page of a scan. Only the leader makes one.
     List(List),
-    /// Writes that can be fenced. If they were, or if the leader's term is later than this one, the
-    /// outcome of each is [`Outcome::Again`].
-    WriteInTerm(Writer, u64, Vec<Write>),
-    /// None of this writer's writes up to this id may be applied after the reply, which has no
-    /// outcomes. Only the leader takes it.
-    Fence(Writer, RequestId),
     /// A step in carrying out a commit. Only the leader takes it.
     Commit(Box<CommitRequest>),
 }
@@ -114,77 +102,6 @@ pub struct Lookup {
     pub wants_copy: bool,
 }
 
-/// One write.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Write {
-    /// The key.
-    pub key: Bytes,
-    /// From a redirect: this move released the key to the cell now asked.
-    pub proof: Option<MoveId>,
-    /// What to do to it.
-    pub edit: Edit,
-}
-
-/// What one write does to its key, all at one instant.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Edit {
-    /// Makes it a string without an expiry, or deletes it, whatever it held.
-    Replace {
-        /// The new value; none deletes.
-        value: Option<Bytes>,
-        /// What must hold when the write is applied.
-        condition: Condition,
-    },
-    /// Runs these in order. One that fails doesn't stop the rest, as in Redis's `MULTI`.
-    Run(Vec<Operation>),
-    /// The same, unless an operation that writes passes one of Huddle's own limits. Redis would have
-    /// done it, so nothing changes, and every operation yields that error.
-    Transaction(Vec<Operation>),
-    /// Changes nothing that can be read, and yields the key's [`Value::Version`].
-    Watch,
-    /// A transaction whose condition is that the key still has this version.
-    Watched(Version, Vec<Operation>),
-    /// Its outcome is `Applied`. Or else the item differs, and it yields a [`Value::Snapshot`] of
-    /// that. Stored logs hold it, but no gateway sends it.
-    Swap(Box<Swap>),
-    /// The same, but it yields a [`Value::PlacedSnapshot`]. It must be alone in its request.
-    PlacedSwap(Box<PlacedSwap>),
-}
-
-impl Edit {
-    /// What it counts toward the size of a request.
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Replace { value, condition } => {
-                value.as_ref().map_or(0, Bytes::len) + condition.size_bytes()
-            }
-            Self::Swap(swap) => swap.size_bytes(),
-            Self::PlacedSwap(placed) => placed.swap.as_ref().map_or(0, Swap::size_bytes) + 16,
-            _ => self.operations().iter().map(Operation::size_bytes).sum(),
-        }
-    }
-
-    /// The operations that it runs, if it is of a kind that has any.
-    pub fn operations(&self) -> &[Operation] {
-        match self {
-            Self::Run(all) | Self::Transaction(all) | Self::Watched(_, all) => all,
-            Self::Replace { .. } | Self::Watch | Self::Swap(_) | Self::PlacedSwap(_) => &[],
-        }
-    }
-
-    /// Whether it is small enough to be sent.
-    pub fn is_within_limits(&self) -> bool {
-        match self {
-            Self::Replace { value, condition } => {
-                value.as_ref().map_or(0, Bytes::len).max(condition.size_bytes()) <= VALUE_BYTES_MAX
-            }
-            Self::Swap(swap) => swap.is_within_limits(),
-            Self::PlacedSwap(placed) => placed.swap.as_ref().is_none_or(Swap::is_within_limits),
-            _ => self.size_bytes() <= ARGUMENTS_BYTES_MAX,
-        }
-    }
-}
-
 /// A server's reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
@@ -212,11 +129,9 @@ pub enum ReplyBody {
         /// Where they stand in the log.
         dates: Dates,
     },
-    /// One outcome for each write, in order.
-    Write(Vec<Outcome>),
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
-    /// The writes entered the log, and this server can no longer tell what became of them.
+    /// The request entered the log, and this server can no longer tell what became of it.
     Unknown,
     /// What a mirror holds of the keys that it was asked for.
     Mirror(MirrorReply),
@@ -292,26 +207,6 @@ pub enum CopyOffer {
     Advised,
     /// The router may keep it, under the reply's [`CopyStamp`].
     Granted,
-}
-
-/// What became of one write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    /// It is saved.
-    Applied {
-        /// Whether the key existed before.
-        existed: bool,
-    },
-    /// Its operations were run and saved, and yielded these values.
-    Ran(Vec<Value>),
-    /// Its condition didn't hold, and nothing changed.
-    ConditionFailed,
-    /// There is no room, and nothing changed.
-    Full,
-    /// Earlier writes of the request took all the work allowed, and nothing changed: send it again.
-    Again,
-    /// This cell doesn't own the key, and nothing changed.
-    Redirect(Redirect),
 }
 
 /// The version of one router's lease on one cell's copies. Stamps order grants and revocations.

@@ -23,8 +23,6 @@ pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
 pub const SCRIPT_ARGUMENTS_BYTES_MAX: usize = (7 << 20) + VALUE_BYTES_MAX;
 /// The most keys in one request to one server. A router splits larger ones.
 pub const REQUEST_KEYS_MAX: usize = 4096;
-/// A write request holds at most this many bytes of keys and values, or else a single write.
-pub const WRITE_BYTES_MAX: usize = 1 << 20;
 /// What one key's write weighs beside its bytes, wherever work or memory is bounded. Guessed: it
 /// takes as long to apply as this much of a wide set.
 pub const WRITE_OVERHEAD_BYTES: usize = 256;

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use bytes::{Buf, Bytes};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
+use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::*;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::snapshot::{Dates, Entry, Repeat};
@@ -90,10 +91,7 @@ fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
 
 #[test]
 fn data_frames_round_trip_and_reject_any_other_length() {
-    let (key, value) = ("colour".into(), Some("green".into()));
-    let write =
-        Write { key, proof: PROOF, edit: Edit::Replace { value, condition: Condition::Absent } };
-    check(Request { body: RequestBody::Write(vec![write]), ..read_request() });
+    check(Request { body: RequestBody::Commit(CommitRequest::Mark.into()), ..read_request() });
     check(read_request());
     check(read_reply());
     check(reply(ReplyBody::Refused(Refusal::NotLeader)));

@@ -77,13 +77,18 @@ fn a_write_that_is_refused_is_an_error_that_names_its_keys() {
         Change::set("large", vec![0; 60_000]),
         Change::run(word, vec![Operation::Increment(1)]),
     ];
-    let error = runtime.block_on(client.write(changes)).unwrap_err();
-    assert_eq!(
-        error.to_string(),
-        "no room for large; item:0: ERR value is not an integer or out of range"
-    );
-    let found = runtime.block_on(client.exists(vec!["small".into(), "large".into()]));
-    assert_eq!(found.unwrap().values, [true, false]);
+    let write = |changes: Vec<Change>| {
+        let error = runtime.block_on(client.write(changes)).unwrap_err().to_string();
+        let found = runtime.block_on(client.exists(vec!["small".into(), "large".into()]));
+        (error, found.unwrap().values)
+    };
+    let (error, found) = write(changes.clone());
+    assert!(error.contains("no room for large"), "{error}");
+    assert_eq!(found, [false, false]);
+    // An operation's own failure stops no other change.
+    let (error, found) = write(vec![changes[0].clone(), changes[2].clone()]);
+    assert_eq!(error, "item:0: ERR value is not an integer or out of range");
+    assert_eq!(found, [true, false]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::shell;
 const LAYERS: &[&[&str]] = &[
     &["crates/base"],
     &["crates/wire"],
-    &["crates/item", "crates/store"],
+    &["crates/store"],
     &["crates/commands", "crates/placement"],
     &["crates/copies", "crates/replica"],
     &["crates/cell", "crates/coordinator", "crates/recover"],

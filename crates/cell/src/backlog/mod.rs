@@ -5,7 +5,7 @@
 //! the replica has no room. Light writes have a lane of their own, and within a lane the items take
 //! turns (`fair_queue`). So a flood of writes to one item keeps only that item's writers waiting.
 //!
-//! Invariants: this changes only the order of writes that overlap, or that a fence would stop. A write
+//! Invariants: this changes only the order of writes that overlap. A write
 //! waits at most [`WAIT_MAX`]. Nothing that waits has been proposed, so it can still be refused.
 
 mod fair_queue;
@@ -19,10 +19,11 @@ use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
 use self::fair_queue::FairQueue;
-use self::work::{Growth, Work};
+use self::work::Growth;
+pub(crate) use self::work::Work;
 use crate::context::Context;
 use crate::copies::Counts;
-use crate::proposal::{Requester, Writes};
+use crate::proposal::{Requester, ShareWrite};
 
 /// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much
 /// of the widest sets takes about 0.2 s.
@@ -39,24 +40,15 @@ const WAITING_BYTES_MAX: usize = 32 << 20;
 /// How often waiting writes are looked at when nothing else happens. Guessed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Writes that can't be fenced all take their turns as this one item.
-const IN_ORDER: KeyHash = KeyHash(0);
-
 const LIGHT: usize = 0;
 const HEAVY: usize = 1;
 
-/// One request's writes, which have nothing else to wait for.
+/// A share that has nothing else to wait for.
 pub(crate) struct Weighed {
     pub requester: Requester,
-    pub writes: Writes,
+    pub write: ShareWrite,
     pub items: Vec<KeyHash>,
-    work: Work,
-}
-
-impl Weighed {
-    pub fn work_bytes(&self) -> usize {
-        self.work.bytes
-    }
+    pub work: Work,
 }
 
 #[derive(Default)]
@@ -84,26 +76,18 @@ impl Backlog {
         now: Time,
         context: &mut Context,
         requester: Requester,
-        writes: Writes,
+        write: ShareWrite,
     ) -> Option<Weighed> {
-        let items = writes.items();
-        let work = Work::of(context, &self.growth, &writes, &items);
-        let (lane, request) = (lane_of(&work), Weighed { requester, writes, items, work });
-        // Without fences, only its connection's order keeps a write that was given up from undoing
-        // the next. So such writes keep their order in a lane, and pass none in the other.
-        let keeps_order = requester.writer.is_none() && matches!(request.writes, Writes::Edits(_));
-        if keeps_order && self.lanes[1 - lane].waiting_items.has_any(&request.items) {
-            context.refuse(requester, Refusal::Overloaded);
-            return None;
-        }
+        let items = write.items();
+        let work = Work::of(context, &self.growth, &write.share, &items);
+        let (lane, request) = (lane_of(&work), Weighed { requester, write, items, work });
         if self.lanes[lane].waiting.is_empty() && self.has_room(context, &request.work) {
             return Some(request);
         }
         probe::hit("cell: a write waited for room in the log");
         self.lanes[lane].waiting_items.add(&request.items);
         self.lanes[lane].waiting_bytes += request.work.own_bytes;
-        let item = if keeps_order { IN_ORDER } else { request.work.heaviest_item };
-        self.lanes[lane].waiting.push(now, item, request.work.bytes, request);
+        self.lanes[lane].waiting.push(now, request.work.heaviest_item, request.work.bytes, request);
         while self.lanes[lane].waiting_bytes > WAITING_BYTES_MAX
             && let Some(last) = self.lanes[lane].waiting.pop_last()
         {
@@ -138,12 +122,12 @@ impl Backlog {
         let mut request = self.lanes[lane].waiting.pop_first()?;
         self.note_left(&request);
         // Its items may have grown meanwhile.
-        request.work = Work::of(context, &self.growth, &request.writes, &request.items);
+        request.work = Work::of(context, &self.growth, &request.write.share, &request.items);
         Some(request)
     }
 
     /// The request has become the entry at `index`.
-    pub fn note_proposed(&mut self, index: u64, Weighed { work, .. }: Weighed) {
+    pub fn note_proposed(&mut self, index: u64, work: Work) {
         self.lanes[lane_of(&work)].logged_work_bytes += work.bytes;
         self.growth.add(&work);
         self.logged.push_back((index, work));

@@ -12,7 +12,7 @@ use huddle_wire::data::Refusal;
 
 use super::{Copies, Counts};
 use crate::context::Context;
-use crate::proposal::{Requester, Writes};
+use crate::proposal::{Requester, ShareWrite};
 use crate::round::Pace;
 use crate::state::Step;
 
@@ -25,7 +25,7 @@ const BYTES_MAX: usize = 16 << 20;
 /// Something that is to enter the log, and that ends copies.
 #[derive(Debug)]
 pub(crate) enum Change {
-    Writes(Requester, Writes),
+    Writes(Requester, ShareWrite),
     /// Open offers bound these.
     Release(Step, Pace),
 }
@@ -55,7 +55,7 @@ impl Waiting {
     pub fn push(&mut self, items: Vec<KeyHash>, change: Change) {
         if let Change::Writes(_, writes) = &change {
             self.written.add(&items);
-            self.bytes += writes.size_bytes();
+            self.bytes += writes.share.commit.size_bytes();
         }
         self.changes.push((items, change));
     }

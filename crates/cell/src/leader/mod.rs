@@ -27,8 +27,6 @@ use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
 
 use crate::context::Context;
-use crate::fences::Fences;
-use crate::overtaking::Overtaking;
 use crate::state::Applied;
 use backpressure::Backpressure;
 use homing::Homing;
@@ -47,8 +45,6 @@ const LEDGER_SPEND_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Leader {
     pub term: u64,
-    pub fences: Fences,
-    pub overtaking: Overtaking,
     pub ledger: Ledger,
     pub backpressure: Backpressure,
     /// The most items that one turn of spending may start for each purpose.
@@ -74,8 +70,6 @@ impl Leader {
     pub fn new(now: Time, term: u64, context: &Context) -> Self {
         Self {
             term,
-            fences: Fences::default(),
-            overtaking: Overtaking::new(context.state.id, context.replica.last_index()),
             ledger: Ledger::new(context.state.id, &context.map.settings, now),
             backpressure: Backpressure::default(),
             turn_items_max: 0,
@@ -197,7 +191,7 @@ impl Leader {
                     context.outbox.send(source, MoveMessage::HomesMoved { homes });
                 }
             }
-            Applied::Done | Applied::Written(_) | Applied::Commit(_) | Applied::Steps(_) => {}
+            Applied::Done | Applied::Commit(_) | Applied::Steps(_) => {}
         }
     }
 

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_wire::commit::shares;
-use huddle_wire::data::{Outcome, Write};
+use huddle_wire::commit::shares::Outcome;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
+use super::old_writes::OldWrite;
 use super::parts::PART_KEYS_MAX;
 use super::{CommitCommand, ReconcileCommand, RecoveryCommand};
 
@@ -18,8 +18,8 @@ pub(crate) enum Command {
     Found { slots: Option<SlotRange>, capacity: Capacity },
     /// Takes up a later capacity, unless the cell has ever held more.
     SetCapacity(Capacity),
-    /// `wall_time` is the leader's time of day, by which expiries are set and found to have passed.
-    Write { writes: Vec<Write>, room_bytes: u64, wall_time: UnixMillis },
+    /// Only logs of formats 5 to 7 hold this.
+    OldWrite { writes: Vec<OldWrite>, room_bytes: u64, wall_time: UnixMillis },
     /// Steps of any number of moves.
     Round(Vec<Step>),
     /// Stops being home to some slots. It has an entry of its own because it touches every key.
@@ -127,7 +127,7 @@ impl Command {
     /// The keys whose records applying it will read, as far as the entry itself names them.
     pub fn keys(&self) -> Vec<&[u8]> {
         match self {
-            Self::Write { writes, .. } => writes.iter().map(|write| &write.key[..]).collect(),
+            Self::OldWrite { writes, .. } => writes.iter().map(|write| &write.key[..]).collect(),
             Self::Round(steps) => steps.iter().flat_map(Step::keys).collect(),
             Self::Commit(command) => command.keys(),
             _ => Vec::new(),
@@ -147,7 +147,7 @@ impl Command {
     /// redirect, or into a value. That costs time, so nobody waits for them.
     pub fn touched(&self) -> Option<Touched> {
         match self {
-            Self::Write { writes, .. } => {
+            Self::OldWrite { writes, .. } => {
                 Some(Touched::Items(writes.iter().map(|write| KeyHash::of(&write.key)).collect()))
             }
             Self::Commit(command) => {
@@ -186,9 +186,8 @@ pub(crate) const NO_VERSION: u64 = u64::MAX;
 #[derive(Debug, PartialEq)]
 pub(crate) enum Applied {
     Done,
-    Written(Vec<Outcome>),
     /// What its router is to be told, if anything.
-    Commit(Option<shares::Outcome>),
+    Commit(Option<Outcome>),
     /// What each step of moves in the entry did.
     Steps(Vec<Applied>),
     /// The offer is staged as the move with this number, or else nothing of it fitted.

@@ -7,13 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use huddle_base::UnixMillis;
-use huddle_item::Stored;
+use huddle_commands::Stored;
 use huddle_store::{Disk, FrozenTable, Head, Lookup, Options, Snapshot, Table, Ticket, Visitor};
-use huddle_wire::data::{Edit, Write};
-use huddle_wire::item::Operation;
 use huddle_wire::{CellId, Slot, SlotRange};
 
+use super::model::appending;
 use super::{Capacity, Command, ItemKey, Record, State};
 
 const KEY: Bytes = Bytes::from_static(b"key");
@@ -108,9 +106,7 @@ impl Table for Decaying {
 }
 
 fn append(bytes: &[u8]) -> Command {
-    let edit = Edit::Run(vec![Operation::Append(Bytes::copy_from_slice(bytes))]);
-    let writes = vec![Write { key: KEY, proof: None, edit }];
-    Command::Write { writes, room_bytes: u64::MAX, wall_time: UnixMillis(0) }
+    appending([KEY], bytes)
 }
 
 /// In a leaf, in a pack, and on pages of its own.

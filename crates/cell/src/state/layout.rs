@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
-use huddle_item::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
+use huddle_commands::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::limits::{QUALIFIED_KEY_BYTES_MAX, RECORD_OVERHEAD_BYTES};

@@ -1,8 +1,8 @@
 //! A cell's replicated state, and what each log entry does to it.
 //!
 //! Ownership, versions, conditions, permits and capacity are all checked here, when an entry is
-//! *applied*, because other entries may have landed since it was proposed. Every command but a
-//! client's write may be applied twice, or late, without harm.
+//! *applied*, because other entries may have landed since it was proposed. Every command
+//! may be applied twice, or late, without harm.
 //!
 //! Invariants: `bytes` has never exceeded the capacity; a key of a slot that this cell is home to
 //! has a record here if it exists anywhere; permits spent and returned never exceed those granted.
@@ -21,6 +21,7 @@ mod key_counts;
 mod layout;
 #[cfg(test)]
 mod model;
+mod old_writes;
 mod parts;
 mod reconciling;
 mod recovery;
@@ -28,7 +29,6 @@ mod slots;
 mod source;
 mod sweeps;
 mod target;
-mod write;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -60,7 +60,6 @@ use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
 use target::Incoming;
 pub(crate) use target::{Staged, offered_bytes};
-pub(crate) use write::reads_value;
 
 /// The parts of the table that are kept in memory as well.
 #[derive(Debug)]
@@ -228,8 +227,8 @@ struct Applier<'a> {
 impl Applier<'_> {
     fn run(&mut self, command: Command) -> Applied {
         match command {
-            Command::Write { writes, room_bytes, wall_time } => {
-                return Applied::Written(self.write_all(&writes, room_bytes, wall_time));
+            Command::OldWrite { writes, room_bytes, wall_time } => {
+                self.write_as_before(&writes, room_bytes, wall_time)
             }
             Command::Commit(command) => return self.commit(command),
             Command::Round(steps) => {

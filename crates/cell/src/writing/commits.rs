@@ -18,7 +18,7 @@ use super::Writing;
 use crate::backlog::Weighed;
 use crate::committing::{LockRequest, Wish, reply};
 use crate::copies::Change;
-use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite, Writes};
+use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite};
 use crate::state::{Command, CommitCommand, Setting, Sharing, distinct_keys};
 
 impl Writing<'_> {
@@ -95,7 +95,7 @@ impl Writing<'_> {
         }
     }
 
-    pub(super) fn room_bytes(&mut self, now: Time) -> u64 {
+    fn room_bytes(&mut self, now: Time) -> u64 {
         if self.context.may_grow(now) { room_bytes(self.context.capacity_bytes(), None) } else { 0 }
     }
 
@@ -114,10 +114,9 @@ impl Writing<'_> {
             return Err(Refusal::Invalid);
         }
         self.context.rank_clock = self.context.rank_clock.max(write.rank().clock);
-        let writes = Writes::Share(write);
-        let items = writes.items();
+        let items = write.items();
         self.admit_items(now, &items)?;
-        self.change_after_revoking(now, items, Change::Writes(requester, writes));
+        self.change_after_revoking(now, items, Change::Writes(requester, write));
         Ok(())
     }
 
@@ -141,10 +140,11 @@ impl Writing<'_> {
     }
 
     /// The share has nothing left to wait for but the gate.
-    pub(super) fn propose_share(&mut self, now: Time, request: Weighed, write: ShareWrite) {
+    pub(super) fn propose_share(&mut self, now: Time, request: Weighed) {
+        let Weighed { requester, write, items, work } = request;
         let setting =
             Setting { room_bytes: self.room_bytes(now), wall_time: self.wall_clock.at(now) };
-        let (requester, rank) = (request.requester, write.rank());
+        let rank = write.rank();
         let Some(committing) = self.committing.as_deref_mut() else {
             return self.context.refuse(requester, Refusal::NotLeader);
         };
@@ -172,7 +172,7 @@ impl Writing<'_> {
             }
         };
         let (command, purpose) = (Command::Commit(command), Purpose::Commit(asker));
-        let index = match self.context.propose_writes(&command, request.work_bytes(), purpose) {
+        let index = match self.context.propose_writes(&command, work.bytes, purpose) {
             Ok(position) => position.index,
             Err(error) => return self.context.refuse(requester, refusal_of(error)),
         };
@@ -182,7 +182,9 @@ impl Writing<'_> {
         if ends_turn {
             committing.holders.end_turn(rank);
         }
-        self.note_proposed(now, index, request);
+        self.context.keys_since_sweep += items.len();
+        self.backlog.note_proposed(index, work);
+        self.track_new_entries(now);
     }
 
     /// Sends on whatever waited for keys that have come free, and does the leader's chores.
@@ -194,11 +196,10 @@ impl Writing<'_> {
             match committing.gate.take_next(&mut after, &committing.holders, self.context) {
                 Some((requester, Wish::Lock(lock))) => self.lock(now, requester, lock),
                 Some((requester, Wish::Share(write))) => {
-                    let writes = Writes::Share(write);
                     self.change_after_revoking(
                         now,
-                        writes.items(),
-                        Change::Writes(requester, writes),
+                        write.items(),
+                        Change::Writes(requester, write),
                     );
                 }
                 None => may_go_on = false,
@@ -241,7 +242,7 @@ impl Writing<'_> {
     }
 }
 
-pub(super) fn refusal_of(error: ProposeError) -> Refusal {
+fn refusal_of(error: ProposeError) -> Refusal {
     match error {
         ProposeError::NotLeader => Refusal::NotLeader,
         ProposeError::Busy => Refusal::Overloaded,

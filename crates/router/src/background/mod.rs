@@ -21,7 +21,6 @@ use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::refresh::HintRefresh;
 use crate::relay::RelayChoice;
-use crate::router::Fencing;
 use crate::shared::Shared;
 use crate::subscriptions::Subscriptions;
 
@@ -78,10 +77,6 @@ impl Background {
         for (cell, asker) in errands.leaders_to_check.0 {
             self.subscriptions.check_leader(cell);
             self.waiting.add(cell, &asker);
-        }
-        for fence in errands.fences {
-            shared.fencing.insert(fence, Fencing::new(now));
-            shared.signal.raise();
         }
         self.subscriptions.advance(now, &mut shared.cluster);
         self.relay.advance(now, &self.subscriptions, &mut shared.cluster);

@@ -27,8 +27,6 @@ const CROWD_PAUSE_MAX: Duration = Duration::from_millis(320);
 pub(super) enum Stage {
     /// It has no hint, and waits for sampling to suggest a cell.
     Unlocated,
-    /// An earlier write to it may yet be applied.
-    InDoubt,
     /// It is to be sent, but not before this time.
     Ready(Time),
     Sent(RequestId),

@@ -20,29 +20,16 @@ pub(crate) struct Listing {
     pub(super) search: Search,
     list: List,
     page: Option<Page>,
-    /// It waits until the writes that had ended by then are fenced, whatever their keys.
-    follows: Option<Time>,
 }
 
 impl Listing {
-    pub fn new(
-        now: Time,
-        ticket: Ticket,
-        list: List,
-        follows: Option<Time>,
-        shared: &Shared,
-    ) -> Self {
+    pub fn new(now: Time, ticket: Ticket, list: List, shared: &Shared) -> Self {
         let hash = list.from.first_hash();
         let page =
             hash.is_none().then(|| Page { keys: Vec::new(), next: Cursor::END, after: None });
         let hash = hash.unwrap_or(KeyHash(0));
         let per_key = vec![KeySearch::new(hash, shared.cluster.home(hash))];
-        Self {
-            search: Search::from_key_searches(now, ticket, per_key, shared),
-            list,
-            page,
-            follows,
-        }
+        Self { search: Search::from_key_searches(now, ticket, per_key, shared), list, page }
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
@@ -53,13 +40,6 @@ impl Listing {
 
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.search.give_up(now, Service::Writes, shared);
-        if self.follows.is_some_and(|ended_by| shared.common.doubts.read().concern(ended_by, None))
-        {
-            if self.search.is_hasty {
-                self.search.per_key[0].stage = Stage::Done;
-            }
-            return;
-        }
         for (cell, position) in self.search.ready(now, shared) {
             let Some(server) = shared.cluster.pick(now, cell, Need::Leader, None) else { continue };
             let part = SubRequest { cell, server, positions: vec![position] };

@@ -1,10 +1,9 @@
 //! Queries and writes in progress. Only `advance` sends, and never for one that has ended.
 //!
-//! A `query`, a `batch` of writes and a `listing` each hold a `search`, which has one `key_search`
+//! A `query`, a `commit`, a lock (`locking`) and a `listing` each hold a `search`, which has one `key_search`
 //! for each key. `sampling`, `redirects`, `asks` and `waits` are parts of a query.
 
 mod asks;
-mod batch;
 mod commit;
 mod key_search;
 mod listing;
@@ -19,7 +18,6 @@ use huddle_base::Time;
 use huddle_wire::data::Reply;
 use huddle_wire::{RequestId, ServerId};
 
-pub(crate) use batch::Batch;
 pub(crate) use commit::{Closings, Committing, Lanes};
 pub(crate) use listing::Listing;
 pub(crate) use locking::Locking;
@@ -45,7 +43,6 @@ pub(crate) enum Failure {
 #[allow(clippy::large_enum_variant, reason = "most are queries, and a box would cost each one")]
 pub(crate) enum Operation {
     Query(Query),
-    Batch(Batch),
     Listing(Listing),
     Commit(Committing),
     Lock(Locking),
@@ -56,7 +53,6 @@ impl Operation {
     pub fn len(&self) -> usize {
         match self {
             Self::Query(query) => query.len(),
-            Self::Batch(batch) => batch.len(),
             Self::Commit(commit) => commit.len(),
             Self::Lock(lock) => lock.len(),
             Self::Listing(_) => 0,
@@ -89,7 +85,6 @@ impl Operation {
     fn search(&mut self) -> &mut search::Search {
         match self {
             Self::Query(query) => &mut query.search,
-            Self::Batch(batch) => &mut batch.search,
             Self::Commit(commit) => &mut commit.search,
             Self::Lock(lock) => &mut lock.search,
             Self::Listing(listing) => &mut listing.search,
@@ -99,7 +94,6 @@ impl Operation {
     pub fn has_ended(&self, now: Time) -> bool {
         match self {
             Self::Query(query) => query.has_ended(now),
-            Self::Batch(batch) => batch.has_ended(now),
             Self::Commit(commit) => commit.has_ended(now),
             Self::Lock(lock) => lock.has_ended(now),
             Self::Listing(listing) => listing.has_ended(now),
@@ -109,7 +103,6 @@ impl Operation {
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         match self {
             Self::Query(query) => query.advance(now, shared),
-            Self::Batch(batch) => batch.advance(now, shared),
             Self::Commit(commit) => commit.advance(now, shared),
             Self::Lock(lock) => lock.advance(now, shared),
             Self::Listing(listing) => listing.advance(now, shared),
@@ -126,18 +119,17 @@ impl Operation {
     ) {
         match self {
             Self::Query(query) => query.handle_reply(now, sent, reply, shared),
-            Self::Batch(batch) => batch.handle_reply(now, sent, reply, shared),
             Self::Commit(commit) => commit.handle_reply(now, sent, reply, shared),
             Self::Lock(lock) => lock.handle_reply(now, sent, reply, shared),
             Self::Listing(listing) => listing.handle_reply(now, sent, reply, shared),
         }
     }
 
-    /// A write is never sent twice, so a batch just waits.
+    /// Only a leader takes a commit, so that just waits.
     pub fn handle_late(&mut self, now: Time, id: RequestId, sent: &SentRequest) {
         match self {
             Self::Query(query) => query.handle_failure(now, id, sent, Failure::Late),
-            Self::Batch(_) | Self::Commit(_) | Self::Lock(_) => {}
+            Self::Commit(_) | Self::Lock(_) => {}
             Self::Listing(listing) => listing.handle_failure(now, id, sent),
         }
     }
@@ -152,7 +144,6 @@ impl Operation {
     ) {
         match self {
             Self::Query(query) => query.handle_failure(now, id, sent, failure),
-            Self::Batch(batch) => batch.handle_failure(now, id, sent, failure, shared),
             Self::Commit(commit) => commit.handle_failure(now, id, sent, failure, shared),
             Self::Lock(lock) => lock.handle_failure(now, id, sent),
             Self::Listing(listing) => listing.handle_failure(now, id, sent),
@@ -169,7 +160,6 @@ impl Operation {
     pub fn withhold(&mut self, now: Time, shared: &mut Shared) {
         match self {
             Self::Query(query) => query.withhold(),
-            Self::Batch(batch) => batch.withhold(),
             Self::Commit(commit) => commit.withhold(now, shared),
             Self::Lock(lock) => lock.withhold(),
             Self::Listing(listing) => listing.withhold(),
@@ -179,7 +169,6 @@ impl Operation {
     pub fn end(self, now: Time, shared: &mut Shared) -> Output {
         match self {
             Self::Query(query) => query.end(now, shared),
-            Self::Batch(batch) => batch.end(now, shared),
             Self::Commit(commit) => commit.end(now, shared),
             Self::Lock(lock) => lock.end(now, shared),
             Self::Listing(listing) => listing.end(now, shared),

@@ -41,8 +41,6 @@ pub(super) struct Search {
     pub is_hasty: bool,
     /// The keys whose values are still views of the replies that they came in.
     pub sharing: Vec<u32>,
-    /// While keys are in doubt: when the writes that they must follow had ended.
-    follows: Option<Time>,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -90,7 +88,6 @@ impl Search {
             deadline,
             is_hasty,
             sharing: Vec::new(),
-            follows: None,
             fall_back_at,
             contacted,
         }
@@ -119,31 +116,6 @@ impl Search {
         {
             if let Some(cell) = hints.get(key_search.hash) {
                 key_search.direct_to(cell, Reason::Hint);
-            }
-        }
-    }
-
-    /// Holds back the keys that a write which had ended by then may yet change.
-    pub fn follow_writes(&mut self, ended_by: Option<Time>, shared: &Shared) {
-        let Some(ended_by) = ended_by else { return };
-        let doubts = shared.common.doubts.read();
-        for key_search in self.per_key.iter_mut().filter(|it| it.stage == Stage::NOW) {
-            if doubts.concern(ended_by, Some(key_search.hash)) {
-                probe::hit("router: a key waits for a fence");
-                (key_search.stage, self.follows) = (Stage::InDoubt, Some(ended_by));
-            }
-        }
-    }
-
-    /// Lets those go whose writes have been fenced since.
-    pub fn release_fenced(&mut self, shared: &Shared) {
-        if let Some(ended_by) = self.follows.take() {
-            let doubts = shared.common.doubts.read();
-            for key_search in self.per_key.iter_mut().filter(|it| it.stage == Stage::InDoubt) {
-                match doubts.concern(ended_by, Some(key_search.hash)) {
-                    true => self.follows = Some(ended_by),
-                    false => key_search.stage = Stage::NOW,
-                }
             }
         }
     }
@@ -182,7 +154,7 @@ impl Search {
     }
 
     /// If it is hasty, ends the search for the keys whose cell is down, and gives their positions. A
-    /// write that has been sent is still waited for.
+    /// lock that has been sent is still waited for.
     pub fn give_up(&mut self, now: Time, service: Service, shared: &mut Shared) -> Vec<usize> {
         let mut given_up = Vec::new();
         if !self.is_hasty {
@@ -191,16 +163,11 @@ impl Search {
         for (position, key_search) in self.per_key.iter_mut().enumerate() {
             let may_end = match key_search.stage {
                 _ if key_search.reason == Reason::Guess => false,
-                Stage::InDoubt | Stage::Ready(_) => true,
+                Stage::Ready(_) => true,
                 Stage::Sent(_) => service == Service::Reads,
                 _ => false,
             };
-            let Some(cell) = awaited_cell(key_search, self.follows, shared) else { continue };
-            let outages = &mut shared.outages;
-            if may_end
-                && (outages.gives_up(now, self.began_at, cell, service)
-                    || key_search.stage == Stage::InDoubt && outages.gives_up_fence(now, cell))
-            {
+            if may_end && shared.outages.gives_up(now, self.began_at, key_search.cell, service) {
                 key_search.stage = Stage::Done;
                 given_up.push(position);
             }
@@ -211,15 +178,8 @@ impl Search {
     /// If its time has run out, notes the cells that it was waiting for.
     pub fn note_misses(&self, now: Time, service: Service, shared: &mut Shared) {
         if self.deadline <= now {
-            let waiting =
-                self.per_key.iter().filter(|it| it.is_under_way() || it.stage == Stage::InDoubt);
-            for key_search in waiting {
-                let Some(cell) = awaited_cell(key_search, self.follows, shared) else { continue };
-                shared.outages.note_miss(now, cell, service);
-                // A fence is a write. The cell may go on answering for its other keys.
-                if key_search.stage == Stage::InDoubt {
-                    shared.outages.note_miss(now, cell, Service::Writes);
-                }
+            for key_search in self.per_key.iter().filter(|it| it.is_under_way()) {
+                shared.outages.note_miss(now, key_search.cell, service);
             }
         }
     }
@@ -323,16 +283,6 @@ fn earlier_positions<Key: Hash + Eq>(
 ) -> impl Iterator<Item = Option<u32>> {
     let mut latest = SeededMap::with_capacity_and_hasher(count, Seeded::default());
     (0..count).map(move |position| latest.insert(key(position), position as u32))
-}
-
-/// A key in doubt waits for the cell that owes the fence, which its hint or home needn't be.
-fn awaited_cell(key_search: &KeySearch, follows: Option<Time>, shared: &Shared) -> Option<CellId> {
-    match key_search.stage {
-        Stage::InDoubt => {
-            shared.common.doubts.read().unfenced_cell(follows?, Some(key_search.hash))
-        }
-        _ => Some(key_search.cell),
-    }
 }
 
 #[cfg(test)]

@@ -42,7 +42,6 @@ pub(crate) struct WaitingQuery {
     pub arrived_at: Time,
     pub request: QueryRequest,
     pub is_hasty: bool,
-    pub follows: Option<Time>,
 }
 
 /// What a query that servers have answered shows of the load.

@@ -4,12 +4,11 @@
 //! no timers of their own. While any is unfinished, one `sweep` every few milliseconds serves for
 //! all deadlines, pauses and hedges.
 
-mod fencing;
 mod generations;
 mod guard;
 mod replies;
 mod requests;
-pub(crate) mod sweep;
+mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -27,7 +26,6 @@ use crate::operation::Operation;
 use crate::overload::Admission;
 use crate::shared::Shared;
 use crate::{Counters, Options, Output, Ticket};
-pub(crate) use fencing::Fencing;
 pub(crate) use guard::Guard;
 
 /// How often unfinished operations are checked for timeouts. Guessed: below the earliest hedge.
@@ -48,8 +46,6 @@ pub struct Router {
     to_advance: Vec<Ticket>,
     last_ticket: Ticket,
     keys_in_flight: usize,
-    /// As [`Self::follow_writes`] last said.
-    follows: Option<Time>,
     sweep_at: Time,
     /// Whether the last sweep ran late, and so left hedging to the next one.
     woke_late: bool,
@@ -92,7 +88,6 @@ impl Router {
             to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
-            follows: None,
             sweep_at: Time::NEVER,
             woke_late: false,
         }
@@ -152,9 +147,6 @@ impl Router {
             self.advance_operations(now);
             self.begin_waiting_queries(now);
             for ticket in self.shared.write_windows.next_in_turn(now) {
-                if let Some(Operation::Batch(batch)) = self.operations.get_mut(&ticket) {
-                    batch.wake();
-                }
                 self.to_advance.extend(self.operations.contains_key(&ticket).then_some(ticket));
             }
             if self.to_advance.is_empty() {
@@ -162,14 +154,12 @@ impl Router {
             }
         }
         self.advance_closings(now);
-        self.send_fences(now);
         self.send_pings(now);
         if sweeping {
             // Siblings may be waiting for a large write that has outlived its operation.
             let idle = self.operations.is_empty()
                 && !self.shared.write_windows.has_sent()
-                && self.shared.closings.is_empty()
-                && self.shared.fencing.is_empty();
+                && self.shared.closings.is_empty();
             let is_starved = self.shared.cluster.is_starved(now);
             let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
             self.sweep_at = if idle { Time::NEVER } else { now + interval };
@@ -266,9 +256,9 @@ impl Router {
         self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
-    /// The memory of the values that unfinished queries and writes hold.
+    /// The memory of the values that unfinished queries hold.
     pub fn value_bytes(&self) -> usize {
-        self.shared.value_bytes + self.shared.result_bytes
+        self.shared.value_bytes
     }
 
     /// The newest map seen.

@@ -121,9 +121,6 @@ impl Router {
         if matches!(sent.purpose, Purpose::Ping) {
             return self.shared.cluster.server(server).served_read();
         }
-        if let (Purpose::Fence, ReplyBody::Write(_)) = (&sent.purpose, &reply.body) {
-            self.handle_fenced(now, reply.id);
-        }
         match (&sent.purpose, &reply.body) {
             (purpose, ReplyBody::Commit(body)) => {
                 let Shared { lanes, closings, cluster, .. } = &mut self.shared;
@@ -193,7 +190,7 @@ impl Router {
     ) -> Option<SentRequest> {
         let sent = self.shared.in_flight.take(id)?;
         *self.shared.cluster.server(sent.server).awaited(sent.is_read()) -= 1;
-        self.shared.write_windows.note_ended(now, id, sent.sent_at, was_refused);
+        self.shared.write_windows.note_ended(now, id, was_refused);
         Some(sent)
     }
 

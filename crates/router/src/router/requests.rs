@@ -11,9 +11,9 @@ use huddle_wire::keyspace::{self, List};
 use huddle_wire::limits::ARGUMENTS_BYTES_MAX;
 
 use super::{Router, SWEEP_INTERVAL};
-use crate::operation::{Batch, Committing, Listing, Locking, Operation, Query};
+use crate::operation::{Committing, Listing, Locking, Operation, Query};
 use crate::overload::WaitingQuery;
-use crate::{Change, OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Ticket, Want};
+use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
 const WIDE_KEYS_MIN: usize = 16;
@@ -28,14 +28,8 @@ impl Router {
         if request.asks.iter().map(Ask::size_bytes).sum::<usize>() > ARGUMENTS_BYTES_MAX {
             return Err(Rejected::ValueTooLong);
         }
-        let (ticket, follows) = (self.admit(request.keys.iter())?, self.follows);
-        self.admission.push(WaitingQuery {
-            ticket,
-            arrived_at: now,
-            request,
-            is_hasty: false,
-            follows,
-        });
+        let ticket = self.admit(request.keys.iter())?;
+        self.admission.push(WaitingQuery { ticket, arrived_at: now, request, is_hasty: false });
         self.begin_waiting_queries(now);
         Ok(ticket)
     }
@@ -73,17 +67,10 @@ impl Router {
         }
     }
 
-    /// Operations that are begun from now on aren't overtaken by a write that had ended as unknown
-    /// by `ended_by`, here or in a sibling: they hold its keys back until it is fenced.
-    /// With none, operations don't wait.
-    pub fn follow_writes(&mut self, ended_by: Option<Time>) {
-        self.follows = ended_by;
-    }
-
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
         let ticket = self.admit([].iter())?;
-        let listing = Listing::new(now, ticket, list, self.follows, &self.shared);
+        let listing = Listing::new(now, ticket, list, &self.shared);
         Ok(self.begin(now, ticket, Operation::Listing(listing)))
     }
 
@@ -94,9 +81,9 @@ impl Router {
             self.refuse(query.ticket, query.request.keys.len());
         }
         while let Some(waiting) = self.admission.pop_admitted(now) {
-            let WaitingQuery { ticket, request, follows, .. } = waiting;
+            let WaitingQuery { ticket, request, .. } = waiting;
             let (shared, count, ends_by) = (&mut self.shared, request.keys.len(), request.ends_by);
-            let Some(mut query) = Query::new(now, ticket, request, follows, shared) else {
+            let Some(mut query) = Query::new(now, ticket, request, shared) else {
                 probe::hit("router: refused a query, for the sake of starved servers");
                 self.admission.finish(now, ticket, None);
                 self.refuse(ticket, count);
@@ -115,16 +102,6 @@ impl Router {
         self.keys_in_flight -= keys;
         self.shared.counters.overloaded += 1;
         self.shared.cluster.outputs.push_back(Output::Refused(ticket));
-    }
-
-    /// Begins a write. It isn't atomic, but changes to one key are applied in order.
-    pub fn write(&mut self, now: Time, changes: Vec<Change>) -> Result<Ticket, Rejected> {
-        if !changes.iter().all(|change| change.edit.is_within_limits()) {
-            return Err(Rejected::ValueTooLong);
-        }
-        let ticket = self.admit(changes.iter().map(|change| &change.key))?;
-        let batch = Batch::new(now, ticket, changes, self.follows, &mut self.shared);
-        Ok(self.begin(now, ticket, Operation::Batch(batch)))
     }
 
     /// Begins a commit, which ends by `ends_by` if that is sooner than its own deadline.

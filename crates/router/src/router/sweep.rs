@@ -15,7 +15,7 @@ use crate::{Output, Port};
 
 /// How long a write waits for a server that no longer leads. Derived: an election takes about 0.7
 /// s, and a former leader that is well learns the outcome a few milliseconds after it.
-pub(crate) const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+const FORMER_LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader that is silent this long over a write is asked for a sign of life. Derived: half of the
 /// silence after which it hands over.
 const ASK_AFTER: Duration = Duration::from_secs(1);
@@ -71,8 +71,7 @@ impl Router {
         }
     }
 
-    /// A write that a former leader hasn't answered ends as unknown now, and not at its deadline,
-    /// so that its client can go on with the new leader.
+    /// A request that a former leader hasn't answered counts as lost now, and not at its deadline.
     pub(super) fn notice_silent_leaders(&mut self, now: Time) {
         let Shared { cluster, in_flight, id: router, .. } = &mut self.shared;
         let mut stranded = Vec::new();

@@ -30,7 +30,7 @@ use self::sending::{Outcome, digests, send};
 use crate::link::{Cluster, Link};
 
 /// A batch is sent once it has this many bytes. Derived: one write request.
-const BATCH_BYTES: usize = huddle_wire::limits::WRITE_BYTES_MAX;
+const BATCH_BYTES: usize = huddle_wire::commit::shares::SHARE_BYTES_MAX;
 /// Batches that wait for a connection. Guessed.
 const BATCHES_QUEUED_MAX: usize = 4;
 

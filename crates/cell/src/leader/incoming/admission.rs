@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, TokenBucket, probe};
-use huddle_item::HEAD_BYTES_MAX;
+use huddle_commands::HEAD_BYTES_MAX;
 use huddle_placement::room_bytes;
 use huddle_wire::CellId;
 use huddle_wire::limits::{FRAME_BYTES_MAX, QUALIFIED_KEY_BYTES_MAX, VALUE_BYTES_MAX};

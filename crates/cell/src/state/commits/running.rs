@@ -227,7 +227,7 @@ impl Applier<'_> {
     }
 
     /// The item that the cell has under a key of its own, once any that has expired is gone.
-    fn find_for_change(
+    pub(in crate::state) fn find_for_change(
         &mut self,
         key: ItemKey<'_>,
         proof: Option<MoveId>,
@@ -284,7 +284,7 @@ impl Applier<'_> {
     }
 
     /// Gives a key of this cell's own a value, or deletes it. The caller has checked that it fits.
-    pub(super) fn store(
+    pub(in crate::state) fn store(
         &mut self,
         key: ItemKey<'_>,
         old: Option<ItemHeader>,

@@ -3,10 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use huddle_base::UnixMillis;
 use huddle_store::Table;
-use huddle_wire::data::{Edit, Write};
-use huddle_wire::item::Operation;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload};
 use huddle_wire::recovery::{Progress, RecoveryStep};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
@@ -111,11 +108,8 @@ fn slots() -> SlotRange {
 fn release() -> [Cell; 2] {
     let mut source = Cell::found(CellId(0), Some(slots()));
     let mut target = Cell::found(ID.target, None);
-    let edit = Edit::Run(vec![Operation::Append(Bytes::from_static(b"1"))]);
-    let write = |number| Write { key: colliding_key(number), proof: None, edit: edit.clone() };
     for first in (0..KEYS).step_by(1000) {
-        let writes = (first..first + 1000).map(write).collect();
-        source.apply(Command::Write { writes, room_bytes: u64::MAX, wall_time: UnixMillis(0) });
+        source.apply(super::appending((first..first + 1000).map(colliding_key), b"1"));
     }
     let handover = Handover { slots: slots(), reserve_bytes: WHOLE_RESERVE_BYTES_MAX + 1 };
     let (offer, payload) = (OfferId(0), Payload::Slots(handover));

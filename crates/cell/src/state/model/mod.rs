@@ -13,12 +13,14 @@ mod crowded_slot;
 mod pairs;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_commands::operations::steps_of;
-use huddle_item::{Stored, is_placeholder};
+use huddle_commands::{Stored, is_placeholder};
 use huddle_store::{Lookup, Table};
 use huddle_wire::commit::Commit;
 use huddle_wire::commit::shares::{CommitId, Lane, Outcome, Share, ShareId, Verdict, Writer};
@@ -271,9 +273,10 @@ impl Cluster {
         let was_released = |&&id: &&MoveId| self.state(id.target).0.staged(id, KEY).is_some();
         let owners = CELLS.into_iter().filter(|&cell| holds(cell)).count()
             + self.proofs.iter().filter(was_released).count();
+        // An absent key has no record where its directory is, also before the last part has come.
+        let awaits_share = |cell| self.state(cell).0.keeps_directory(key) && self.is_locked(cell);
         owners == 1
-            || (owners == 0
-                && (self.latest.is_none() || self.home().is_some_and(|it| self.is_locked(it))))
+            || (owners == 0 && (self.latest.is_none() || CELLS.into_iter().any(awaits_share)))
     }
 
     fn is_found_from_home(&self) -> bool {
@@ -460,6 +463,17 @@ fn share_of(operation: &Operation, proof: Option<MoveId>) -> Share {
 fn write(operation: &Operation, proof: Option<MoveId>) -> Command {
     let (id, share) = (commit_id(CELLS[0], 0), share_of(operation, proof));
     Command::Commit(CommitCommand::Decide { id, share, prepared: Vec::new(), setting: SETTING })
+}
+
+/// An entry that appends to each key. Each call gives a new commit.
+pub(super) fn appending(keys: impl IntoIterator<Item = Bytes>, bytes: &[u8]) -> Command {
+    static NUMBERS: AtomicU64 = AtomicU64::new(1);
+    let append = Operation::Append(Bytes::copy_from_slice(bytes));
+    let commit = Commit::of(keys.into_iter().flat_map(|key| steps_of(&key, &append)).collect());
+    let id = CommitId { number: NUMBERS.fetch_add(1, Relaxed), ..commit_id(CELLS[0], 0) };
+    let (share, setting) =
+        (Share { commit, proofs: Vec::new() }, Setting { room_bytes: u64::MAX, ..SETTING });
+    Command::Commit(CommitCommand::Decide { id, share, prepared: Vec::new(), setting })
 }
 
 /// What the key holds after a set or a delete.

@@ -91,7 +91,6 @@ impl Query {
         now: Time,
         ticket: Ticket,
         request: QueryRequest,
-        follows: Option<Time>,
         shared: &mut Shared,
     ) -> Option<Self> {
         let QueryRequest { keys, asks, want, value_bytes_max, .. } = request;
@@ -103,7 +102,6 @@ impl Query {
         search.consult_hints(shared);
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
-        search.follow_writes(follows, shared);
         let rounds = Rounds::new(keys.len(), shared.heard(now));
         let (summarized_to, slow) = Default::default();
         let mut query = Self {
@@ -135,7 +133,7 @@ impl Query {
             slow,
         };
         query.read_copies(now, shared);
-        let is_open = |it: &&KeySearch| it.is_under_way() || it.stage == Stage::InDoubt;
+        let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
         query.choose_mirrored(now, shared);
         if shared.common.hints_are_lacking.load(Relaxed) {

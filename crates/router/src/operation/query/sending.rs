@@ -33,7 +33,6 @@ impl Query {
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.report_slow_cells(now, shared);
         self.unshare(now);
-        self.search.release_fenced(shared);
         self.read_awaited_copies(now, shared);
         self.review_answers(now, shared);
         self.ask_mirror(now, shared);

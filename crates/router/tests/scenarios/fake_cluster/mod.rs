@@ -258,9 +258,7 @@ impl FakeCluster {
     }
 
     pub fn servers_asked(&self) -> BTreeSet<ServerId> {
-        let asked =
-            self.requests.iter().filter(|(_, it)| !matches!(it.body, RequestBody::Fence(..)));
-        asked.map(|&(server, _)| server).collect()
+        self.requests.iter().map(|&(server, _)| server).collect()
     }
 
     pub fn begin_write(&mut self, changes: Vec<Change>) -> Ticket {
@@ -321,7 +319,7 @@ impl FakeCluster {
                     self.written.insert(*ticket, written(&self.writing[ticket], ended.clone()));
                 }
                 Output::Resolved(ticket, how) => drop(self.resolved.insert(*ticket, *how)),
-                Output::Listed(..) | Output::Locked(..) | Output::Written(..) => {
+                Output::Listed(..) | Output::Locked(..) => {
                     unimplemented!("scans and locks")
                 }
                 Output::Request(server, request) if self.clogged.contains(server) => {

@@ -53,7 +53,6 @@ impl FakeCluster {
                 let outcome = self.serve_commit(cell, *request);
                 ReplyBody::Commit(CommitReply { applied: 1, clock: 0, outcome })
             }
-            _ => unreachable!("all writes are commits"),
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
         Reply { id: request.id, term, leader, load, body }
