@@ -11,6 +11,7 @@ and a pipeline's flag overtook its data in 13 of 636. Keeping even the order on 
 ## What was chosen
 
 `huddle-redis` is a state machine: `push` commands, take `next_batch`, report the `Outcome`. It has no sockets and reads no clock. The gateway is its shell, and the simulation is another.
+There, clients send reads, writes and transactions across databases. Tasks, `WATCH` and programs don't go through a connection yet, and no client there checks how a command held back for a doubt is ordered.
 
 **One rule for every failure.** A batch that fails did nothing, or is unknown. The commands that are to blame get their errors in place, and the rest are simply cut again.
 Limits, full cells, dead cells and replies that don't fit all go that way. A command gets a limit's error only after it has failed alone.

@@ -166,7 +166,9 @@ impl World {
                 self.commands_committed(router, ticket, ended)?
             }
             Output::Locked(ticket, locked) => self.guarded_locked(router, ticket, locked.ok()),
-            Output::Resolved(..) if self.commands.is_some() => {}
+            Output::Resolved(ticket, _) if self.commands.is_some() => {
+                self.commands_resolved(router, ticket)
+            }
             Output::Answered(ticket, answered) => self.answered(router, ticket, &answered)?,
             Output::Refused(ticket) if self.surge.is_some() => {
                 self.end_surge_query(router, ticket, None)?;

@@ -103,6 +103,8 @@ fn hashes_counters_expiries_and_scans_keep_every_promise_while_clocks_jump() {
         "cell: it became the home of more slots",
         "cell: a write found no room",
         "router: a commit's outcome is unknown",
+        "redis: a commit was cut at a step that was refused",
+        "sim: a command was held back for a write of unknown outcome",
     ];
     for probe in probes {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");

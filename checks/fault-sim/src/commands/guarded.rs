@@ -9,7 +9,6 @@
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_commands::operations::{steps_of, value_of};
 use huddle_commands::{Keys, Reply as CommandReply};
 use huddle_history::commands::{Command, Lifetime, Reply, draw_writes};
 use huddle_router::{Found, QueryRequest, Ticket, Uncommitted, Want};
@@ -19,7 +18,7 @@ use huddle_wire::commit::{Commit, Committed, Locked, Version};
 use rand::Rng;
 
 use super::wall_clocks::WallClocks;
-use super::{Asked, Open, translate};
+use super::{Asked, Open, words};
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
 use crate::world::World;
@@ -66,11 +65,8 @@ impl Script {
     /// The commands that it runs on these keys, and their replies.
     fn run(&self, name: &Bytes, keys: &mut Keys) -> (Vec<Command>, Vec<Reply>) {
         let mut run = |command: &Command| {
-            let operation = translate::operation(command);
-            let replies = steps_of(name, &operation).into_iter().map(|step| keys.run(&step));
-            let mut replies =
-                replies.map(|it| CommandReply::decode(it.expect("its items are small")));
-            translate::reply(command, &value_of(&operation, &mut replies))
+            let reply = keys.run(&words::step(name, command)).expect("its items are small");
+            words::reply(command, CommandReply::decode(reply))
         };
         let commands = match (self, run(&Command::Get)) {
             (Self::Fixed(commands), _) => commands.clone(),
@@ -181,7 +177,7 @@ impl World {
             // The read counts as a part of the transaction, which is what a watch is for.
             Step::Execute(version, seen) => {
                 let commands = [Command::Get, self.draw_watched_write()];
-                let steps = steps_of(&name, &translate::operation(&commands[1]));
+                let steps = vec![words::step(&name, &commands[1])];
                 guarded.sent = Some((commands.into(), vec![seen.clone()]));
                 self.begin_commit(
                     router,
@@ -205,7 +201,7 @@ impl World {
                 }
                 Next::End(_) => {
                     let (commands, replies) = guarded.sent.take().expect("it has run");
-                    return self.record_call(&open, key, &commands, Some(replies));
+                    return self.record_call(open.began(), key, &commands, Some(replies));
                 }
                 other => unreachable!("a script's next step is {other:?}"),
             },
@@ -251,8 +247,8 @@ impl World {
                 running.seen_at = self.commands().tick();
             }
             (&mut Step::Read(version), _) => {
-                let value = translate::value(&Command::Get, found).expect("it was reached");
-                guarded.step = Step::Execute(version, translate::reply(&Command::Get, &value));
+                let value = words::found(found).expect("it was reached");
+                guarded.step = Step::Execute(version, words::reply(&Command::Get, value));
             }
             _ => panic!("a guarded read found {found:?}"),
         }
@@ -293,15 +289,16 @@ impl World {
                     "sim: a watched transaction was saved"
                 });
                 if !is_script {
-                    let mut yielded = committed.replies.into_iter().map(CommandReply::decode);
-                    let value = value_of(&translate::operation(&commands[1]), &mut yielded);
-                    replies.push(translate::reply(&commands[1], &value));
+                    replies.push(words::reply(
+                        &commands[1],
+                        CommandReply::decode(committed.replies[0].clone()),
+                    ));
                 }
-                return self.record_call(&open, key, &commands, Some(replies));
+                return self.record_call(open.began(), key, &commands, Some(replies));
             }
             (Some((commands, _)), Err(Uncommitted::Unknown { .. })) => {
                 probe::hit("sim: a guarded write's outcome is unknown");
-                return self.record_call(&open, key, &commands, None);
+                return self.record_call(open.began(), key, &commands, None);
             }
             (
                 _,

@@ -5,29 +5,29 @@
 //! it should have covered and left out must have been absent at some instant meanwhile.
 
 mod guarded;
-mod translate;
+mod pipelines;
 mod wall_clocks;
+mod words;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use huddle_base::{Time, probe};
-use huddle_commands::changes::{Change, Written, commit_of, written};
+use huddle_base::probe;
 use huddle_history::commands::{
     Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
 };
-use huddle_router::{Answered, QueryRequest, Ticket, Uncommitted, Want};
+use huddle_router::{Answered, Ticket, Uncommitted};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Committed;
-use huddle_wire::item::Value;
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::pick;
-use crate::world::{Event, MILLISECOND, Micros, World};
+use crate::world::{MILLISECOND, Micros, World};
 use guarded::Guarded;
+use pipelines::{Client, Request};
 use wall_clocks::WallClocks;
 
 /// Each key has this many writers, who wait for their answers. It bounds the checker's search.
@@ -42,6 +42,8 @@ pub(crate) struct Commands {
     histories: Vec<Vec<Call>>,
     unknown_calls: Vec<usize>,
     open: BTreeMap<(usize, Ticket), Open>,
+    /// Each router's connections that have no pipeline.
+    idle: BTreeMap<usize, Vec<Client>>,
     has_scripts: bool,
     /// Scripts and watched transactions that are between two steps.
     waiting: Vec<Open>,
@@ -61,9 +63,14 @@ struct Open {
     asked: Asked,
 }
 
+impl Open {
+    fn began(&self) -> (u64, Micros) {
+        (self.start, self.started_at)
+    }
+}
+
 enum Asked {
-    Read(Vec<(usize, Vec<Command>)>),
-    Write(Vec<(usize, Vec<Command>)>),
+    Pipeline(Box<Client>),
     List(List),
     Guarded(Box<Guarded>),
 }
@@ -82,6 +89,7 @@ impl Commands {
             histories: vec![Vec::new(); keys.len()],
             unknown_calls: vec![0; keys.len()],
             open: BTreeMap::new(),
+            idle: BTreeMap::new(),
             has_scripts,
             waiting: Vec::new(),
             timed_saves: vec![0; keys.len()],
@@ -97,9 +105,9 @@ impl Commands {
 
     fn may_write(&self, key: usize) -> bool {
         let writes = |open: &&Open| match &open.asked {
-            Asked::Write(all) => all.iter().any(|it| it.0 == key),
+            Asked::Pipeline(client) => client.may_write(key),
             Asked::Guarded(guarded) => guarded.key == key,
-            Asked::Read(_) | Asked::List(_) => false,
+            Asked::List(_) => false,
         };
         let writers = self.open.values().chain(&self.waiting).filter(writes).count();
         writers < WRITERS_PER_KEY && writers + self.unknown_calls[key] < UNKNOWN_CALLS_MAX
@@ -145,23 +153,13 @@ impl World {
     pub fn send_reads(&mut self, router: usize, mut keys: Vec<usize>) -> Checked {
         // One router's open queries share no key, which is how the observer tells them apart.
         keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));
-        let names: Vec<_> = keys.iter().map(|&key| self.clients.keys[key].clone()).collect();
-        let reads: Vec<_> =
-            keys.iter().map(|&key| (key, draw_reads(&mut self.random, key))).collect();
-        let asked = reads.iter().zip(&names).flat_map(|((_, commands), name)| {
-            commands.iter().map(|command| (name.clone(), translate::ask(name, command)))
-        });
-        let (asked, asks) = asked.unzip();
-        let want = if self.random.random_bool(0.9) { Want::Values } else { Want::Presence };
-        if !keys.is_empty()
-            && let Some(Ok(ticket)) = self.give_router(router, |it, now| {
-                it.query(now, QueryRequest { asks, ..QueryRequest::new(asked, want) })
-            })
-        {
-            self.checks.fanout.began(router, ticket, names);
-            self.open(router, ticket, Asked::Read(reads));
-        }
+        let reads = keys.into_iter().map(|key| self.draw_read(key)).collect();
+        self.send_pipeline(router, reads, Vec::new());
         self.run_router(router)
+    }
+
+    fn draw_read(&mut self, key: usize) -> Request {
+        draw_reads(&mut self.random, key).into_iter().map(|command| (key, command)).collect()
     }
 
     fn send_writes(&mut self, router: usize) -> Checked {
@@ -175,23 +173,20 @@ impl World {
     fn send_writes_to(&mut self, router: usize, mut keys: Vec<usize>) -> Checked {
         let time = WallClocks::true_time(self.now);
         keys.retain(|&key| self.commands().may_write(key));
-        let draw = |key| (key, draw_writes(&mut self.random, key, time));
-        let writes: Vec<_> = keys.into_iter().map(draw).collect();
-        let commit = commit_of(&self.changes(&writes));
-        if let Some(Ok(ticket)) =
-            self.give_router(router, |it, now| it.commit(now, commit, Time::NEVER))
-        {
-            self.open(router, ticket, Asked::Write(writes));
+        let mut requests = Vec::new();
+        for &key in &keys {
+            let writes = draw_writes(&mut self.random, key, time);
+            requests.push(Request::from_iter(writes.into_iter().map(|command| (key, command))));
+            // One that lies between two writes shares their commit. The last must wait for it.
+            if self.random.random_ratio(1, 4) {
+                requests.push(self.draw_read(key));
+            }
         }
+        if keys.len() > 1 && self.random.random() {
+            requests = vec![requests.concat()];
+        }
+        self.send_pipeline(router, requests, keys);
         self.run_router(router)
-    }
-
-    fn changes(&self, writes: &[(usize, Vec<Command>)]) -> Vec<Change> {
-        let change = |(key, commands): &(usize, Vec<Command>)| {
-            let operations = commands.iter().map(translate::operation).collect();
-            Change::run(self.clients.keys[*key].clone(), operations)
-        };
-        writes.iter().map(change).collect()
     }
 
     fn send_list(&mut self, router: usize) -> Checked {
@@ -227,21 +222,7 @@ impl World {
             self.guarded_answered(open, &answered.found[0]);
             return Ok(());
         }
-        let Asked::Read(reads) = &open.asked else { unreachable!("a query was answered") };
-        let mut found = answered.found.iter();
-        for (key, commands) in reads {
-            let values = commands
-                .iter()
-                .map(|it| translate::value(it, found.next().expect("none is dropped")));
-            match values.collect::<Vec<_>>().into_iter().collect::<Option<Vec<_>>>() {
-                Some(values) => self.record_values(&open, *key, commands, &values),
-                None => self.commands().keys_unreachable += 1,
-            }
-            // Just after a key has gone is when it could be seen to come back.
-            if self.random.random_ratio(1, 12) {
-                self.schedule_within(20 * MILLISECOND, Event::FollowUpRead(*key));
-            }
-        }
+        self.pipeline_answered(router, open, answered);
         Ok(())
     }
 
@@ -257,19 +238,19 @@ impl World {
             self.guarded_committed(open, ended);
             return Ok(());
         }
-        let Asked::Write(writes) = &open.asked else { unreachable!("a write ended") };
-        for ((key, commands), result) in writes.iter().zip(&written(&self.changes(writes), ended)) {
-            match result {
-                Written::Ran(values) => self.record_values(&open, *key, commands, values),
-                Written::Unknown => self.record_call(&open, *key, commands, None),
-                Written::Full | Written::NotApplied => continue,
-                other => panic!("operations ended as {other:?}"),
-            }
-            if self.random.random() {
-                self.schedule_within(50, Event::FollowUpRead(*key));
+        self.pipeline_committed(router, ticket, open, ended);
+        Ok(())
+    }
+
+    /// A write of unknown outcome can't take effect any more.
+    pub fn commands_resolved(&mut self, router: usize, ticket: Ticket) {
+        let Commands { open, idle, .. } = self.commands();
+        for (_, open) in open.iter_mut().filter(|((at, _), _)| *at == router) {
+            if let Asked::Pipeline(client) = &mut open.asked {
+                client.resolve(ticket);
             }
         }
-        Ok(())
+        idle.get_mut(&router).into_iter().flatten().for_each(|client| client.resolve(ticket));
     }
 
     pub fn listed(&mut self, router: usize, ticket: Ticket, page: Option<Page>) -> Checked {
@@ -282,7 +263,12 @@ impl World {
             if is_covered && page.keys.contains(name) {
                 covered += 1;
             } else if is_covered {
-                self.record_call(&open, key, &[Command::Exists], Some(vec![Reply::Integer(0)]));
+                self.record_call(
+                    open.began(),
+                    key,
+                    &[Command::Exists],
+                    Some(vec![Reply::Integer(0)]),
+                );
             }
         }
         self.commands().scan = if page.next < Cursor::END {
@@ -297,14 +283,9 @@ impl World {
         })
     }
 
-    fn record_values(&mut self, open: &Open, key: usize, commands: &[Command], values: &[Value]) {
-        let replies = commands.iter().zip(values).map(|(it, value)| translate::reply(it, value));
-        self.record_call(open, key, commands, Some(replies.collect()));
-    }
-
     fn record_call(
         &mut self,
-        open: &Open,
+        (start, started_at): (u64, Micros),
         key: usize,
         asked: &[Command],
         replies: Option<Vec<Reply>>,
@@ -312,8 +293,8 @@ impl World {
         let now = self.now;
         let commands = self.commands();
         commands.unknown_calls[key] += usize::from(replies.is_none());
-        let clocks = commands.wall_clocks.between(open.started_at, now);
-        let (start, end) = (open.start, commands.tick());
+        let clocks = commands.wall_clocks.between(started_at, now);
+        let end = commands.tick();
         let call = Call { start, end, clocks, commands: asked.to_vec(), replies };
         self.note(format_args!("key {key}: {call:?}"));
         self.digest((key, start, end));
@@ -325,13 +306,15 @@ impl World {
     pub fn abandon_commands(&mut self, router: usize) {
         let open = self.commands().open.extract_if(.., |&(at, _), _| at == router);
         for open in Vec::from_iter(open.map(|(_, open)| open)) {
-            if matches!(open.asked, Asked::Guarded(_)) {
-                self.guarded_committed(open, Err(Uncommitted::Unknown { keys: Vec::new() }));
-                continue;
+            match &open.asked {
+                Asked::Guarded(_) => {
+                    self.guarded_committed(open, Err(Uncommitted::Unknown { keys: Vec::new() }))
+                }
+                Asked::Pipeline(client) => self.abandon_pipeline(open.began(), client),
+                Asked::List(_) => {}
             }
-            let Asked::Write(writes) = &open.asked else { continue };
-            writes.iter().for_each(|(key, commands)| self.record_call(&open, *key, commands, None));
         }
+        self.commands().idle.remove(&router);
     }
 
     /// A server that still holds an item a second after every clock has passed its expiry.
