@@ -56,3 +56,22 @@ Without holds, `commits::snapshots` in the node's tests shows a query that never
 | `ForgetDelete` | 13 |
 | `MixCopies` | 6 |
 | `MixMirrorsCopies`, with `--mirrors` | 8 |
+
+## A backup of one instant
+
+A backup read each key at its own instant, so a restored bank didn't add up. A query's rule can't serve: a backup takes minutes, and would never find all its keys unchanged.
+
+| option | verdict |
+|---|---|
+| A marker that travels with commits, as in Chandy and Lamport's snapshot | Nobody waits, and transactions are whole. But it is no real instant: it may have a write without one that was confirmed before that began. Every message would carry it. Not built. |
+| Leaders freeze a view of their tables | The least code. But any election anywhere starts the whole backup again, and a frozen LMDB reuses no page, so its file grows with every write, not with every key. Not built. |
+| A pause, a cut in each log, and old values in the table | Chosen. |
+
+The cells all stand still at once, so there is a real instant. Timers end the pause, but the log says whether a commit came between a cut and its confirmation, so no clock is trusted.
+
+- **Prepared shares** are settled or cancelled before the cut, by the wounding that a query's hold has. We first meant to save them with the backup and ask their deciding cells later, which needs verdicts to be kept for as long as the backup.
+- **Moves stop before writes do.** In the first draft both stopped together. But a move's steps wait up to 200 ms each for a round, and all of that would have been in the pause.
+  That first step also finds a cell that is down before any write has waited.
+- **No mark for new keys.** A record whose version is after the cut is left out, so only overwritten values take room, each once.
+- **It reads owners, not homes,** so no move or handover can hide a key, and cells can be read side by side. A cell names the cells that it has ever given anything to, so a gateway with an old map can't miss one.
+- **Not done:** a cell keeps old values even of ranges that have been read. A cluster makes one backup at a time. The fault simulation makes no backups.

@@ -340,6 +340,8 @@ fn every_planted_bug_is_caught() {
             | Bug::MixMirrorsCopies
             | Bug::ForgetDelete
             | Bug::IgnoreHold => continue,
+            // `backups::` in the node's tests catches this one.
+            Bug::CutBesideShares => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],
             Bug::UncountedRedirect => &[Promise::Fanout],
             Bug::ExpireOnOwnClock | Bug::ScanSkipsPointers | Bug::RepeatUnknownWrite => {

@@ -141,11 +141,14 @@ pub enum Bug {
     PlanBeforeLocks,
     /// A recovery doesn't ask that the servers which it gives up be off.
     NeverAskForOthersOff,
+    /// A cell cuts a backup while it has prepared shares or staged items.
+    CutBesideShares,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 66] = [
+    pub const ALL: [Self; 67] = [
+        Self::CutBesideShares,
         Self::MixOwnersAnswers,
         Self::MixCopies,
         Self::MixMirrorsCopies,

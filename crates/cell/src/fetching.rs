@@ -11,7 +11,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_store::{Fetch, Table};
 
-use crate::state::{Command, missing_records};
+use crate::state::{Command, ItemKey, Section, missing_records};
 
 /// Guessed. Work beyond this is done without a fetch.
 const FETCHES_MAX: usize = 256;
@@ -44,8 +44,23 @@ impl Fetching {
         table: &dyn Table,
         keys: impl ExactSizeIterator<Item = &'k [u8]>,
     ) -> Option<Awaited> {
+        self.start(|| missing_records(table, keys, FETCHED_BYTES_MAX))
+    }
+
+    /// The same, for records of any item sections.
+    pub fn fetch_from<'k>(
+        &mut self,
+        table: &dyn Table,
+        keys: impl ExactSizeIterator<Item = (Section, &'k [u8])>,
+    ) -> Option<Awaited> {
+        let mut names =
+            keys.map(|(section, key)| ItemKey::new(key).within(section, <[u8]>::to_vec));
+        self.start(|| Some(table.missing(&mut names, FETCHED_BYTES_MAX)?.without_learning()))
+    }
+
+    fn start(&mut self, missing: impl FnOnce() -> Option<Fetch>) -> Option<Awaited> {
         let has_room = self.entries.len().max(self.unstarted.len()) < FETCHES_MAX;
-        let fetch = has_room.then(|| missing_records(table, keys, FETCHED_BYTES_MAX))??;
+        let fetch = has_room.then(missing)??;
         let token = Arc::new(());
         let awaited = Awaited(Arc::downgrade(&token));
         self.unstarted.push_back(Fetch::new(move || {

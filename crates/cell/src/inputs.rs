@@ -148,12 +148,20 @@ impl Cell {
             (Control::Explain { id, key }, Some(leader)) => {
                 context.notify(connection, leader.explain(id, &key));
             }
+            (Control::Backup { id, backup, request }, Some(_)) => {
+                if let Some(backing_up) = &mut self.backing_up {
+                    backing_up.handle(context, Requester::new(connection, id), backup, request);
+                }
+            }
             (Control::CountKeys { id }, Some(_)) => {
                 let count = Question::CountKeys(Requester::new(connection, id));
                 self.reading().answer_after_check(now, count);
             }
             (
-                Control::Move { id, .. } | Control::Explain { id, .. } | Control::CountKeys { id },
+                Control::Move { id, .. }
+                | Control::Explain { id, .. }
+                | Control::CountKeys { id }
+                | Control::Backup { id, .. },
                 None,
             ) => {
                 context.notify_not_leader(connection, Some(id));

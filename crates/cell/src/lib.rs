@@ -89,6 +89,7 @@
 //! `expiry.md`.
 
 mod applying;
+mod backing_up;
 mod backlog;
 mod committing;
 mod context;
@@ -126,6 +127,7 @@ use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
 use huddle_wire::{CellId, Map, ServerId};
 
+use backing_up::BackingUp;
 use backlog::Backlog;
 use committing::Committing;
 use context::Context;
@@ -174,6 +176,8 @@ pub struct Cell {
     leader: Option<Leader>,
     /// There is one while there is a leader.
     committing: Option<Committing>,
+    /// Likewise.
+    backing_up: Option<BackingUp>,
     /// Whether the last turn left entries that could have been applied.
     has_backlog: bool,
     /// If so, when that turn began.
@@ -200,6 +204,7 @@ impl Cell {
             starvation: Starvation::default(),
             leader: None,
             committing: None,
+            backing_up: None,
             locked_out: LockedOut::default(),
             has_backlog: false,
             full_turn_began: None,
@@ -239,6 +244,9 @@ impl Cell {
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
+        if let Some(backing_up) = &mut self.backing_up {
+            backing_up.advance(now, &mut self.context, self.wall_clock.at(now));
+        }
         self.reading().advance(now);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
@@ -288,6 +296,7 @@ impl Cell {
         (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
+            .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
             .min(self.locked_out.poll_timeout())
             .min(self.context.read_holds.poll_timeout())
             .min(self.copies.poll_timeout())
@@ -364,6 +373,10 @@ impl Cell {
             self.stop_leading();
             self.committing = term.map(|_| Committing::new(now, &self.context));
             self.context.decided_at = now;
+            let backing_up = term.map(|_| BackingUp::new(now));
+            if let Some(former) = std::mem::replace(&mut self.backing_up, backing_up) {
+                former.refuse_waiting(now, &mut self.context);
+            }
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! No commit on such an item enters the log, and it is neither swept nor released. Any number of
 //! queries may hold one item. Writers can't starve, since a query asks for a hold only while they
-//! get through. No answer depends on any of this.
+//! get through. A backup holds all items, for its cut. No answer depends on any of this.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,20 +23,28 @@ pub(crate) struct ReadHolds {
     /// How many queries hold each item, and how many of those strictly.
     counts: SeededMap<KeyHash, (u32, u32)>,
     items: usize,
+    all_until: Option<Time>,
     review_at: Time,
 }
 
 impl ReadHolds {
     pub fn is_empty(&self) -> bool {
-        self.queries.is_empty()
+        self.queries.is_empty() && self.all_until.is_none()
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
-        !self.is_empty() && self.counts.contains_key(&KeyHash::of(key))
+        self.all_until.is_some() || !self.is_empty() && self.counts.contains_key(&KeyHash::of(key))
     }
 
     pub fn has_strictly(&self, key: &[u8]) -> bool {
-        !self.is_empty() && self.counts.get(&KeyHash::of(key)).is_some_and(|it| it.1 > 0)
+        self.all_until.is_some()
+            || !self.is_empty() && self.counts.get(&KeyHash::of(key)).is_some_and(|it| it.1 > 0)
+    }
+
+    /// Holds every item strictly, until the first [`Self::review`] from `until` on.
+    pub fn hold_all(&mut self, now: Time, until: Time) {
+        self.all_until = Some(until);
+        self.review_at = self.review_at.min(until).min(now + REVIEW_INTERVAL);
     }
 
     /// Begins, extends or ends a query's hold. It ends at the next [`Self::review`].
@@ -81,7 +89,7 @@ impl ReadHolds {
                 }
             }
         }
-        Some(self.items < items_before)
+        Some(self.all_until.take_if(|until| *until <= now).is_some() || self.items < items_before)
     }
 
     pub fn poll_timeout(&self) -> Time {

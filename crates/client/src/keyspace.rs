@@ -233,10 +233,7 @@ impl Client {
     /// them under their leases.
     pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
         let mut asking = JoinSet::new();
-        // A founding cell takes writes before this client's map shows that it has started.
-        let map = self.map();
-        let may_hold_keys = |it: &CellEntry| !it.is_being_added() || map.may_have_started(it);
-        for (cell, _) in map.live_cells().filter(|(_, entry)| may_hold_keys(entry)) {
+        for cell in self.stocked_cells() {
             asking.spawn(self.clone().key_counts_of(cell));
         }
         let mut totals = [KeyCount::default(); DATABASES];
@@ -259,6 +256,14 @@ impl Client {
     /// The same, step by step.
     pub fn begin_flush(&self) -> Flush<'_> {
         Flush::new(self, Some(self.database))
+    }
+
+    /// The cells that may hold keys.
+    pub(crate) fn stocked_cells(&self) -> Vec<CellId> {
+        // A founding cell takes writes before this client's map shows that it has started.
+        let map = self.map();
+        let may_hold_keys = |it: &CellEntry| !it.is_being_added() || map.may_have_started(it);
+        map.live_cells().filter(|(_, entry)| may_hold_keys(entry)).map(|(cell, _)| cell).collect()
     }
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {

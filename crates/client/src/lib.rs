@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 
 mod apart;
+mod backup;
 mod commands;
 mod commit;
 mod connections;
@@ -29,6 +30,7 @@ use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
 
+pub use backup::BackupError;
 pub use bytes::Bytes;
 pub use commit::{CommitError, Pending};
 pub use dump::DumpPage;

@@ -83,6 +83,7 @@ pub enum Own {
 #[allow(missing_docs, reason = "each is named after its command")]
 pub enum TaskKind {
     Admin,
+    Backup,
     /// `CLIENT INFO`, `LIST` and `KILL`.
     Client,
     Cluster,
@@ -116,7 +117,7 @@ impl TaskKind {
 
     /// Whether it reads or writes keys that its command doesn't name.
     pub(crate) fn may_touch_any_key(self) -> bool {
-        self.is_walk() || matches!(self, Self::Scan | Self::Dump | Self::Load)
+        self.is_walk() || matches!(self, Self::Scan | Self::Backup | Self::Dump | Self::Load)
     }
 
     pub(crate) fn needs_database(self) -> bool {
@@ -149,6 +150,7 @@ const OWN: &[Spec] = &[
     Spec { keys: Keys::At(KeyPlaces::First), ..task("huddle.explain", 2, "readonly", TaskKind::Explain) },
     task("huddle.status", 1, "readonly", TaskKind::Status),
     task("huddle.cluster", 1, "readonly", TaskKind::Cluster),
+    task("huddle.backup", -3, "readonly", TaskKind::Backup),
     task("huddle.dump", -4, "readonly", TaskKind::Dump),
     task("huddle.load", -3, "write", TaskKind::Load),
     for_operators("huddle.move", -3, TaskKind::Move),

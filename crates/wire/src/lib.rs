@@ -10,6 +10,7 @@
 //! *visit* is one query's request to one cell, and is the unit in which placement counts costs.
 
 pub mod ask;
+pub mod backup;
 pub mod codec;
 pub mod commit;
 pub mod control;

@@ -1,40 +1,41 @@
 //! `huddle backup`: every item of a running cluster, into one file.
 //!
-//! The order of keys' hashes is cut into ranges, and each connection reads one range at a time, page
-//! by page. A page that fails is asked for again from the same cursor, at no risk of a gap.
+//! The cells first fix its instant (`huddle_wire::backup`). The order of keys' hashes is cut into
+//! ranges, and each connection reads one range of one cell at a time, page by page. A page that fails
+//! is asked for again, at no risk of a gap.
 //!
-//! Invariant: the file is marked complete only if every range was read to its end, from one cluster,
-//! and no recovery happened meanwhile. It is not a snapshot: each key is read at its
-//! own instant.
+//! Invariant: the file is marked complete only if every range of every cell was read to its end, at
+//! one instant of one cluster, and no cell was lost or salvaged meanwhile.
 
 use std::fmt::{self, Display};
 use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io::Seek;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use huddle_launch::convert;
 use huddle_net::clock;
+use huddle_wire::backup::SILENCE_MAX;
 use huddle_wire::dump::entries;
 use huddle_wire::keyspace::Cursor;
 use indicatif::{HumanBytes, ProgressBar};
 
 use crate::file::{Draft, Origin, Writer};
-use crate::link::{Cluster, Link, Options};
+use crate::link::{Cluster, Lapsed, Link, Options, Tried};
 use crate::progress;
 
 /// There are 2 to this power of ranges. Guessed: several for each connection, so that all end together.
-const RANGE_BITS: u32 = 8;
-/// What a page should weigh. Guessed: it holds a server up no longer than a large query does.
-const PAGE_BYTES: usize = 1 << 20;
-/// The keys in a connection's first page, when nothing is known of their sizes. Guessed.
-const FIRST_PAGE_KEYS: usize = 16;
-/// Derived: all that a cell lists at once.
-const PAGE_KEYS_MAX: usize = 1024;
+const RANGE_BITS: u32 = 6;
+/// Derived: a cell may miss several before it gives the backup up.
+const KEEP_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 6);
+/// The least time between two attempts. Derived: longer than one makes writes wait.
+const ATTEMPT_GAP: Duration = Duration::from_secs(1);
 
 /// The options of `huddle backup`.
 #[derive(clap::Args)]
@@ -74,14 +75,8 @@ fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
         generation: Some(generation),
         started_unix_millis: clock::wall_clock().at(clock::now()).0,
     };
-    let job = Job {
-        ranges_taken: AtomicU64::new(0),
-        writer: Mutex::new(Writer::new(&draft.file, &origin)?),
-        bar: progress::bar("backing up", Cursor::END.0),
-    };
-    cluster.in_parallel(|link| job.copy_ranges(link))?;
+    let items = copy_one_instant(&cluster, &draft.file, &origin)?;
     check_nothing_was_lost(&mut cluster.link(), &origin)?;
-    let items = job.writer.into_inner().expect("no thread panics").finish()?;
     let bytes = draft.file.metadata()?.len();
     let kept = draft.commit(&origin)?;
     Ok(Report {
@@ -118,42 +113,102 @@ fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()
     }
 }
 
-/// What the connections share.
+/// Begins again whenever a cell has given the backup up. Each attempt makes writes wait a moment, so
+/// they keep apart.
+fn copy_one_instant(cluster: &Cluster, mut file: &File, origin: &Origin) -> anyhow::Result<u64> {
+    let (mut link, mut first_refusal, mut first_lapse) = (cluster.link(), None, None);
+    loop {
+        file.set_len(0)?;
+        file.rewind()?;
+        let (writer, id) = (Writer::new(file, origin)?, RandomState::new().hash_one(0) >> 1);
+        let (copied, since) = match link.try_once::<Vec<u16>>(&command("BEGIN", id)) {
+            Ok(Tried::Done(cells)) => {
+                first_refusal = None;
+                (copy(&cluster.afresh(), id, &cells, writer), &mut first_lapse)
+            }
+            Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
+                (Err(error.context(Lapsed)), &mut first_refusal)
+            }
+            Err(error) => (Err(error), &mut first_refusal),
+        };
+        let _cells_also_end_it_unasked = link.try_once::<()>(&command("END", id));
+        match copied {
+            Err(error) if error.is::<Lapsed>() => {
+                link.pause(*since.get_or_insert_with(Instant::now), error)?;
+            }
+            copied => return copied,
+        }
+        std::thread::sleep(ATTEMPT_GAP);
+    }
+}
+
+fn command(step: &str, id: u64) -> redis::Cmd {
+    redis::cmd("HUDDLE.BACKUP").arg(step).arg(id).clone()
+}
+
+/// Writes the whole file, and says how many items it has.
+fn copy(cluster: &Cluster, id: u64, cells: &[u16], writer: Writer<&File>) -> anyhow::Result<u64> {
+    let job = Job {
+        id,
+        cells,
+        parts_taken: AtomicU64::new(0),
+        writer: Mutex::new(writer),
+        bar: progress::bar("backing up", (cells.len() as u64) << RANGE_BITS),
+    };
+    let (is_copying, has_ended) = mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            let mut link = cluster.link();
+            while has_ended.recv_timeout(KEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let _the_next_may_do = link.try_once::<()>(&command("KEEP", id));
+            }
+        });
+        let _until_here = is_copying;
+        cluster.in_parallel(|link| job.copy_parts(link))
+    })?;
+    Ok(job.writer.into_inner().expect("no thread panics").finish()?)
+}
+
+/// What the connections share. A *part* is one cell's items in one range.
 struct Job<'a> {
-    ranges_taken: AtomicU64,
+    id: u64,
+    cells: &'a [u16],
+    parts_taken: AtomicU64,
     writer: Mutex<Writer<&'a File>>,
     bar: ProgressBar,
 }
 
 impl Job<'_> {
-    fn copy_ranges(&self, link: &mut Link) -> anyhow::Result<()> {
-        let mut page_keys = FIRST_PAGE_KEYS;
-        while let Some(mut range) = nth_range(self.ranges_taken.fetch_add(1, Relaxed)) {
-            let mut after = None;
-            while !range.is_empty() {
-                (range.start, after) = self.copy_page(link, &range, after, &mut page_keys)?;
+    fn copy_parts(&self, link: &mut Link) -> anyhow::Result<()> {
+        while let Some((cell, range)) = self.take_part() {
+            let mut after = self.copy_page(link, cell, &range, None)?;
+            while after.is_some() {
+                after = self.copy_page(link, cell, &range, after)?;
             }
+            self.bar.inc(1);
         }
         Ok(())
     }
 
-    /// Copies the first page of `range`, sizes the next by it, and says where that starts: at a
-    /// cursor, and perhaps after one of the keys that share it.
+    /// Parts that are read at the same time are of different cells.
+    fn take_part(&self) -> Option<(u16, Range<u64>)> {
+        let (number, cells) = (self.parts_taken.fetch_add(1, Relaxed), self.cells.len() as u64);
+        let range = nth_range(number.checked_div(cells)?)?;
+        Some((self.cells[(number % cells) as usize], range))
+    }
+
+    /// Gives the key to go on after, unless the part has ended.
     fn copy_page(
         &self,
         link: &mut Link,
+        cell: u16,
         range: &Range<u64>,
         after: Option<Vec<u8>>,
-        page_keys: &mut usize,
-    ) -> anyhow::Result<(u64, Option<Vec<u8>>)> {
-        let mut command = redis::cmd("HUDDLE.DUMP");
-        command.arg(range.start).arg(range.end).arg(*page_keys).arg(&after);
-        let mut parts: Vec<redis::Value> = link.read(&command)?;
-        parts.resize(3, redis::Value::Nil);
-        let (next, page, last): (u64, Vec<u8>, Option<Vec<u8>>) =
-            convert(redis::Value::Array(parts))?;
-        let has_advanced = (range.start, &after) < (next, &last);
-        ensure!(has_advanced && next <= range.end, "the gateway gave a wrong cursor");
+    ) -> anyhow::Result<Option<Vec<u8>>> {
+        let mut command = command("PAGE", self.id);
+        command.arg(cell).arg(range.start).arg(range.end).arg(&after);
+        let (page, last): (Vec<u8>, Option<Vec<u8>>) = link.read(&command)?;
+        ensure!(last.is_none() || last != after, "the gateway gave a wrong cursor");
         let page = Bytes::from(page);
         let count = entries(page.clone()).try_fold(0, |count, entry| {
             ensure!(entry?.is_within_limits(), "an item is too large to be restored");
@@ -161,15 +216,12 @@ impl Job<'_> {
         })?;
         if count > 0 {
             self.writer.lock().expect("no thread panics").add(&page, count)?;
-            let fitting = PAGE_BYTES * count / page.len();
-            *page_keys = fitting.clamp(1, PAGE_KEYS_MAX.min(*page_keys * 4));
         }
-        self.bar.inc(next - range.start);
-        Ok((next, last))
+        Ok(last)
     }
 }
 
-/// Ranges that are read at the same time lie far apart, and so mostly have different homes.
+/// Ranges that follow each other lie far apart, so that cells take turns at their own slots.
 fn nth_range(number: u64) -> Option<Range<u64>> {
     let (place, width) = (number.reverse_bits() >> (64 - RANGE_BITS), Cursor::END.0 >> RANGE_BITS);
     (number < 1 << RANGE_BITS).then(|| place * width..(place + 1) * width)

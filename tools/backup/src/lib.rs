@@ -6,7 +6,7 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | [`backup`] | reads ranges of keys side by side, into a file |
+//! | [`backup`] | reads all cells as they were at one instant, into a file |
 //! | [`restore`], [`import`] | each gives the `loader` entries, from a file or from Redis |
 //! | `loader` | writes entries in batches, side by side |
 //! | `file` | the format of a backup, and how one replaces another |

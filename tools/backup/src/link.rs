@@ -71,6 +71,11 @@ impl<'a> Cluster<'a> {
         Ok(Self { options, id, is_abandoned: AtomicBool::new(false) })
     }
 
+    /// The same cluster, for work whose failure is to stop no other.
+    pub fn afresh(&self) -> Self {
+        Self { options: self.options, id: self.id.clone(), is_abandoned: AtomicBool::new(false) }
+    }
+
     pub fn link(&self) -> Link<'_> {
         Link { cluster: self, connection: None }
     }
@@ -102,6 +107,16 @@ fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {
 pub struct Link<'a> {
     cluster: &'a Cluster<'a>,
     connection: Option<Connection>,
+}
+
+/// Marks the error of a backup that must begin again.
+#[derive(Debug)]
+pub struct Lapsed;
+
+impl std::fmt::Display for Lapsed {
+    fn fmt(&self, output: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        output.write_str("the cells keep no instant for it")
+    }
 }
 
 /// How one try ended, unless there is no point in another.
@@ -149,6 +164,7 @@ impl Link<'_> {
         match (convert(reply), code.as_deref()) {
             (Err(error), Some("UNAVAILABLE")) => Ok(Tried::Unavailable(error)),
             (Err(error), Some("UNKNOWN")) => Ok(Tried::Unknown(error)),
+            (Err(error), Some("LAPSED")) => Err(error.context(Lapsed)),
             (result, _) => result.map(Tried::Done),
         }
     }

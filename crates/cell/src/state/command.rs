@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_wire::backup::BackupId;
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::old_writes::OldWrite;
 use super::parts::PART_KEYS_MAX;
-use super::{CommitCommand, ReconcileCommand, RecoveryCommand};
+use super::{BackupCommand, CommitCommand, ReconcileCommand, RecoveryCommand};
 
 /// One log entry. `room_bytes` is the fill up to which placement admits the entry's bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,8 @@ pub(crate) enum Command {
     Recover(RecoveryCommand),
     /// A step of a commit.
     Commit(CommitCommand),
+    /// A step of a backup.
+    Backup(BackupId, BackupCommand),
 }
 
 /// One step of a move.

@@ -125,6 +125,7 @@ impl Applier<'_> {
         old: Option<Header>,
         new: Option<Record<'_>>,
     ) {
+        self.keep_old_value(key, old);
         let at_home = self.state.keeps_directory(key);
         let totals = &mut self.state.totals;
         // A tombstone exists only to stop a home's pointer from dangling.

@@ -50,6 +50,9 @@ pub(crate) enum Section {
     /// Prepared shares, and the keys that settled ones have written while others held them.
     Shares = 34,
     Overwrites = 35,
+    /// The backup that is being made, and the records that have been replaced since its cut.
+    Backup = 36,
+    Kept = 37,
 }
 
 /// A key with its hash.

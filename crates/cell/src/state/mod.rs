@@ -10,6 +10,7 @@
 //! All of it lives in the table. [`State`] only caches the small parts. Nothing here knows about
 //! time, leadership or other servers.
 
+mod backup;
 mod changes;
 mod command;
 mod commits;
@@ -34,12 +35,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_store::Table;
+use huddle_wire::backup::Lapse;
 use huddle_wire::commit::Version;
 use huddle_wire::keyspace::{DATABASES, KeyCount};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{CellId, KeyHash, MoveId, SlotRange};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
 pub(crate) use commits::{CommitCommand, Locks, Setting, Sharing, distinct_keys};
@@ -75,6 +78,7 @@ pub(crate) struct State {
     decided: BTreeMap<CellId, Decided>,
     pub outcomes: Outcomes,
     pub shares: Shares,
+    pub backup: Option<Backup>,
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
     arriving: BTreeMap<u64, Border>,
@@ -156,6 +160,7 @@ impl State {
             decided: layout::load_all(table, Section::Decided),
             outcomes: Outcomes::load(table),
             shares: Shares::load(table),
+            backup: layout::load(table, Section::Backup, ()),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
             sweeps: layout::load(table, Section::Sweeps, ()).unwrap_or_default(),
@@ -176,7 +181,9 @@ impl State {
     ) -> Applied {
         let before = self.totals.clone();
         self.changes.begin_entry(index);
-        let applied = Applier { state: self, table, index, arrived }.run(command);
+        let mut applier = Applier { state: self, table, index, arrived };
+        let applied = applier.run(command);
+        applier.bound_old_values();
         self.totals.peak_bytes = self.totals.peak_bytes.max(self.totals.bytes);
         if self.totals != before {
             layout::save(table, Section::Totals, (), &self.totals);
@@ -189,6 +196,7 @@ impl State {
     pub fn is_empty(&self) -> bool {
         self.totals.bytes == 0
             && self.slots.held().next().is_none()
+            && self.backup.is_none()
             && self.outgoing.is_empty()
             && self.incoming.is_empty()
             && self.shares.prepared().is_empty()
@@ -242,7 +250,11 @@ impl Applier<'_> {
             }
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
-            Command::Recover(command) => self.recover(command),
+            Command::Recover(command) => {
+                self.end_backup(Lapse::Recovering);
+                self.recover(command);
+            }
+            Command::Backup(id, command) => self.back_up(id, command),
             Command::Seal => self.seal(),
         }
         Applied::Done

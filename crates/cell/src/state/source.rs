@@ -108,8 +108,8 @@ impl Applier<'_> {
             probe::hit("cell: a locked item stayed");
             return None;
         }
-        let permits = &mut self.state.totals.permits;
-        if permits.free(0) == 0 {
+        let (is_cut, permits) = (self.state.awaits_confirmation(), &mut self.state.totals.permits);
+        if is_cut || permits.free(0) == 0 {
             return None;
         }
         permits.moved_total += 1;

@@ -98,6 +98,7 @@ impl Applier<'_> {
     ) -> Applied {
         let staged = match payload {
             _ if self.state.totals.phase != Phase::Founded || self.state.is_lost(source) => None,
+            Payload::Items(_) if self.state.is_stilled() => None,
             Payload::Items(mut offered_items) => {
                 offered_items.retain(|offered| self.reserve(offered_bytes(offered), room_bytes));
                 let any = !offered_items.is_empty();

@@ -1,4 +1,4 @@
-//! `HUDDLE.DUMP` and `HUDDLE.LOAD`, by which `huddle backup`, `restore` and `import` carry whole
+//! `HUDDLE.DUMP` and `HUDDLE.LOAD`, by which `huddle restore`, `import` and users' own tools carry whole
 //! items of every database. Each is bounded work, and the gateway keeps nothing between two calls.
 
 use bytes::Bytes;

@@ -1,6 +1,7 @@
 //! The commands that concern a whole database, the cluster or the gateway itself. Those that ask about the
 //! cluster answer in JSON.
 
+mod backup;
 mod clients;
 mod config;
 mod dump;
@@ -107,7 +108,7 @@ pub fn work_bytes(task: &Task) -> usize {
         TaskKind::Scan => keyspace::scan_count(task) * LISTED_KEY_BYTES,
         TaskKind::Move => task.words.len() * LISTED_KEY_BYTES,
         // The page is there as it came, decoded and encoded.
-        TaskKind::Dump => 3 * REPLY_BYTES_MAX,
+        TaskKind::Backup | TaskKind::Dump => 3 * REPLY_BYTES_MAX,
         TaskKind::Load => DECODED_FACTOR * task.words[1].len(),
         _ => 0,
     }
@@ -148,6 +149,7 @@ async fn ask_cluster(task: &Task, setting: &Setting<'_>, client: &Client) -> Rep
             let count = setting.bound(client.key_count(), Error::Unavailable).await;
             Ok(Reply::Integer(count.map_err(|it| describe(&it))? as i64))
         }
+        TaskKind::Backup => backup::run(words, client).await,
         TaskKind::Dump => dump::page(words, setting, client).await,
         TaskKind::Move => orders::move_keys(words, setting, client).await,
         TaskKind::Admin => orders::give(words, client).await,

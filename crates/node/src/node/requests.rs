@@ -203,9 +203,10 @@ impl Node {
 
 fn request_id(control: &Control) -> Option<RequestId> {
     match control {
-        Control::Move { id, .. } | Control::Explain { id, .. } | Control::CountKeys { id } => {
-            Some(*id)
-        }
+        Control::Move { id, .. }
+        | Control::Explain { id, .. }
+        | Control::CountKeys { id }
+        | Control::Backup { id, .. } => Some(*id),
         _ => None,
     }
 }

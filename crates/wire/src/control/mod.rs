@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::survey::{RecoverRequest, Survey};
+use crate::backup::{BackupId, BackupReply, BackupRequest};
 use crate::coordination::{Effect, Order, Overview};
 use crate::data::CopyStamp;
 use crate::feed::News;
@@ -76,6 +77,8 @@ pub enum Control {
     UsesRelay,
     /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost.
     LeaderLosesPackets { leader: ServerId },
+    /// Asks a leader for a step of a backup.
+    Backup { id: RequestId, backup: BackupId, request: BackupRequest },
 }
 
 /// Which of a cell's displaced items a router wants hints for.
@@ -143,6 +146,8 @@ pub enum Notice {
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
     /// one comes every second.
     Relayed(Arc<[News]>),
+    /// The answer to a step of a backup.
+    Backup { id: RequestId, reply: BackupReply },
 }
 
 /// What a server says of itself.

@@ -29,7 +29,7 @@ fn is_delete(key: usize, version: u64) -> bool {
 }
 
 /// Sets a flag when dropped, so that a failed assertion stops the other threads.
-struct Stop<'a>(&'a AtomicBool);
+pub struct Stop<'a>(pub &'a AtomicBool);
 
 impl Drop for Stop<'_> {
     fn drop(&mut self) {

@@ -2,6 +2,7 @@
 
 mod colliding_keys;
 mod faults;
+mod instants;
 mod late_writes;
 mod losing_a_cell;
 mod lost_replies;

@@ -108,6 +108,7 @@ impl Applier<'_> {
         sharing: Sharing,
         Setting { wall_time, .. }: Setting,
     ) -> Result<Run<'s>, Outcome> {
+        self.spoil_unconfirmed_cut();
         let commit = &share.commit;
         // The leader keeps such a share out of the log.
         if commit.keys().any(|key| self.state.shares.locks().excludes(key, sharing)) {

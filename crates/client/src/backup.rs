@@ -1,0 +1,159 @@
+//! A backup of one instant: beginning it in all cells, and reading it from each.
+//! `huddle_wire::backup` explains the protocol. The client keeps nothing between two calls.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_commands::dump::item_of;
+use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX};
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::dump::Entry;
+use huddle_wire::keyspace::{Cursor, Database, unqualified};
+use huddle_wire::{CellId, CellStage, Group};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::Client;
+use crate::peer_calls::REQUEST_ID;
+
+/// How long a cell may take to answer. Guessed: a page may come from a busy disk.
+const ANSWER_WAIT: Duration = PAUSE_MAX.saturating_mul(3);
+/// How long the moves to a cell may take to end. Guessed: several of a cell's slowest rounds.
+const STILLING_MAX: Duration = Duration::from_secs(3);
+/// The pause before a cell that isn't ready is asked again. Guessed.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+/// Why a backup can't go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BackupError {
+    /// The same call may succeed later.
+    #[error("cell {0} has no leader that answers in time")]
+    Unavailable(CellId),
+    /// The backup must begin again.
+    #[error("cell {0} refuses: {1}")]
+    Refused(CellId, Lapse),
+}
+
+impl Client {
+    /// Fixes the instant of a backup, which is during the call, and names the cells to read it from.
+    /// Commits wait meanwhile, for less than a second. A cell gives the backup up unless it hears of
+    /// it every few seconds. `id` must be new.
+    pub async fn begin_backup(&self, id: BackupId) -> Result<Vec<CellId>, BackupError> {
+        let cells = self.stocked_cells();
+        let made = self.make_cut(id, &cells).await;
+        if made.is_err() {
+            self.end_backup(id).await;
+        }
+        made.map(|()| cells)
+    }
+
+    async fn make_cut(&self, id: BackupId, cells: &[CellId]) -> Result<(), BackupError> {
+        let (map, to_all) = (self.map(), |request: BackupRequest| {
+            cells.iter().map(move |&cell| (cell, request.clone()))
+        });
+        self.ask_cells(id, to_all(BackupRequest::Still)).await?;
+        let mut resumes = Vec::new();
+        for (cell, reply) in self.ask_cells(id, to_all(BackupRequest::Cut)).await? {
+            let BackupReply::Cut { index, targets } = reply else {
+                return Err(BackupError::Unavailable(cell));
+            };
+            // This client's map may be older than a cell that has been added.
+            let is_removed = |it| map.cell(it).is_some_and(|it| it.stage == CellStage::Removed);
+            if let Some(&unknown) =
+                targets.iter().find(|&&it| !cells.contains(&it) && !is_removed(it))
+            {
+                return Err(BackupError::Unavailable(unknown));
+            }
+            resumes.push((cell, BackupRequest::Resume { index }));
+        }
+        self.ask_cells(id, resumes.into_iter()).await.map(drop)
+    }
+
+    /// About 1 MiB of the items that `cell` owned at the backup's instant, from the start of `range`
+    /// or else beyond `after`. It gives what to pass as that next, unless the range has ended.
+    pub async fn backup_page(
+        &self,
+        id: BackupId,
+        cell: CellId,
+        Range { start: from, end: to }: Range<Cursor>,
+        after: Option<Bytes>,
+    ) -> Result<(Vec<Entry>, Option<Bytes>), BackupError> {
+        let entry = |(key, stored): (Bytes, Bytes)| Entry {
+            database: Database::of(&key),
+            key: unqualified(&key),
+            item: item_of(&stored),
+        };
+        match self.ask_cell(id, cell, BackupRequest::Page { from, to, after }).await? {
+            BackupReply::Page { items, last } => Ok((items.into_iter().map(entry).collect(), last)),
+            _ => Err(BackupError::Unavailable(cell)),
+        }
+    }
+
+    /// Tells the cells that it can reach that the backup is still wanted.
+    pub async fn keep_backup(&self, id: BackupId) {
+        self.tell_cells(id, &BackupRequest::Keep).await;
+    }
+
+    /// Tells them that it isn't. The others give it up by themselves.
+    pub async fn end_backup(&self, id: BackupId) {
+        self.tell_cells(id, &BackupRequest::End).await;
+    }
+
+    async fn tell_cells(&self, id: BackupId, request: &BackupRequest) {
+        self.spawn_all(id, self.stocked_cells().into_iter().map(|cell| (cell, request.clone())))
+            .join_all()
+            .await;
+    }
+
+    /// It fails as soon as one cell does.
+    async fn ask_cells(
+        &self,
+        id: BackupId,
+        requests: impl Iterator<Item = (CellId, BackupRequest)>,
+    ) -> Result<Vec<(CellId, BackupReply)>, BackupError> {
+        let (mut asking, mut replies) = (self.spawn_all(id, requests), Vec::new());
+        while let Some(reply) = asking.join_next().await {
+            replies.push(reply.expect("asking doesn't panic")?);
+        }
+        Ok(replies)
+    }
+
+    fn spawn_all(
+        &self,
+        id: BackupId,
+        requests: impl Iterator<Item = (CellId, BackupRequest)>,
+    ) -> JoinSet<Result<(CellId, BackupReply), BackupError>> {
+        let ask = |(cell, request)| {
+            let client = self.clone();
+            async move { Ok((cell, client.ask_cell(id, cell, request).await?)) }
+        };
+        requests.map(ask).collect()
+    }
+
+    async fn ask_cell(
+        &self,
+        backup: BackupId,
+        cell: CellId,
+        request: BackupRequest,
+    ) -> Result<BackupReply, BackupError> {
+        let (control, started) =
+            (Control::Backup { id: REQUEST_ID, backup, request }, Instant::now());
+        loop {
+            match self.ask_leader(Group::Cell(cell), &control, ANSWER_WAIT).await {
+                Ok(Notice::Backup { reply: BackupReply::NotYet, .. })
+                    if started.elapsed() < STILLING_MAX =>
+                {
+                    sleep(ASK_AGAIN_AFTER).await;
+                }
+                Ok(Notice::Backup { reply: BackupReply::Refused(lapse), .. }) => {
+                    return Err(BackupError::Refused(cell, lapse));
+                }
+                Ok(Notice::Backup { reply, .. }) if reply != BackupReply::NotYet => {
+                    return Ok(reply);
+                }
+                _ => return Err(BackupError::Unavailable(cell)),
+            }
+        }
+    }
+}

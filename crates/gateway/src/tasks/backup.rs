@@ -1,0 +1,50 @@
+//! `HUDDLE.BACKUP`, by which `huddle backup` reads all cells as they were at one instant. The gateway
+//! keeps nothing between two calls.
+
+use bytes::Bytes;
+use huddle_client::{BackupError, Client};
+use huddle_commands::words::{is, number};
+use huddle_commands::{Error, Reply};
+use huddle_wire::CellId;
+use huddle_wire::backup::BackupId;
+use huddle_wire::keyspace::{Cursor, is_within_limit};
+
+use super::Replied;
+
+/// `HUDDLE.BACKUP BEGIN|KEEP|END id`, or `HUDDLE.BACKUP PAGE id cell from to [after]`
+pub async fn run(words: &[Bytes], client: &Client) -> Replied {
+    let (step, id) = (&words[0], BackupId(number(&words[1])?));
+    match &words[2..] {
+        [] if is(step, "begin") => {
+            let cells = client.begin_backup(id).await.map_err(describe)?;
+            return Ok(Reply::Array(cells.iter().map(|it| Reply::Integer(it.0.into())).collect()));
+        }
+        [cell, from, to, after @ ..] if is(step, "page") && after.len() <= 1 => {
+            let (cell, range) = (CellId(number(cell)?), Cursor(number(from)?)..Cursor(number(to)?));
+            if range.is_empty()
+                || range.end > Cursor::END
+                || !after.iter().all(|it| is_within_limit(it))
+            {
+                return Err(
+                    "ERR a page takes two rising cursors, of at most 2^48, and a key".into()
+                );
+            }
+            let page = client.backup_page(id, cell, range, after.first().cloned()).await;
+            let ((entries, last), mut encoded) = (page.map_err(describe)?, Vec::new());
+            entries.iter().for_each(|entry| entry.encode(&mut encoded));
+            let last = last.map_or(Reply::Null, Reply::Bulk);
+            return Ok(Reply::Array(vec![Reply::Bulk(encoded.into()), last]));
+        }
+        [] if is(step, "keep") => client.keep_backup(id).await,
+        [] if is(step, "end") => client.end_backup(id).await,
+        _ => return Err(Error::Syntax),
+    }
+    Ok(Reply::Status("OK".into()))
+}
+
+fn describe(error: BackupError) -> Error {
+    match error {
+        BackupError::Unavailable(_) => format!("UNAVAILABLE {error}").into(),
+        BackupError::Refused(..) => format!("LAPSED {error}").into(),
+    }
+}

@@ -1,0 +1,169 @@
+//! A backup is of one instant, and costs the cells only a moment and a bounded room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_commands::Stored;
+use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, SILENCE_MAX};
+use huddle_wire::commit::Commit;
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::coordination::Order;
+use huddle_wire::keyspace::Cursor;
+use huddle_wire::{CellId, RequestId, Settings};
+
+use crate::commits::{is_decide, is_settle, on_all, step};
+use crate::seconds;
+use crate::shop::{ITEMS, Shop, hashed, key};
+
+const ID: BackupId = BackupId(7);
+const CELLS: [CellId; 3] = [CellId(0), CellId(1), CellId(2)];
+
+fn ask_of(shop: &mut Shop, cell: CellId, backup: BackupId, request: BackupRequest) -> BackupReply {
+    let leader = shop.leader_of(cell).unwrap();
+    shop.tell(leader, Control::Backup { id: RequestId(1), backup, request });
+    shop.wait_until("it is answered", |cluster| !cluster.notices.is_empty());
+    let Notice::Backup { reply, .. } = shop.notices.remove(0) else { panic!("it doesn't lead") };
+    reply
+}
+
+fn ask(shop: &mut Shop, cell: CellId, request: BackupRequest) -> BackupReply {
+    ask_of(shop, cell, ID, request)
+}
+
+/// Gives each cell's request to resume.
+fn cut(shop: &mut Shop) -> [BackupRequest; 3] {
+    for cell in CELLS {
+        assert_eq!(ask(shop, cell, BackupRequest::Still), BackupReply::Done);
+    }
+    CELLS.map(|cell| match ask(shop, cell, BackupRequest::Cut) {
+        BackupReply::Cut { index, .. } => BackupRequest::Resume { index },
+        other => panic!("{other:?}"),
+    })
+}
+
+fn begin(shop: &mut Shop) {
+    for (cell, resume) in CELLS.into_iter().zip(cut(shop)) {
+        assert_eq!(ask(shop, cell, resume), BackupReply::Done);
+    }
+}
+
+fn page(after: Option<Bytes>) -> BackupRequest {
+    BackupRequest::Page { from: Cursor(0), to: Cursor::END, after }
+}
+
+/// `between` runs after each page.
+fn read(shop: &mut Shop, mut between: impl FnMut(&mut Shop)) -> BTreeMap<Bytes, String> {
+    let mut all = BTreeMap::new();
+    for cell in CELLS {
+        let mut after = None;
+        loop {
+            let BackupReply::Page { items, last } = ask(shop, cell, page(after)) else { panic!() };
+            for (key, stored) in items {
+                let value = String::from_utf8_lossy(Stored::parse(&stored).payload).into();
+                assert!(all.insert(key, value).is_none(), "a key came twice");
+            }
+            between(shop);
+            after = last;
+            if after.is_none() {
+                break;
+            }
+        }
+    }
+    all
+}
+
+fn present(shop: &mut Shop, keys: &[Bytes]) -> BTreeMap<Bytes, String> {
+    keys.iter().cloned().zip(shop.values(keys)).filter(|(_, value)| value != "-").collect()
+}
+
+#[test]
+fn it_has_the_items_of_its_instant_through_writes_deletes_moves_and_an_election() {
+    let mut shop = Shop::open(9, 9);
+    let many = Vec::from_iter((0..9000).map(|it| Bytes::from(format!("many:{it}"))));
+    shop.commit(on_all("set", &many[..8000], &["old"])).unwrap();
+    shop.gather(0..30, CellId(1));
+    let expected = present(&mut shop, &[many.clone(), ITEMS.map(key).collect()].concat());
+    begin(&mut shop);
+    shop.gather(0..60, CellId(2));
+    shop.delete(20..40);
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    shop.kill(leader);
+    shop.run(seconds(3));
+    let mut parts = many.rchunks(600);
+    let saved = read(&mut shop, |shop| {
+        let Some((written, deleted)) = parts.next().map(|it| it.split_at(400)) else { return };
+        shop.commit(on_all("set", written, &["new"])).unwrap();
+        shop.commit(on_all("del", deleted, &[])).unwrap();
+    });
+    assert!(saved == expected, "{} of {}", saved.len(), expected.len());
+}
+
+/// A transfer has been confirmed, and another prepared, but no share of either is settled.
+fn total_beside_open_transfers() -> i64 {
+    let mut shop = Shop::open_with(9, 9, hashed());
+    let [first, second] = [0, 1].map(|at| CELLS.map(|cell| shop.keys_of(cell.0, 2).remove(at)));
+    let transfer =
+        |keys: &[Bytes]| Commit::of(vec![step("incr", &keys[0], &[]), step("decr", &keys[1], &[])]);
+    shop.loses = Box::new(is_settle);
+    shop.commit(transfer(&first)).unwrap();
+    shop.begin(transfer(&second));
+    shop.intercept(is_decide);
+    begin(&mut shop);
+    let saved = read(&mut shop, |_| {});
+    assert!(first.iter().any(|key| saved.contains_key(key)), "a confirmed write is missing");
+    saved.values().filter_map(|value| value.parse::<i64>().ok()).sum()
+}
+
+#[test]
+fn it_has_each_transaction_whole_or_not_at_all() {
+    assert_eq!(total_beside_open_transfers(), 0);
+    planted::plant(Some(Bug::CutBesideShares));
+    assert!(total_beside_open_transfers() != 0 || !cfg!(debug_assertions));
+}
+
+#[test]
+fn a_cut_that_is_not_confirmed_holds_a_write_for_less_than_a_second_and_then_counts_no_more() {
+    let mut shop = Shop::open(9, 9);
+    let (keys, start) = (shop.spread_keys(), shop.now);
+    let resumes = cut(&mut shop);
+    shop.commit(on_all("incr", &keys[..1], &[])).unwrap();
+    assert!((Duration::from_millis(500)..seconds(1)).contains(&(shop.now - start)));
+    assert_eq!(ask(&mut shop, CELLS[0], resumes[0].clone()), BackupReply::Refused(Lapse::Ended));
+}
+
+#[test]
+fn one_that_nobody_reads_keeps_others_and_a_drain_waiting_only_for_a_while() {
+    let mut shop = Shop::open(9, 9);
+    begin(&mut shop);
+    shop.write(ITEMS);
+    shop.order(Order::DrainCell(CELLS[2])).unwrap();
+    for _ in 0..8 {
+        shop.run(SILENCE_MAX / 2);
+        CELLS
+            .iter()
+            .for_each(|&it| assert_eq!(ask(&mut shop, it, BackupRequest::Keep), BackupReply::Done));
+    }
+    assert_eq!(read(&mut shop, |_| {}).len(), ITEMS.len());
+    let another = |shop: &mut Shop| ask_of(shop, CELLS[0], BackupId(8), BackupRequest::Still);
+    assert_eq!(another(&mut shop), BackupReply::Refused(Lapse::Busy));
+    shop.run(SILENCE_MAX + seconds(1));
+    assert_eq!(ask(&mut shop, CELLS[0], page(None)), BackupReply::Refused(Lapse::Ended));
+    assert_eq!(another(&mut shop), BackupReply::Done);
+    shop.trade_until("the cell is removed", |shop| shop.is_removed(CELLS[2]));
+}
+
+#[test]
+fn it_ends_before_its_old_values_take_the_room_that_writes_need() {
+    let mut shop = Shop::open_with(9, 9, Settings { capacity_bytes: 90 << 20, ..hashed() });
+    let (keys, value) = (shop.keys_of(0, 85), "v".repeat(1 << 20));
+    let write = |shop: &mut Shop, keys: &[Bytes]| {
+        keys.chunks(1).for_each(|key| drop(shop.commit(on_all("set", key, &[&value])).unwrap()));
+        ask(shop, CELLS[0], BackupRequest::Keep)
+    };
+    write(&mut shop, &keys);
+    begin(&mut shop);
+    assert_eq!(write(&mut shop, &keys[..60]), BackupReply::Done);
+    assert!(matches!(write(&mut shop, &keys[60..]), BackupReply::Refused(_)));
+}

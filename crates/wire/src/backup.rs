@@ -1,0 +1,82 @@
+//! How a backup comes to be of one instant: what is asked of each cell's leader, and what it says.
+//!
+//! 1. *Still.* Each cell takes no more items in, and lets the moves to it end. Writes go on.
+//! 2. *Cut.* Once all are still, each holds commits back, has its prepared shares settled, and logs
+//!    the *cut*. From that entry on it keeps the old value of whatever it changes or gives away.
+//! 3. *Resume.* Once all have cut, each lets commits go on, and says whether any came since its cut.
+//!
+//! If none did anywhere, there was an instant at which every cell stood as at its cut, with no
+//! transaction and no move half done. Each cell's items are then read by themselves, in any order.
+//! Timers only decide when a cell gives the backup up. Every request may be repeated, or come late.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::CellId;
+use crate::keyspace::Cursor;
+
+/// The longest that a cell holds commits back for a cut. Derived: with its own entry, a write then
+/// waits less than a second.
+pub const PAUSE_MAX: Duration = Duration::from_millis(750);
+/// A cell gives a backup up when it has heard nothing of it for this long. Guessed: longer than a
+/// gateway takes to restart.
+pub const SILENCE_MAX: Duration = Duration::from_secs(12);
+
+/// Names one attempt at a backup. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupId(pub u64);
+
+/// What is asked of a leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum BackupRequest {
+    /// Is answered at once, with `Done` if the cell is still.
+    Still,
+    /// Is answered once the cut is made.
+    Cut,
+    /// Confirms the cut that the entry at `index` made.
+    Resume { index: u64 },
+    /// The first items whose cursors are from `from` and below `to`, leaving out the qualified keys
+    /// up to `after`.
+    Page { from: Cursor, to: Cursor, after: Option<Bytes> },
+    /// The backup is still wanted.
+    Keep,
+    /// It isn't.
+    End,
+}
+
+/// A leader's answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum BackupReply {
+    /// It is as asked.
+    Done,
+    /// Ask again.
+    NotYet,
+    /// The entry at `index` made the cut. Only founding cells and the `targets` of some cell's moves
+    /// can hold items.
+    Cut { index: u64, targets: Vec<CellId> },
+    /// Qualified keys with their stored values, and the key to go on after unless the range has ended.
+    Page { items: Vec<(Bytes, Bytes)>, last: Option<Bytes> },
+    /// The cell doesn't have this backup.
+    Refused(Lapse),
+}
+
+/// Why a cell doesn't have a backup. A cell stores this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Lapse {
+    /// It was ended, or its cut wasn't confirmed in time, or it was never begun.
+    #[error("it has given this backup up")]
+    Ended,
+    /// The old values took more room than the cell has to spare.
+    #[error("it has no room for the old values of all that was written meanwhile")]
+    Full,
+    /// A cell has one at a time.
+    #[error("it has another backup")]
+    Busy,
+    /// Items may be missing, or in two cells.
+    #[error("a recovery is under way")]
+    Recovering,
+}
