@@ -200,11 +200,19 @@ class AgainstRedis(ClusterTest):
 
 
 class RandomCommands(unittest.TestCase):
-    """The script starts a cluster of its own."""
+    """The script starts a cluster of its own. A connection's commands wait for each other, so the
+    million are shared among cases that run side by side."""
+
+    seed = 1
 
     @unittest.skipUnless(shutil.which("micromamba"), "it needs micromamba, to install Redis 7.2")
     def test_random_commands(self):
-        print(run(sys.executable, HERE / "differential.py", PROGRAM), end=" ", file=sys.stderr)
+        options = "--commands", "100000", "--seed", str(self.seed)
+        print(run(sys.executable, HERE / "differential.py", PROGRAM, *options), end=" ", file=sys.stderr)
+
+
+for seed in range(2, 11):
+    globals()[f"RandomCommands{seed}"] = type(f"RandomCommands{seed}", (RandomCommands,), {"seed": seed})
 
 
 class Tls(TlsClusterTest):

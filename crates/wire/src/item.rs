@@ -1,9 +1,8 @@
 //! What an item can be, what a read can ask of it, and what a write can do to it.
 //!
-//! An item is a string, a hash or a set, and may have an expiry. A [`Projection`] picks the part of it that
-//! a reader wants, so that only this part crosses the network. An [`Operation`] is one command's
-//! effect on it. Both follow Redis 7, and both yield a [`Value`]. The cell that owns the item
-//! evaluates them: this module has only the types, and their sizes.
+//! An item is a string, a hash or a set, and may have an expiry. [`Projection`], [`Operation`] and [`Value`] are
+//! the client library's typed calls and their results, and the contents of log entries of formats 5 to 7.
+//! No message carries them: `huddle-commands` translates them to commands.
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;

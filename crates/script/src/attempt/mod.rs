@@ -1,39 +1,27 @@
 //! The loop that reads records, runs tasks on them, and commits with the versions that it saw.
 //!
-//! It does no I/O: each of its methods says what is to be done [`Next`].
-//!
-//! **What was seen.** Records are read one cell at a time, so they may never have existed together. No
-//! ending is given out until a commit has shown that they did, even one that changes nothing or is an
-//! error. One record alone needs no such commit. After a conflict the keys are locked as they are read,
-//! for longer each time and always with the first rank, so every attempt gets its turn.
-//!
-//! **The time.** A run sees the latest of its keys' leaders' clocks. One that has read it gives a new
-//! version to every key that it touched, once that millisecond is over. So a script that saw an earlier
-//! time can't commit afterwards, and a later one sees a later time. An absent key has no version to show
-//! that, so it is watched first, and the run begins again with a later time.
+//! It does no I/O: each of its methods says what is to be done [`Next`]. `ending` has the rules for when
+//! a run counts. After a conflict the keys are locked as they are read, for longer each time and always with
+//! the first rank, so every attempt gets its turn.
 
-use std::collections::BTreeSet;
+mod ending;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, UnixMillis, backoff, probe};
-use huddle_commands::dump::stamp_step;
-use huddle_commands::{Reply, TimeUse};
+use huddle_commands::Reply;
 use huddle_wire::commit::{
-    COMMIT_BYTES_MAX, COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
+    COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
 };
-use huddle_wire::step::{Action, Limit, Step};
+use huddle_wire::step::Limit;
 use indexmap::IndexMap;
 
-use crate::work::{Ending, Stop, Task, Work};
+use crate::work::{Stop, Task, Work};
 
 /// How long the first lock holds. Guessed: a hundred times what a usual script takes.
 const FIRST_HOLD: Duration = Duration::from_millis(50);
-/// How often a run begins again because it read a key after the time. One that names its keys after the
-/// microsecond would never stop. Guessed.
-const NEW_TIMES_MAX: u32 = 3;
 
 /// What an attempt is given beside its tasks.
 #[derive(Clone, Debug, Default)]
@@ -170,36 +158,6 @@ impl Attempt {
         self.fetch()
     }
 
-    /// Takes the ending of the work.
-    pub fn ran(&mut self, ending: Ending) -> Next {
-        match ending {
-            Ending::Wants { keys, has_read_clock } => {
-                probe::hit("script: a run wanted more keys");
-                self.is_time_pinned |= has_read_clock;
-                self.keep_only(keys);
-                self.fetch()
-            }
-            Ending::Stopped(stop) => {
-                self.end(Err(stop), self.keys(), Vec::new(), Vec::new(), false)
-            }
-            Ending::Done { replies, steps, touched, time_use } => {
-                let keys: Vec<_> = touched.iter().map(|(key, _)| key.clone()).collect();
-                let has_read_clock = time_use == TimeUse::Clock;
-                let rests_on_time =
-                    has_read_clock || time_use == TimeUse::Expiry && !steps.is_empty();
-                if let Some(next) = self.order_by_time(&keys, time_use, rests_on_time) {
-                    return next;
-                }
-                let last_tasks: IndexMap<_, _, Seeded> = touched.into_iter().collect();
-                let writers = steps
-                    .iter()
-                    .map(|step| last_tasks.get(&step.key).copied().unwrap_or(0))
-                    .collect();
-                self.end(Ok(replies), keys, steps, writers, has_read_clock)
-            }
-        }
-    }
-
     /// The commit has taken effect.
     pub fn committed(&mut self, committed: Committed) -> Next {
         match std::mem::replace(&mut self.sent, Sent::Nothing) {
@@ -280,77 +238,6 @@ impl Attempt {
             let held = old.swap_remove(&key).unwrap_or_default();
             self.keys.entry(key).or_insert(held);
         }
-    }
-
-    /// What must be done before a run that has used the time can count, if anything.
-    fn order_by_time(
-        &mut self,
-        touched: &[Bytes],
-        time_use: TimeUse,
-        rests_on_time: bool,
-    ) -> Option<Next> {
-        let held = |key: &Bytes| self.keys.get(key).expect("a run that is done had all its keys");
-        let takes_new_time = time_use != TimeUse::None
-            && self.new_times < NEW_TIMES_MAX
-            && touched.iter().any(|key| held(key).is_late);
-        let needs_anchor = |key: &&Bytes| {
-            let held = held(key);
-            rests_on_time && held.version() == Version::ABSENT && (takes_new_time || !held.is_late)
-        };
-        let watched: Vec<_> = touched.iter().filter(needs_anchor).cloned().collect();
-        if watched.is_empty() && !takes_new_time || planted::is_on(Bug::SwapOvertakenItem) {
-            return None;
-        }
-        self.new_times += u32::from(takes_new_time);
-        self.keep_only(touched.to_vec());
-        if watched.is_empty() {
-            return Some(self.start_again());
-        }
-        probe::hit("script: an absent key was watched for the sake of the time");
-        Some(self.send(
-            Sent::Anchors(watched.clone()),
-            Commit { watched, ..Commit::default() },
-            false,
-        ))
-    }
-
-    fn end(
-        &mut self,
-        result: Result<Vec<Bytes>, Stop>,
-        touched: Vec<Bytes>,
-        mut steps: Vec<Step>,
-        writers: Vec<usize>,
-        has_read_clock: bool,
-    ) -> Next {
-        // Deleting an absent key does nothing, but a watch must notice a key that came and went.
-        for step in steps.iter_mut().filter(|step| step.action == Action::Delete) {
-            if self.keys.get(&step.key).is_some_and(|held| !held.version().exists) {
-                *step = stamp_step(step.key.clone());
-            }
-        }
-        if has_read_clock && !planted::is_on(Bug::SwapOvertakenItem) {
-            let written: BTreeSet<_> = steps.iter().map(|step| step.key.clone()).collect();
-            steps.extend(
-                touched.iter().filter(|key| !written.contains(*key)).cloned().map(stamp_step),
-            );
-        }
-        // A lock's records may be old.
-        let needs_check = touched.len() > usize::from(self.rank.is_none());
-        if steps.is_empty() && !needs_check && self.given.watched.is_empty() {
-            return ended(result);
-        }
-        let version = |key: &Bytes| Some((key.clone(), self.keys.get(key)?.version()));
-        let seen = touched.iter().filter_map(version);
-        let expected = seen.chain(self.given.watched.iter().cloned()).collect();
-        let commit = Commit { expected, ..Commit::of(steps) };
-        if commit.size_bytes() > COMMIT_BYTES_MAX && !commit.steps.is_empty() {
-            let error =
-                format!("ERR the commands would write more than {} MiB", COMMIT_BYTES_MAX >> 20)
-                    .into();
-            return self.ran(Ending::Stopped(Stop { task: self.tasks.len() - 1, error }));
-        }
-        self.keep_only(touched);
-        self.send(Sent::Ending(result, writers), commit, has_read_clock)
     }
 
     fn send(&mut self, sent: Sent, commit: Commit, outlasts_millisecond: bool) -> Next {
