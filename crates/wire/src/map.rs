@@ -110,14 +110,13 @@ pub struct CellEntry {
     pub seats: Seats,
     /// Its stage.
     pub stage: CellStage,
-    /// The slots that it is home to from its first log entry. A cell added later starts with none,
-    /// and may have [`Self::IN_DOUBT`] here while it is new, and afterwards its [`Self::name`].
+    /// The slots that it is home to from its first log entry. A cell added later starts with none.
+    /// In a stored map of format 7 it may have another empty run, such as [`Self::IN_DOUBT`].
     pub founding_slots: Option<SlotRange>,
 }
 
 impl CellEntry {
-    /// An empty run, which marks a cell that is being added as one that may have started. Earlier
-    /// routers read the map, so it can't have another field. They wait for such a cell, as they should.
+    /// An empty run, with which format 7 marked a cell that was being added and may have started.
     pub const IN_DOUBT: SlotRange = SlotRange { first: crate::Slot(1), last: crate::Slot(0) };
 
     /// Whether it is new, and not one of the cluster's first cells.
