@@ -67,6 +67,20 @@ Shares that wait for a lost deciding cell are dropped. A router that had heard "
 or couldn't reach that key's cell before the recovery. Committing such shares instead would apply transactions whose condition had failed. A salvaged cell answers from its disk, and its outcomes go back in time with its data.
 A recovery's plan says that a transaction which had a key in such a cell may have taken effect in part.
 
+## What it costs
+
+Only rough figures exist so far: development builds, nine servers on four cores of a crowded machine, against the old write path built the same way.
+Each is CPU time of all processes for one `SET`, in microseconds, in two runs.
+
+| `redis-benchmark -t set` | before | commits |
+|---|---|---|
+| one client | 5,050; 5,945 | 6,445; 6,800 |
+| 50 clients | 608; 911 | 787; 998 |
+| one client, pipelines of 1,000 | 66; 37 | 83; 78 |
+| 16 clients, pipelines of 1,000 over the same 1,000 keys | 32; 8 | 53; 60 |
+
+A longer run of the last gave 76,000 a second against 101,000, with 1.85 times the CPU. Its profile is flat, and a fifth of it is the allocator: a step's key, words, value and reply are each allocated.
+
 ## Not built
 
 Commits' keys are not shown to the ledger. It prices reads, and its rates also advise copies, which a written key shouldn't get. And an item that is written while it is on offer stays, so busy keys would spend permits in vain.
