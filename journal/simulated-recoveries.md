@@ -3,7 +3,7 @@
     cargo run --profile checked -p huddle-fault-sim -- --wide --recoveries [--freezes]
 
 The simulation runs the production `huddle_recover::Recovery` over its own network. Two runs may overlap, and either may die at any step, with some of
-that step's messages sent and arriving late. The machines that are given up are dead, paused, frozen or only cut off, and return with their folders. The operator
+that step's messages sent and arriving late. The machines that are given up are dead, paused, frozen or only cut off, and return with their folders. A router may be cut off with them. The operator
 does what the plan asks and no more: it switches the others off only if the plan says so (`checks/fault-sim/src/wide/recoveries.rs`).
 
 ## One judge
@@ -17,7 +17,7 @@ The judge reads the plan that the operator read (`checks/losses.rs`), and nothin
 | lost | A key that the cell may have owned may become absent, once, at the commit. |
 
 A commit that had such a key may also lose its share of another key, unless that key has had a commit since. The history must otherwise be linearizable, whoever answered. So a
-cell that was given up and still serves is caught by its answers. Four planted bugs show that the judge can fail.
+cell that was given up and still serves is caught by its answers. Five planted bugs show that the judge can fail.
 
 **Routers that trust clocks are an exception.** They read on leases, so they can read at a cell that was given up for 8 s after the commit. The salvaged cell serves nobody until then, so nobody
 sees the two values in the wrong order. Beside such a router, the key may go back at any instant of those 8 s. A third of the seeds, and all with `--freezes`, have no such router.
@@ -26,10 +26,22 @@ sees the two values in the wrong order. Beside such a router, the key may go bac
 
 - A server that was vacating its seat when it was locked stayed resigned for good: it never led or took a read lease again. A seed now ends a resignation.
 - After a recovery an emptied host could wait for ever for its seat to be confirmed. Those whom it asked were emptied too, and ignored a question from another generation. The question now introduces its sender.
+  It showed in 2 of 1,000 seeds. We found no script that shows it, so it has no test of its own.
 - A write that its client had been told had failed took effect in a salvaged cell. The disk was a cut-off leader's, and the other two had gone on without its last entry. One disk can't tell such
   an entry from a confirmed one, and dropping the end of its log would lose confirmed writes. So the entry stays, and the plan now says that this can happen.
 
 The judge itself was wrong twice. It lacked the exception above, and it held a lower capacity against bytes that only a history which was given up had held.
+
+## Runs
+
+These ran while it was being written, on several commits, and broke no promise. The plots in which a router is cut off came after the first two rows.
+
+| first | seeds | options |
+|---|---|---|
+| 23000000 | 800 | `--wide --recoveries` |
+| 24000000 | 400 | `--wide --recoveries --freezes` |
+| 0 | 400 | `--wide --recoveries` |
+| 20000000, 21000000, 25000000 | 5,000 | `--wide` |
 
 ## What it leaves out
 

@@ -196,4 +196,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | **open** |
 | [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
-| [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits that aren't traced | **open** |
+| [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |

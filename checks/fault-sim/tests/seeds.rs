@@ -293,7 +293,8 @@ fn every_planted_bug_is_caught() {
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
     ];
-    const RECOVERY_BUGS: [Bug; 4] = [
+    const RECOVERY_BUGS: [Bug; 5] = [
+        Bug::TrustOneCell,
         Bug::WholeFromOneDisk,
         Bug::CompleteWithoutLease,
         Bug::PlanBeforeLocks,
@@ -332,7 +333,9 @@ fn every_planted_bug_is_caught() {
             | Bug::IgnoreLaterLife
             | Bug::RestartedPairGoesOn => &[Promise::ComingBack, Promise::Durable, Promise::Latest],
             Bug::WholeFromOneDisk | Bug::PlanBeforeLocks => &[Promise::Durable],
-            Bug::CompleteWithoutLease | Bug::NeverAskForOthersOff => &[Promise::Latest],
+            Bug::CompleteWithoutLease | Bug::NeverAskForOthersOff | Bug::TrustOneCell => {
+                &[Promise::Latest]
+            }
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
             Bug::MixOwnersAnswers
@@ -355,7 +358,7 @@ fn every_planted_bug_is_caught() {
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             // `guard::` in the tests of the router and of the node catches these.
-            Bug::TrustOneCell | Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
+            Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
             // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.

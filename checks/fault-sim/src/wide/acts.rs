@@ -47,6 +47,15 @@ impl World {
             Act::RestoreBoth(roles) => self.restore_both(&self.players(roles)),
             Act::Destroy(roles) => self.destroy(&self.players(roles)),
             Act::Recover => return self.recover(),
+            Act::Strand(roles) => {
+                let (router, near) = (Process::Router(0), self.players(roles));
+                for server in (0..self.servers.len()).filter(|it| !near.contains(it)) {
+                    let server = Process::Server(server);
+                    for link in [(router, server), (server, router)] {
+                        self.network.cuts.insert(link, self.now + STALL);
+                    }
+                }
+            }
             Act::Cut(some, others) => {
                 self.add_filter(some, others, Kind::Any, Effect::Lose);
                 self.add_filter(others, some, Kind::Any, Effect::Lose);

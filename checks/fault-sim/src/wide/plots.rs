@@ -35,6 +35,8 @@ pub(super) enum Act {
     Pause(Roles),
     /// For longer than a recovery takes.
     Stall(Roles),
+    /// For as long, the first router reaches only these.
+    Strand(Roles),
     BackUp(Roles),
     Restore(Roles),
     Empty(Roles),
@@ -175,7 +177,7 @@ const STORIES: [(&str, &[Act]); 19] = [
 
 /// Those of `--recoveries`.
 #[rustfmt::skip]
-const DISASTERS: [(&str, &[Act]); 16] = [
+const DISASTERS: [(&str, &[Act]); 18] = [
     ("plot: a sound cluster is recovered", &[
         Write, Recover, Write, Recover, Kill(ALL), Start(ALL), Wait(3000),
     ]),
@@ -207,6 +209,12 @@ const DISASTERS: [(&str, &[Act]); 16] = [
     ]),
     ("plot: a cell is given up while it is cut off", &[
         Write, Cut(A | B | C, REST), Wait(3500), Recover, Wait(13_000), Heal, Wait(3000),
+    ]),
+    ("plot: a router is cut off with two servers that are given up", &[
+        Write, Cut(B | C, A | REST), Wait(3500), Strand(B | C), Recover, Wait(14_000), Heal, Wait(3000),
+    ]),
+    ("plot: a router is cut off with a cell that is given up", &[
+        Write, Cut(A | B | C, REST), Wait(3500), Strand(A | B | C), Recover, Wait(14_000), Heal, Wait(3000),
     ]),
     ("plot: two servers are given up while they are paused", &[
         Write, Stall(A | B), Wait(3000), Recover, Cut(A | B, C | REST), Wait(15_000), Heal, Wait(2000),

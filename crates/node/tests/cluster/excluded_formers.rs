@@ -1,7 +1,7 @@
 //! An excluded server's seat moves, and another disk is lost before the successor has caught up.
 //!
 //! The former holder lacks what was saved without it, so it can't stand in. The cell has one sound
-//! disk and two empty ones. It may wait for the operator, but it must not serve without that disk.
+//! disk and two empty ones. It may wait for a recovery, but it must not serve without that disk.
 
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Options, Want};
@@ -12,6 +12,7 @@ use huddle_wire::{CellId, RequestId, ServerId};
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{Shop, key};
+use crate::tool::{try_recover, wait_until_mended};
 
 const CELL: CellId = CellId(1);
 const SOUND: u32 = 3;
@@ -59,4 +60,10 @@ fn an_excluded_former_holder_and_two_empty_disks_lose_no_write() {
 
     shop.start(SOUND);
     assert_no_old_value(&mut shop);
+
+    try_recover(&mut shop, &[]).expect("a recovery ends the wait");
+    wait_until_mended(&mut shop);
+    shop.run(seconds(2));
+    let item = shop.native_of(CELL);
+    assert_eq!(shop.query(item..item + 1, Want::Values).found, [Found::Value("confirmed".into())]);
 }

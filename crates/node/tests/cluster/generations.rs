@@ -484,20 +484,3 @@ fn a_salvaged_cell_whose_one_disk_is_lost_before_the_others_have_copied_it_is_no
     let plan = recover(&mut shop, &[], &[1]);
     judge.check(&mut shop, &plan);
 }
-
-#[test]
-fn an_emptied_host_gets_its_seat_confirmed_by_an_emptied_spare_of_no_generation() {
-    let mut shop = Shop::open(4, 3);
-    recover(&mut shop, &[], &[]);
-    shop.run(seconds(3));
-    shop.wipe(3);
-    shop.kill(2);
-    shop.run(seconds(10));
-    shop.wipe(0);
-    shop.start(0);
-    shop.start(3);
-    shop.run(seconds(10));
-    let now = shop.now;
-    let waits = [0, 1, 3].map(|it| shop.node(it).waits(now));
-    assert!(shop.coordinator_leader().is_some(), "{waits:?}");
-}
