@@ -37,6 +37,30 @@ Otherwise it keeps the newest reply, and asks the others what has changed since 
 - **Trusted clocks** had a trap. The router reads its clock, is paused, and then hears of a write that followed the end of a copy's lease. So such a router counts only what it had heard before it read the clock, and its later rounds go to owners.
 - **Queries side by side** keep their order only if the earlier held at its start. The answer says whether it did.
 
+## What it cost, and why a plain `MGET` does without
+
+It was to be kept for every query if it cost the main job under 5% in rate and p99. It didn't. These are three alternating runs on a quiet machine of 32 cores,
+with 18 servers, default options and `builtin:tallow,scale=0.2,hours=3,seed=61`:
+
+| | before (`720b48df`) | every query a snapshot (`6caa453d`) |
+|---|---|---|
+| closed loop of 32 clients, queries a second | 4,801, 4,321, 4,535 | 4,243, 4,228, 4,897 |
+| its p99 in ms | 12.8, 14.0, 13.5 | 18.2, 18.4, 15.8 |
+| p99 in ms at 2,000 a second | 4.6, 4.3, 4.3 | 8.6, 7.6, 9.1 |
+| fan-out at that rate | 0.96 | 1.04 |
+
+The median didn't move, and the rate is within the noise, but the p99 doubled. We had guessed that a stale number in the router would be the danger.
+But with 16 clients on `tallow,scale=0.05`, whose router hears from every cell all the time, 2,172 of 22,362 queries asked again, and 20 held their keys.
+Writes go to the keys that are being read, so we take these for true conflicts. A query that meets a write has probably waited for it too, and so is in the tail already.
+
+So a plain `MGET` now counts only *joint* writes, which change several keys. That is all that "no read sees a part of an atomic write" needs, and `tallow` writes one key at a time.
+Each reply and copy has a second date for them, from a second table in the replica's memory.
+In the same run of 16 clients, 21 of 20,054 queries then asked again, and only one of those in the last 10,082, once the sets had gathered.
+
+- A flag on the latest write would not do. After a transfer, a lone `INCR` of one account hides the flag and still shows the transfer. So a key keeps its last joint date.
+- A staged item counts as jointly written, since its target doesn't know its past. It is dated by its Stage, of which routers have mostly heard by the time it is served.
+- Pipelined `GET`s must keep their order, and a `MULTI` must be isolated, so those still take the full rule, and pay its price. So do pipelined `MGET`s, which are asked again behind one that met any write.
+
 ## Ending under steady writes
 
 From its fourth round a query has the leaders *hold* its keys: commits wait outside the log, and sweeps and moves pass those keys by.
@@ -54,6 +78,7 @@ Without holds, `commits::snapshots` in the node's tests shows a query that never
 |---|---|
 | `MixOwnersAnswers` | 21 |
 | `ForgetDelete` | 13 |
+| `ForgetJointWrite` | 9 of 12 |
 | `MixCopies` | 6 |
 | `MixMirrorsCopies`, with `--mirrors` | 8 |
 

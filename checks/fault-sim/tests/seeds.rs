@@ -342,6 +342,7 @@ fn every_planted_bug_is_caught() {
             | Bug::MixCopies
             | Bug::MixMirrorsCopies
             | Bug::ForgetDelete
+            | Bug::ForgetJointWrite
             | Bug::IgnoreHold => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,

@@ -55,6 +55,7 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         Bug::MixCopies,
         Bug::MixMirrorsCopies,
         Bug::ForgetDelete,
+        Bug::ForgetJointWrite,
         Bug::ReadPastLock,
         Bug::AbortShareOnTimeout,
         Bug::AbortWithoutCancelling,

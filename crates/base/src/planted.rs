@@ -131,6 +131,8 @@ pub enum Bug {
     MixMirrorsCopies,
     /// A cell dates an absent key as if it had always been absent.
     ForgetDelete,
+    /// A cell dates a write of several keys as if each had been written alone.
+    ForgetJointWrite,
     /// A leader doesn't hold keys still for a query that asks it to.
     IgnoreHold,
     /// A recovery calls a cell whole if any of its disks answers.
@@ -147,12 +149,13 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 67] = [
+    pub const ALL: [Self; 68] = [
         Self::CutBesideShares,
         Self::MixOwnersAnswers,
         Self::MixCopies,
         Self::MixMirrorsCopies,
         Self::ForgetDelete,
+        Self::ForgetJointWrite,
         Self::IgnoreHold,
         Self::AcknowledgeBeforeSync,
         Self::CountHeldAsSynced,

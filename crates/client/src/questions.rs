@@ -18,6 +18,8 @@ use crate::{Client, Error};
 pub enum Questions {
     /// Each key's string, as `GET` gives it.
     Strings(Vec<Bytes>),
+    /// The same, as one `MGET` gives them. It sees every commit whole, and needn't be a snapshot.
+    Mget(Vec<Bytes>),
     /// The reply of each step. They must only read.
     Steps(Vec<Step>),
     /// The number of each key's cell, as in [`Client::locate`].
@@ -47,7 +49,7 @@ impl Questions {
     /// The keys, in order.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         let (plain, steps) = match self {
-            Self::Strings(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
+            Self::Strings(keys) | Self::Mget(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
             Self::Steps(steps) => (&[][..], &steps[..]),
         };
         plain.iter().chain(steps.iter().map(|step| &step.key))
@@ -65,6 +67,9 @@ impl Client {
         let (wants_cells, mut lenient) = (matches!(questions, Questions::Cells(_)), Vec::new());
         let request = match questions {
             Questions::Strings(keys) => QueryRequest::new(keys, Want::Values),
+            Questions::Mget(keys) => {
+                QueryRequest { is_snapshot: false, ..QueryRequest::new(keys, Want::Values) }
+            }
             Questions::Cells(keys) => QueryRequest::new(keys, Want::Presence),
             Questions::Steps(steps) => {
                 lenient = lenient_positions(&steps);

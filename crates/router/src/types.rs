@@ -39,6 +39,9 @@ pub struct QueryRequest {
     pub asks: Vec<Ask>,
     /// What it is for.
     pub want: Want,
+    /// Whether its answers must all have held at one instant. If not, each is still the latest, and
+    /// it sees every commit whole or not at all. But of two commits during it, it may see only the later.
+    pub is_snapshot: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
     /// limit. With `usize::MAX` only the whole of that limit holds.
     pub value_bytes_max: usize,
@@ -47,9 +50,16 @@ pub struct QueryRequest {
 }
 
 impl QueryRequest {
-    /// A query for strings or for presence, without limits of its own.
+    /// A snapshot of strings or of presence, without limits of its own.
     pub fn new(keys: Vec<Bytes>, want: Want) -> Self {
-        Self { keys, asks: Vec::new(), want, value_bytes_max: usize::MAX, ends_by: Time::NEVER }
+        Self {
+            keys,
+            asks: Vec::new(),
+            want,
+            is_snapshot: true,
+            value_bytes_max: usize::MAX,
+            ends_by: Time::NEVER,
+        }
     }
 }
 
@@ -105,8 +115,8 @@ pub struct Answered {
     pub too_large: bool,
     /// The bytes of the values that servers sent it.
     pub value_bytes: usize,
-    /// Whether its answers all held when it began. Otherwise they held together at some later instant,
-    /// which may be after that of a query which began after it.
+    /// Whether its answers all held when it began. Otherwise it may have seen a write that a query
+    /// which began after it has not.
     pub held_at_start: bool,
     /// What it waited for.
     pub waits: Waits,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Control, Notice};
-use crate::snapshot::Entry;
+use crate::snapshot::Origin;
 use crate::{CellId, RouterId, ServerId};
 
 /// The keys of one query that a router hopes to find at a mirror.
@@ -34,8 +34,8 @@ pub struct MirrorReply {
 /// A mirror's answer for one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MirrorAnswer {
-    /// The latest value, and an entry that is no earlier than the one that wrote it.
-    Value(Bytes, Entry),
+    /// The latest value, and how new it is.
+    Value(Bytes, Origin),
     /// It has no copy now, and is getting one.
     Missing,
     /// It has no copy, and one wouldn't pay or wouldn't fit.

@@ -22,13 +22,54 @@ pub struct Entry {
     pub index: u64,
 }
 
+/// How new some answers are, as entries of their cell's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age {
+    /// No later entry has changed any of them.
+    pub changed: u64,
+    /// No later entry has changed any of them for a *joint* write: one that changes other keys too.
+    pub joint: u64,
+}
+
+impl Age {
+    /// That of both together.
+    #[inline]
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self { changed: self.changed.max(other.changed), joint: self.joint.max(other.joint) }
+    }
+}
+
+/// An age, with the cell whose log it is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The cell.
+    pub cell: CellId,
+    /// The age.
+    pub age: Age,
+}
+
+impl Origin {
+    /// The entry of [`Age::changed`].
+    #[inline]
+    pub fn changed(self) -> Entry {
+        Entry { cell: self.cell, index: self.age.changed }
+    }
+
+    /// The entry of [`Age::joint`].
+    #[inline]
+    pub fn joint(self) -> Entry {
+        Entry { cell: self.cell, index: self.age.joint }
+    }
+}
+
 /// Where a read's answers stand in their cell's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dates {
     /// They all held once this entry had been applied.
     pub applied: u64,
-    /// No later entry has changed any of them. It leaves out those that are said to be unchanged.
-    pub changed: u64,
+    /// It leaves out those that are said to be unchanged.
+    pub age: Age,
 }
 
 /// The terms of a read whose query has been answered once already.

@@ -8,7 +8,7 @@ use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::data::*;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
-use huddle_wire::snapshot::{Dates, Entry, Repeat};
+use huddle_wire::snapshot::{Age, Dates, Origin, Repeat};
 use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
 
@@ -59,7 +59,11 @@ fn read_reply() -> Reply {
         Answer::AskLeader,
     ];
     let grant = Some(CopyStamp { term: 3, lease: 1, revocations: 8 });
-    reply(ReplyBody::Read { answers, grant, dates: Dates { applied: 700, changed: 9 } })
+    reply(ReplyBody::Read {
+        answers,
+        grant,
+        dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 } },
+    })
 }
 
 fn check<M: Message + Debug + PartialEq>(message: M) {
@@ -83,8 +87,8 @@ fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
         let read = MirrorRead { width: 200, trusts_clocks, keys: Vec::clone(&keys) };
         check(Request { body: RequestBody::Mirror(read), ..read_request() });
     }
-    let entry = Entry { cell: CellId(300), index: 1 << 40 };
-    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into(), entry);
+    let origin = Origin { cell: CellId(300), age: Age { changed: 1 << 40, joint: 7 } };
+    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into(), origin);
     let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
     check(reply(ReplyBody::Mirror(MirrorReply { width_max: 300, answers })));
 }

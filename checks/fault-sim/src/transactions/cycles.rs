@@ -51,6 +51,22 @@ pub(super) fn judge(
     }
 }
 
+/// One query has found each call's number in all the lists that it appends to, or in none.
+pub(super) fn check_wholeness(
+    calls: &[Call],
+    seen: &BTreeMap<usize, Vec<usize>>,
+) -> Result<(), String> {
+    let mut counts = vec![0; calls.len()];
+    for &number in seen.values().flatten() {
+        *counts.get_mut(number).ok_or("a number that nobody appended")? += 1;
+    }
+    let expected = |call: &Call| call.appends.iter().filter(|&it| seen.contains_key(it)).count();
+    match seen.values().flatten().find(|&&number| counts[number] != expected(&calls[number])) {
+        Some(number) => Err(format!("a query saw a part of call {number}: {seen:?}")),
+        None => Ok(()),
+    }
+}
+
 /// Each call has appended once to all its lists, or to none.
 fn check_appends(calls: &[Call], lists: &BTreeMap<usize, Vec<usize>>) -> Result<(), String> {
     let mut found = vec![Vec::new(); calls.len()];

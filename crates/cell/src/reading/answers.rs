@@ -12,12 +12,16 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::commit::{Seen, Version};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::snapshot::Dates;
+use huddle_wire::snapshot::{Age, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use crate::state::{
     Changes, Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
 };
+
+/// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
+/// routers have heard of it.
+const RECENT_ENTRIES: u64 = 1 << 14;
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
@@ -116,7 +120,12 @@ pub(super) fn look_up(
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
     let mut records = lend_changed(table, &keys, read, since).into_iter();
-    let (remembered, mut changed) = (LazyCell::new(|| changes.read()), 0);
+    let (remembered, mut age) = (LazyCell::new(|| changes.read()), Age::default());
+    let mut note_date = |item, changed: u64| {
+        let is_recent = changed > age.joint && changed + RECENT_ENTRIES > applied;
+        let joint = if is_recent { remembered.joint.date_of(item, changed) } else { changed };
+        age = age.and(Age { changed, joint });
+    };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let wants_strings = read.wants_values && read.asks.is_empty();
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
@@ -136,7 +145,7 @@ pub(super) fn look_up(
         // An item that is only staged has no version here yet. No commit finds it at index zero.
         let version = record.as_deref().and_then(Record::version);
         let index = version.unwrap_or(0);
-        let date = || version.unwrap_or_else(|| remembered.date_of(key.hash, applied));
+        let date = || version.unwrap_or_else(|| remembered.unrecorded.date_of(key.hash, applied));
         if is_unchanged(version, since) {
             return Answer::Unchanged;
         }
@@ -147,7 +156,7 @@ pub(super) fn look_up(
             Ok(Some(Some(stored))) if wants_strings && commands::is_plain_string(&stored) => {
                 reply_bytes += stored.len();
                 served.push(key.hash);
-                changed = changed.max(index);
+                note_date(key.hash, index);
                 return commands::answer_plain_string(stored);
             }
             Ok(Some(value)) => Ok(value),
@@ -168,7 +177,7 @@ pub(super) fn look_up(
             due.push(position);
             return Answer::AskLeader;
         }
-        changed = changed.max(date);
+        note_date(key.hash, date);
         let answer = match stored {
             None if asks.is_empty() => return Answer::Absent,
             Some(_) if asks.is_empty() && !read.wants_values => return Answer::Present,
@@ -188,7 +197,7 @@ pub(super) fn look_up(
         }
         answer
     });
-    ReadResults { answers: answers.collect(), served, due, dates: Dates { applied, changed } }
+    ReadResults { answers: answers.collect(), served, due, dates: Dates { applied, age } }
 }
 
 fn is_unchanged(date: Option<u64>, since: Option<u64>) -> bool {

@@ -20,6 +20,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock};
 use huddle_store::Fetch;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
+use huddle_wire::snapshot::Age;
 use huddle_wire::{KeyHash, RouterId};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
@@ -284,14 +285,14 @@ impl Reading<'_> {
         grant
     }
 
-    /// What this replica would answer for the read's one key, and since which entry, if it leads under
+    /// What this replica would answer for the read's one key, and how new that is, if it leads under
     /// a lease.
-    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<(Answer, u64)> {
+    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<(Answer, Age)> {
         let authority = ReadAuthority::of(&self.context.replica);
         authority.admit(now, read).ok().filter(|()| authority.leads)?;
         let ReadResults { mut answers, dates, .. } =
             self.look_up(read, ReadTime::at(self.wall_clock.at(now)), PendingKeys::Answer);
-        Some((answers.pop()?, dates.changed))
+        Some((answers.pop()?, dates.age))
     }
 
     /// Whether a write or a Release of the item is on its way.

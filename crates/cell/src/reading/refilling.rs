@@ -42,8 +42,8 @@ impl Reading<'_> {
         let is_in_memory = answers::missing(self.context.replica.table(), &read).is_none();
         let answer = is_in_memory.then(|| self.answer_as_leader(now, &read));
         let value = match answer.flatten() {
-            Some((Answer::Value { value, .. }, changed)) if value.len() <= COPY_BYTES_MAX => {
-                Some((value, changed))
+            Some((Answer::Value { value, .. }, age)) if value.len() <= COPY_BYTES_MAX => {
+                Some((value, age))
             }
             _ => None,
         };
@@ -51,13 +51,13 @@ impl Reading<'_> {
             let Some(connection) = self.copies.connection_of(router) else {
                 continue;
             };
-            let copy = value.clone().and_then(|(value, changed)| {
+            let copy = value.clone().and_then(|(value, age)| {
                 let stamp = self.grant_copy(now, router, KeyHash::of(&key), &key)?;
                 probe::hit("cell: a copy was refilled");
                 if planted::is_on(Bug::ForgetRefill) {
                     self.copies.forget_copy(router, KeyHash::of(&key));
                 }
-                Some(Refill { stamp, value, changed })
+                Some(Refill { stamp, value, age })
             });
             let cell = self.context.state.id;
             self.context.notify(connection, Notice::Refilled { cell, key: key.clone(), copy });

@@ -1,7 +1,7 @@
-//! Dates the changes that leave no record to carry a version: a delete, and the staging of an item.
+//! Dates two kinds of change that a record's version doesn't show, for queries' snapshots.
 //!
-//! It is kept in memory only, so replicas may differ. It remembers the latest ones, and one *floor*
-//! stands for all the rest.
+//! It is kept in memory only, so replicas may differ. It remembers the latest of each kind, and one
+//! *floor* stands for all the rest.
 //!
 //! Invariant: the date that it gives for a key is never before that key's last such change. A later
 //! one only makes a query ask again.
@@ -18,7 +18,16 @@ const REMEMBERED_MIN: usize = 1 << 15;
 
 /// Reading threads share it. They may see changes that their table doesn't show yet.
 #[derive(Debug, Default)]
-pub(crate) struct Changes(RwLock<Remembered>);
+pub(crate) struct Changes(RwLock<Kinds>);
+
+#[derive(Debug, Default)]
+pub(crate) struct Kinds {
+    /// Those that leave no record: a delete at home, and the staging of an item.
+    pub unrecorded: Remembered,
+    /// Those of a write that changes other keys too. It still counts once the key has been written
+    /// alone, since that may have built on it. An item that is staged may have had one in another cell.
+    pub joint: Remembered,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Remembered {
@@ -31,46 +40,60 @@ pub(crate) struct Remembered {
 }
 
 impl Changes {
-    pub fn read(&self) -> RwLockReadGuard<'_, Remembered> {
+    pub fn read(&self) -> RwLockReadGuard<'_, Kinds> {
         self.0.read().expect("nothing panics under it")
     }
 
-    fn write(&self) -> RwLockWriteGuard<'_, Remembered> {
+    fn write(&self) -> RwLockWriteGuard<'_, Kinds> {
         self.0.write().expect("nothing panics under it")
     }
 
     /// The entry at `index` is about to be applied.
     pub(super) fn begin_entry(&self, index: u64) {
-        if self.read().floor.is_none() {
-            self.write().floor = Some(index.saturating_sub(1));
+        if self.read().joint.floor.is_none() {
+            self.note_all(index.saturating_sub(1));
         }
     }
 
-    pub(super) fn note(&self, index: u64, item: KeyHash) {
-        if planted::is_on(Bug::ForgetDelete) {
-            return;
+    pub(super) fn note_deleted(&self, index: u64, item: KeyHash) {
+        if !planted::is_on(Bug::ForgetDelete) {
+            self.write().unrecorded.note(index, item);
         }
-        let remembered = &mut *self.write();
-        if remembered.newer.len() >= REMEMBERED_MIN {
-            std::mem::swap(&mut remembered.newer, &mut remembered.older);
-            remembered.newer.clear();
-            let forgotten_through = std::mem::replace(&mut remembered.older_through, index);
-            remembered.floor = remembered.floor.max(Some(forgotten_through));
+    }
+
+    pub(super) fn note_joint(&self, index: u64, item: KeyHash) {
+        if !planted::is_on(Bug::ForgetJointWrite) {
+            self.write().joint.note(index, item);
         }
-        remembered.newer.insert(item, index);
+    }
+
+    pub(super) fn note_staged(&self, index: u64, item: KeyHash) {
+        let Kinds { unrecorded, joint } = &mut *self.write();
+        unrecorded.note(index, item);
+        joint.note(index, item);
     }
 
     /// Any key may have changed, as when slots arrive whose keys another cell has just deleted.
     pub(super) fn note_all(&self, index: u64) {
-        self.write().floor = Some(index);
+        let Kinds { unrecorded, joint } = &mut *self.write();
+        (unrecorded.floor, joint.floor) = (Some(index), Some(index));
     }
 }
 
 impl Remembered {
-    /// For a key that has no record in the table as it was after the entry `applied`.
-    pub fn date_of(&self, item: KeyHash, applied: u64) -> u64 {
+    fn note(&mut self, index: u64, item: KeyHash) {
+        if self.newer.len() >= REMEMBERED_MIN {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+            self.floor = self.floor.max(Some(std::mem::replace(&mut self.older_through, index)));
+        }
+        self.newer.insert(item, index);
+    }
+
+    /// For a key that the reader's table shows to have had no change after the entry `latest`.
+    pub fn date_of(&self, item: KeyHash, latest: u64) -> u64 {
         let own = self.newer.get(&item).or_else(|| self.older.get(&item)).copied();
-        self.floor.map_or(applied, |floor| floor.max(own.unwrap_or(0)).min(applied))
+        self.floor.map_or(latest, |floor| floor.max(own.unwrap_or(0)).min(latest))
     }
 }
 
@@ -81,10 +104,10 @@ mod tests {
     #[test]
     fn no_date_is_too_early_and_only_old_ones_are_inexact() {
         let (changes, last) = (Changes::default(), 5 * REMEMBERED_MIN as u64);
-        assert_eq!(changes.read().date_of(KeyHash(0), 9), 9);
+        assert_eq!(changes.read().unrecorded.date_of(KeyHash(0), 9), 9);
         changes.begin_entry(10);
-        (10..=last).for_each(|index| changes.note(index, KeyHash(index)));
-        let remembered = changes.read();
+        (10..=last).for_each(|index| changes.note_deleted(index, KeyHash(index)));
+        let remembered = &changes.read().unrecorded;
         let date = |index| remembered.date_of(KeyHash(index), last);
         assert!((10..=last).all(|index| date(index) >= index));
         assert!((last - REMEMBERED_MIN as u64..=last).all(|index| date(index) == index));

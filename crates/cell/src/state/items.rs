@@ -135,7 +135,7 @@ impl Applier<'_> {
         }
         let new = new.filter(|_| dropped.is_none());
         if at_home && new.is_none() {
-            self.state.changes.note(self.index, key.hash);
+            self.state.changes.note_deleted(self.index, key.hash);
         }
 
         let old_bytes = old.map_or(0, |header| header.charge_bytes(key.bytes));

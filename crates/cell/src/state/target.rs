@@ -113,7 +113,7 @@ impl Applier<'_> {
             let number = self.state.totals.moves_staged;
             let incoming = Incoming { source, offer, staged };
             for offered in incoming.offered_items() {
-                self.state.changes.note(self.index, KeyHash::of(&offered.key));
+                self.state.changes.note_staged(self.index, KeyHash::of(&offered.key));
             }
             layout::save(self.table, Section::Incoming, number, &incoming);
             self.state.incoming.insert(number, incoming);

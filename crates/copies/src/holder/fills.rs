@@ -10,7 +10,7 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_wire::control;
 use huddle_wire::limits::REFILL_KEYS_MAX;
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::Origin;
 use huddle_wire::{CellId, KeyHash};
 
 use super::Copies;
@@ -111,11 +111,11 @@ impl Copies {
         if copy.is_none() {
             self.chooser.refused(hash);
         }
-        if let Some(control::Refill { stamp, value, changed }) = copy
+        if let Some(control::Refill { stamp, value, age }) = copy
             && was_asked.is_some()
             && self.accepts(now, cell, stamp)
         {
-            self.keep(Entry { cell, index: changed }, hash, key, &value);
+            self.keep(Origin { cell, age }, hash, key, &value);
         }
         self.wake_waiting_routers();
     }

@@ -6,15 +6,14 @@
 
 use bytes::Bytes;
 use huddle_base::{SeededMap, Time};
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Age, Origin};
 use huddle_wire::{CellId, KeyHash};
 
 pub struct Copy {
     pub key: Bytes,
     pub value: Bytes,
     pub cell: CellId,
-    /// No later entry of that cell has changed it.
-    pub changed: u64,
+    pub age: Age,
 }
 
 /// What a query needs of a holder's copies.
@@ -35,9 +34,9 @@ impl Held {
 }
 
 impl Copy {
-    /// Its value, and the entry that dates it.
+    /// Its value, and how new that is.
     #[inline]
-    pub fn dated(&self) -> (Bytes, Entry) {
-        (self.value.clone(), Entry { cell: self.cell, index: self.changed })
+    pub fn dated(&self) -> (Bytes, Origin) {
+        (self.value.clone(), Origin { cell: self.cell, age: self.age })
     }
 }

@@ -30,7 +30,7 @@ use huddle_base::{Time, probe};
 use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::Origin;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::sharing::{Lock, Signal};
@@ -152,7 +152,7 @@ impl Copies {
         mark: Option<Mark>,
         hash: KeyHash,
         key: &Bytes,
-    ) -> Option<(Bytes, Entry)> {
+    ) -> Option<(Bytes, Origin)> {
         let copy = self.peek(now, mark, hash, key)?;
         self.count_hit(now, copy.1.cell, hash);
         Some(copy)
@@ -166,9 +166,9 @@ impl Copies {
         mark: Option<Mark>,
         hash: KeyHash,
         key: &Bytes,
-    ) -> Option<(Bytes, Entry)> {
+    ) -> Option<(Bytes, Origin)> {
         let copy = self.held.read().get(now, hash, key).map(Copy::dated);
-        copy.filter(|(_, entry)| mark.is_none_or(|mark| self.is_confirmed(entry.cell, mark)))
+        copy.filter(|(_, origin)| mark.is_none_or(|mark| self.is_confirmed(origin.cell, mark)))
     }
 
     /// A copy from `cell` has answered a read. The chooser may make that its last.
@@ -216,13 +216,7 @@ impl Copies {
     }
 
     /// Keeps a copy, of a grant that [`Self::accepts`] has just passed.
-    pub fn keep(
-        &mut self,
-        Entry { cell, index: changed }: Entry,
-        hash: KeyHash,
-        key: &[u8],
-        value: &[u8],
-    ) {
+    pub fn keep(&mut self, Origin { cell, age }: Origin, hash: KeyHash, key: &[u8], value: &[u8]) {
         if value.len() > COPY_BYTES_MAX {
             return;
         }
@@ -230,7 +224,7 @@ impl Copies {
         // Slices would keep the whole reply and the whole query alive.
         let (key, value) = (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
         self.held_bytes += (key.len() + value.len()) as u64;
-        self.held.write().copies.insert(hash, Copy { key, value, cell, changed });
+        self.held.write().copies.insert(hash, Copy { key, value, cell, age });
         self.leases.entry(cell).or_default().items.insert(hash);
         if let Some(unwanted) = self.chooser.granted(hash) {
             self.forget(unwanted);

@@ -20,7 +20,12 @@ fn with_a_copy() -> Copies {
     let mut copies = Copies::new(10);
     copies.advised(NOW, CELL, KeyHash::of(&KEY));
     copies.handle_lease(NOW, CELL, stamp(0), (NOW, LEASE));
-    copies.keep(Entry { cell: CELL, index: 0 }, KeyHash::of(&KEY), &KEY, &0_u64.to_le_bytes());
+    copies.keep(
+        Origin { cell: CELL, age: Default::default() },
+        KeyHash::of(&KEY),
+        &KEY,
+        &0_u64.to_le_bytes(),
+    );
     copies
 }
 
@@ -55,7 +60,12 @@ fn no_thread_reads_a_copy_once_its_revocation_could_be_confirmed() {
             written.store(write, SeqCst);
             let acknowledged = copies.leases[&CELL].stamp.unwrap_or(stamp(0));
             copies.handle_lease(NOW, CELL, acknowledged, (NOW, LEASE));
-            copies.keep(Entry { cell: CELL, index: write }, hash, &KEY, &write.to_le_bytes());
+            copies.keep(
+                Origin { cell: CELL, age: Default::default() },
+                hash,
+                &KEY,
+                &write.to_le_bytes(),
+            );
         }
         is_over.store(true, SeqCst);
     });

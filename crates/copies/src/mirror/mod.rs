@@ -135,10 +135,10 @@ impl Mirror {
             let hash = KeyHash::of(&key);
             answers.push(match self.copies.get(now, mark, hash, &key) {
                 _ if work.bytes >= REPLY_BYTES_MAX => MirrorAnswer::Declined,
-                Some((value, entry)) => {
+                Some((value, origin)) => {
                     probe::hit("mirror: answered from a copy");
                     (work.items, work.bytes) = (work.items + 1, work.bytes + value.len());
-                    MirrorAnswer::Value(value, entry)
+                    MirrorAnswer::Value(value, origin)
                 }
                 None if self.copies.is_being_written(now, owner, hash) => {
                     if awaited.len() < AWAITED_KEYS_MAX {

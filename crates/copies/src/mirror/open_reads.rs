@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::Origin;
 use huddle_wire::{ConnectionId, RequestId};
 
 use crate::holder::Mark;
@@ -56,13 +56,13 @@ impl Waiting {
     pub fn refilled(
         &mut self,
         key: &Bytes,
-        mut look_up: impl FnMut(Option<Mark>) -> Option<(Bytes, Entry)>,
+        mut look_up: impl FnMut(Option<Mark>) -> Option<(Bytes, Origin)>,
     ) {
         for (until, mut read) in std::mem::take(&mut self.reads) {
             for (position, _) in read.awaited.extract_if(.., |(_, awaited)| awaited == key) {
                 read.answers[position] = look_up(read.mark)
-                    .map_or(MirrorAnswer::Missing, |(value, entry)| {
-                        MirrorAnswer::Value(value, entry)
+                    .map_or(MirrorAnswer::Missing, |(value, origin)| {
+                        MirrorAnswer::Value(value, origin)
                     });
             }
             match read.awaited.is_empty() {

@@ -27,6 +27,8 @@ pub struct Room<'a> {
     pub work_bytes: usize,
     /// Whether a smaller batch could be tried.
     pub can_be_cut: bool,
+    /// Whether each query is of one command, and so has no order of its own to keep.
+    pub are_single: bool,
 }
 
 pub async fn ask(
@@ -61,6 +63,7 @@ async fn ask_one(
     let began = clock::now();
     worker.gateway.sharing.observe_query(asked.keys(), began);
     let questions = match asked {
+        Asked::Strings(keys) if room.are_single => Questions::Mget(keys),
         Asked::Strings(keys) => Questions::Strings(keys),
         Asked::Cells(keys) => Questions::Cells(keys),
         Asked::Steps(steps) => Questions::Steps(steps),

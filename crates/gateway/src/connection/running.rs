@@ -113,7 +113,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         let ended = match work {
             Work::Queries(queries) => {
                 let asking = async {
-                    let room = querying::Room { holding, work_bytes, can_be_cut: commands > 1 };
+                    let (can_be_cut, are_single) = (commands > 1, commands == queries.len());
+                    let room = querying::Room { holding, work_bytes, can_be_cut, are_single };
                     querying::ask(worker, client.await, queries, room, cost).await
                 };
                 return Outcome::Answered(socket.attend(asking, holding, other_bytes).await);

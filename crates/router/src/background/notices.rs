@@ -121,7 +121,7 @@ fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Sh
         }
         Notice::Refilled { cell, key, copy } => {
             copy.iter()
-                .for_each(|it| shared.common.progress.note(Entry { cell, index: it.changed }));
+                .for_each(|it| shared.common.progress.note(Entry { cell, index: it.age.changed }));
             shared.common.copies().refilled(now, cell, &key, copy)
         }
         // The rest answer questions that a router doesn't ask.

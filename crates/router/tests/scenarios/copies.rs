@@ -145,7 +145,7 @@ fn refill(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
     let copy = Some(huddle_wire::control::Refill {
         stamp: CopyStamp { revocations, ..FIRST },
         value: "refilled".into(),
-        changed: 0,
+        age: Default::default(),
     });
     cluster.notify(CELL, Notice::Refilled { cell: CELL, key: key.clone(), copy });
 }

@@ -5,7 +5,7 @@
 //!          then for each key: postcard(its owner), length: u32, the key's bytes
 //! reply    2, postcard(id, term, leader, load, width_max), count: u32,
 //!          then for each answer: a value's length or one of two larger numbers: u32,
-//!          then for each value: postcard(its entry),
+//!          then for each value: postcard(its origin),
 //!          then all the values, end to end
 //! ```
 
@@ -69,8 +69,8 @@ pub(super) fn put_reply(head: &mut BytesMut, reply: &Reply, body: &MirrorReply) 
         } as u32);
     }
     for answer in &body.answers {
-        if let MirrorAnswer::Value(_, entry) = answer {
-            put_postcard(head, entry);
+        if let MirrorAnswer::Value(_, origin) = answer {
+            put_postcard(head, origin);
         }
     }
 }

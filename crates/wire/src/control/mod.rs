@@ -19,6 +19,7 @@ use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
+use crate::snapshot::Age;
 use crate::waits::Wait;
 use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId};
 use huddle_base::Time;
@@ -201,6 +202,6 @@ pub struct Refill {
     pub stamp: CopyStamp,
     /// The item's value.
     pub value: Bytes,
-    /// The entry of the cell's log that wrote it.
-    pub changed: u64,
+    /// How new that is.
+    pub age: Age,
 }

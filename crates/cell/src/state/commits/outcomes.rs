@@ -145,11 +145,12 @@ impl Applier<'_> {
             return earlier;
         }
         self.state.outcomes.has_room(id.lane, LANES_MAX).then(|| {
-            let (outcome, unsettled) = match self.run_and_store(id, share, setting) {
-                Ok(done) => (done, prepared),
-                Err(refusal) if self.has_room_for(id, &refusal) => (refusal, Vec::new()),
-                Err(_) => (Outcome::Busy, Vec::new()),
-            };
+            let (outcome, unsettled) =
+                match self.run_and_store(id, share, !prepared.is_empty(), setting) {
+                    Ok(done) => (done, prepared),
+                    Err(refusal) if self.has_room_for(id, &refusal) => (refusal, Vec::new()),
+                    Err(_) => (Outcome::Busy, Vec::new()),
+                };
             self.record(id, &outcome, unsettled);
             outcome
         })
@@ -180,6 +181,7 @@ impl Applier<'_> {
         &mut self,
         id: CommitId,
         share: &Share,
+        has_other_shares: bool,
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
         let run = self.run_share(id, share, Sharing::Nobody, setting)?;
@@ -190,6 +192,10 @@ impl Applier<'_> {
         if !self.has_room_for(id, &done) {
             probe::hit("cell: an outcome was too large to record");
             return Err(Outcome::Busy);
+        }
+        let changed = run.keys.iter().filter(|key| key.new.is_some());
+        if has_other_shares || changed.clone().count() > 1 {
+            changed.for_each(|key| self.state.changes.note_joint(self.index, key.key.hash));
         }
         for key in run.keys {
             key.new.inspect(|value| self.store(key.key, key.old, value.as_deref(), key.version));

@@ -228,6 +228,7 @@ impl Applier<'_> {
                 None if is_new_here => None,
                 _ => continue,
             };
+            self.state.changes.note_joint(self.index, key.hash);
             self.store(key, old, value.as_deref(), version);
         }
         if !own.keys.is_empty() {

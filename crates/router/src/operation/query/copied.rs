@@ -15,7 +15,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_placement::CopyChooser;
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Age, Origin};
 
 use super::{Query, asks_of};
 use crate::operation::asks::Asks;
@@ -132,10 +132,10 @@ impl Query {
         for (position, key_search) in copyable(&mut self.search.per_key, &self.asks) {
             if let Some(copy) = held.get(now, key_search.hash, &self.keys[position]) {
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
-                let (value, changed) = copy.dated();
+                let (value, origin) = copy.dated();
                 key_search.cell = copy.cell;
                 self.found[position] = Found::Value(value);
-                self.rounds.take_copy(position, 0, as_planted(changed));
+                self.rounds.take_copy(position, 0, as_planted(origin));
                 shared.uncounted.add_hit(key_search.hash, copy.cell);
                 shared.counters.copy_hits += 1;
             }
@@ -186,9 +186,9 @@ impl Query {
                 Reason::Copy => copies.peek(now, self.mark, hash, key),
                 _ => copies.get(now, self.mark, hash, key),
             };
-            if let Some((value, changed)) = value {
-                key_search.cell = changed.cell;
-                self.rounds.take_copy(position, self.mark_round, as_planted(changed));
+            if let Some((value, origin)) = value {
+                key_search.cell = origin.cell;
+                self.rounds.take_copy(position, self.mark_round, as_planted(origin));
                 (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                 self.found[position] = Found::Value(value);
                 self.unanswered -= 1;
@@ -209,8 +209,8 @@ impl Query {
     }
 }
 
-fn as_planted(changed: Entry) -> Entry {
-    if planted::is_on(Bug::MixCopies) { Entry { index: 0, ..changed } } else { changed }
+fn as_planted(origin: Origin) -> Origin {
+    if planted::is_on(Bug::MixCopies) { Origin { age: Age::default(), ..origin } } else { origin }
 }
 
 /// The key's copy won't answer after all.

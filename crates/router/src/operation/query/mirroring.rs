@@ -10,7 +10,7 @@ use huddle_placement::{ReadWork, Unread};
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Age, Origin};
 use huddle_wire::{CellId, KeyHash, ServerId};
 
 use super::rounds::Round;
@@ -114,15 +114,18 @@ impl Query {
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {
             let key_search = &mut self.search.per_key[position as usize];
             match answer {
-                MirrorAnswer::Value(value, changed)
+                MirrorAnswer::Value(value, origin)
                     if key_search.stage != Stage::Done
                         && self.rounds.wants(position as usize, asked) =>
                 {
-                    shared.common.progress.note(changed);
-                    let index =
-                        if planted::is_on(Bug::MixMirrorsCopies) { 0 } else { changed.index };
-                    self.rounds.take_copy(position as usize, asked, Entry { index, ..changed });
-                    key_search.cell = changed.cell;
+                    shared.common.progress.note(origin.changed());
+                    let age = if planted::is_on(Bug::MixMirrorsCopies) {
+                        Age::default()
+                    } else {
+                        origin.age
+                    };
+                    self.rounds.take_copy(position as usize, asked, Origin { age, ..origin });
+                    key_search.cell = origin.cell;
                     (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                     (answered.items, answered.bytes) =
                         (answered.items + 1, answered.bytes + value.len());

@@ -1,7 +1,7 @@
 //! One query, from its keys to its answer.
 //!
 //! A key starts out unreachable, and only a cell's answer or a live copy changes that, so none can
-//! be dropped silently. The answers that it ends with all held at one instant (`rounds`), for which it
+//! be dropped silently. The answers that it ends with go together (`rounds`), for which it
 //! may ask again (`repeating`). Each cell is sent the query's summary at most once.
 //!
 //! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`). The rest is
@@ -93,7 +93,7 @@ impl Query {
         request: QueryRequest,
         shared: &mut Shared,
     ) -> Option<Self> {
-        let QueryRequest { keys, asks, want, value_bytes_max, .. } = request;
+        let QueryRequest { keys, asks, want, is_snapshot, value_bytes_max, .. } = request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
@@ -102,7 +102,7 @@ impl Query {
         search.consult_hints(shared);
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
-        let rounds = Rounds::new(keys.len(), shared.heard(now));
+        let rounds = Rounds::new(keys.len(), is_snapshot, shared.heard(now));
         let (summarized_to, slow) = Default::default();
         let mut query = Self {
             search,

@@ -8,7 +8,7 @@ use huddle_wire::RequestId;
 use huddle_wire::ask::Told;
 use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
 use huddle_wire::item::unshare;
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Entry, Origin};
 
 use super::rounds::Round;
 use super::{Query, asks_of, mirroring};
@@ -39,11 +39,11 @@ impl Query {
         };
         match sent.purpose {
             Purpose::Read { .. } if answers.len() == sent.positions.len() => {
-                let [changed, applied] =
-                    [dates.changed, dates.applied].map(|index| Entry { cell: sent.cell, index });
-                self.take_offers(now, &sent, &answers, (grant, changed), shared);
+                let origin = Origin { cell: sent.cell, age: dates.age };
+                let applied = Entry { cell: sent.cell, index: dates.applied };
+                self.take_offers(now, &sent, &answers, (grant, origin), shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
-                self.rounds.begin_reply(round, changed, applied);
+                self.rounds.begin_reply(round, origin, applied);
                 self.take_answers(now, (&sent, round), answers, shared);
             }
             _ => {
@@ -60,7 +60,7 @@ impl Query {
         now: Time,
         sent: &SentRequest,
         answers: &[Answer],
-        (grant, changed): (Option<CopyStamp>, Entry),
+        (grant, origin): (Option<CopyStamp>, Origin),
         shared: &mut Shared,
     ) {
         let mut copies = None;
@@ -86,7 +86,7 @@ impl Query {
             } else if *offer == CopyOffer::Granted
                 && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))
             {
-                copies.keep(changed, hash, &self.keys[position], value);
+                copies.keep(origin, hash, &self.keys[position], value);
             }
         }
     }

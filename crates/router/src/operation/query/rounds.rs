@@ -8,9 +8,12 @@
 //! Two answers held together if they are of one part, or each was born by the round in which the other
 //! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
 //! clock is involved.
+//!
+//! A query that needn't be a snapshot dates its answers only by joint writes. Then whatever joint write
+//! one answer shows had taken effect before the others were asked, so it sees no part of one alone.
 
 use huddle_base::planted::{self, Bug};
-use huddle_wire::snapshot::Entry;
+use huddle_wire::snapshot::{Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
 use crate::progress::Heard;
@@ -37,6 +40,7 @@ struct Known {
 
 #[derive(Debug)]
 pub(super) struct Rounds {
+    is_snapshot: bool,
     at_first: Heard,
     at_latest: Heard,
     /// The last request before each round but the first.
@@ -47,14 +51,18 @@ pub(super) struct Rounds {
     is_in_doubt: bool,
     /// Whether any answer has been newer than the query.
     has_met_change: bool,
+    /// The same, by the dates that this query goes by.
+    has_young_part: bool,
 }
 
 impl Rounds {
     /// `heard` must be from before any request is sent, and any copy is looked at.
-    pub fn new(keys: usize, heard: Heard) -> Self {
-        let (borders, parts, is_in_doubt, has_met_change) = Default::default();
+    pub fn new(keys: usize, is_snapshot: bool, heard: Heard) -> Self {
+        let (borders, parts, is_in_doubt, has_met_change, has_young_part) = Default::default();
         let per_key = vec![Known::default(); keys];
         Self {
+            is_snapshot,
+            has_young_part,
             at_first: heard.clone(),
             at_latest: heard,
             borders,
@@ -109,7 +117,10 @@ impl Rounds {
         positions.iter().map(index).min().flatten()
     }
 
-    fn born(&self, changed: Entry) -> Round {
+    #[inline]
+    fn born(&mut self, origin: Origin) -> Round {
+        self.has_met_change |= !self.at_first.includes(origin.changed());
+        let changed = if self.is_snapshot { origin.changed() } else { origin.joint() };
         match self.at_first.includes(changed) {
             true => 0,
             false => self.latest() + Round::from(!self.at_latest.includes(changed)),
@@ -117,14 +128,14 @@ impl Rounds {
     }
 
     /// Begins the part of a cell's reply, whose answers then go to [`Self::take`].
-    pub fn begin_reply(&mut self, asked: Round, changed: Entry, held_at: Entry) {
-        let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(changed) };
+    pub fn begin_reply(&mut self, asked: Round, origin: Origin, held_at: Entry) {
+        let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
         self.begin_part(Part { asked, born, held_at: Some(held_at) });
     }
 
     fn begin_part(&mut self, part: Part) {
-        self.has_met_change |= part.born > 0;
-        self.is_in_doubt = self.has_met_change;
+        self.has_young_part |= part.born > 0;
+        self.is_in_doubt = self.has_young_part;
         self.parts.push(part);
     }
 
@@ -143,13 +154,13 @@ impl Rounds {
 
     /// Copies that are no newer than the query all held at the start of their round, and share a part.
     #[inline]
-    pub fn take_copy(&mut self, position: usize, asked: Round, changed: Entry) {
-        let born = self.born(changed);
+    pub fn take_copy(&mut self, position: usize, asked: Round, origin: Origin) {
+        let born = self.born(origin);
         let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
         if born > 0 || !self.parts.last().is_some_and(is_alike) {
             self.begin_part(Part { asked, born, held_at: None });
         }
-        self.is_in_doubt = self.has_met_change;
+        self.is_in_doubt = self.has_young_part;
         self.take(position);
     }
 
@@ -192,7 +203,11 @@ mod tests {
     fn rounds(keys: u16) -> (Rounds, Progress) {
         let progress = Progress::default();
         (0..keys).for_each(|cell| progress.note(Entry { cell: CellId(cell), index: 10 }));
-        (Rounds::new(keys.into(), progress.heard()), progress)
+        (Rounds::new(keys.into(), true, progress.heard()), progress)
+    }
+
+    fn origin(cell: u16, changed: u64, joint: u64) -> Origin {
+        Origin { cell: CellId(cell), age: huddle_wire::snapshot::Age { changed, joint } }
     }
 
     /// With none, the key is unchanged.
@@ -200,7 +215,7 @@ mod tests {
         let entry = |index| Entry { cell: CellId(key), index };
         let applied = entry(changed.unwrap_or(0).max(20));
         progress.note(applied);
-        rounds.begin_reply(rounds.latest(), entry(changed.unwrap_or(0)), applied);
+        rounds.begin_reply(rounds.latest(), origin(key, changed.unwrap_or(0), 0), applied);
         match changed {
             Some(_) => rounds.take(key.into()),
             None => rounds.take_unchanged(key.into()),
@@ -246,9 +261,21 @@ mod tests {
     }
 
     #[test]
+    fn only_a_joint_write_has_a_query_ask_again_that_need_not_be_a_snapshot() {
+        for (joint, outrun) in [(10, vec![]), (11, vec![0])] {
+            let mut query = rounds(2);
+            query.0.is_snapshot = false;
+            query.0.take_copy(0, 0, origin(0, 12, 3));
+            query.0.take_copy(1, 0, origin(1, 12, joint));
+            assert!(!query.0.held_at_start());
+            assert_eq!(next(&mut query), outrun);
+        }
+    }
+
+    #[test]
     fn two_new_copies_of_one_cell_did_not_hold_together() {
         let mut query = rounds(2);
-        (0..2).for_each(|key| query.0.take_copy(key, 0, Entry { cell: CellId(0), index: 11 }));
+        (0..2).for_each(|key| query.0.take_copy(key, 0, origin(0, 11, 0)));
         assert_eq!(next(&mut query), [0, 1]);
     }
 }

@@ -120,7 +120,7 @@ impl FakeCluster {
                 let copy = copy.map(|(stamp, value)| huddle_wire::control::Refill {
                     stamp,
                     value,
-                    changed: 0,
+                    age: Default::default(),
                 });
                 Notice::Refilled { cell, key, copy: copy.filter(|_| self.refills) }
             }
