@@ -32,6 +32,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
 | [query-logs](query-logs.md) | How is a user's log read without guessing? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |
+| [judging-captures](judging-captures.md) | How does `simulate` know what a gateway would refuse? |
 | [held-out](held-out.md) | Does it hold on traffic that it wasn't tuned on, and what is left to win? |
 
 ## The protocol

@@ -9,7 +9,8 @@
 //! | [`resp`] | cuts bytes into commands, and encodes replies |
 //! | [`pacing`] | says when to wait for the rest of a pipeline |
 //! | [`table`] | every command: the rows of `huddle-commands`, and the gateway's own |
-//! | `session` | rights, settings, `MULTI` and `WATCH`; it turns each command into a request |
+//! | `session` | rights, settings, `MULTI` and `WATCH`; it turns each command into a request. A [`Judge`] asks one what it would refuse |
+//! | [`tasks`] | reads the words of the commands that the caller carries out |
 //! | `request`, `batch` | what one command needs, and what the caller is asked to do for several |
 //! | `connection` | cuts requests into batches, and turns outcomes into replies |
 //! | [`failure`] | errors that name keys, within a bound |
@@ -28,9 +29,10 @@ pub mod resp;
 mod session;
 mod settings;
 pub mod table;
+pub mod tasks;
 
 pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, Work};
-pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued};
+pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued, name_if_unknown};
 pub use request::Task;
-pub use session::{Host, Logins, Session};
+pub use session::{Host, Judge, Logins, Refused, Session};
 pub use settings::{Library, Right, Settings};

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use huddle_commands::words::is;
 use huddle_commands::{KeyPlaces, Row};
 
@@ -202,6 +203,25 @@ impl Spec {
     /// Whether it may have `count` words, its name included.
     pub fn takes(&self, count: usize) -> bool {
         fits_arity(self.arity, count)
+    }
+
+    /// Whether it may change an item.
+    pub fn writes(&self) -> bool {
+        self.flag == "write"
+    }
+
+    /// The keys among the words after its name, if it takes those.
+    pub fn keys_in<'a>(
+        &self,
+        words: &'a [Bytes],
+    ) -> Option<impl ExactSizeIterator<Item = &'a Bytes> + use<'a>> {
+        let (places, words) = match self.keys {
+            _ if !self.takes(words.len() + 1) => return None,
+            Keys::None => (KeyPlaces::All, &words[..0]),
+            Keys::At(places) => (places, words),
+            Keys::Counted => (KeyPlaces::All, &words[2..][..huddle_script::key_count(words).ok()?]),
+        };
+        Some(places.among(words.len()).map(|place| &words[place]))
     }
 
     pub(crate) fn is(&self, command: Own) -> bool {

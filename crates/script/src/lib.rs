@@ -33,6 +33,7 @@ mod work;
 pub use attempt::{Attempt, Circumstances, Next};
 pub use driving::{Note, Unrun};
 pub use eval::{CacheRequest, Eval, Part, key_count};
+pub use lua::may_call;
 pub use performing::perform;
 pub use runner::serve_scripts;
 pub use scripts::Scripts;

@@ -40,6 +40,7 @@ mod strangers;
 mod support;
 mod talk;
 mod transactions;
+mod verdicts;
 mod watching;
 mod watching_clients;
 mod what_if;

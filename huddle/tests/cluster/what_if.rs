@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use crate::support::{TestCluster, huddle, succeeds};
+use crate::support::{huddle, succeeds};
 
 /// The report on a capture of these commands, `gap_seconds` apart.
 fn simulate(commands: impl Iterator<Item = String>, gap_seconds: f64, options: &str) -> String {
@@ -48,19 +48,16 @@ fn the_verdict_names_what_limits_the_gain() {
 }
 
 #[test]
-fn the_verdict_names_the_commands_that_a_gateway_lacks_and_no_others() {
-    let others = ["ZADD a 1 b", "LPUSH a b", "LPUSH a c", "MSET {a}b 1 {a}c 2"].map(String::from);
-    let report = simulate(pages(10).chain(others), 0.04, "");
-    let verdict = report.split("\n\n").next().unwrap();
-    says(verdict, &["lacks some of your commands", "2 LPUSH", "1 ZADD"]);
-    assert!(!verdict.contains("MSET"), "{verdict}");
-
-    let names: Vec<String> =
-        redis::cmd("COMMAND").arg("LIST").query(&mut TestCluster::start(3).redis()).unwrap();
-    let commands = names.iter().map(|name| match name.starts_with("eval") {
-        true => format!("{name} script 1 key"),
-        false => format!("{name} key"),
-    });
-    let report = simulate(commands, 0.04, "");
-    assert!(!report.contains("lacks"), "{report}");
+fn the_verdict_names_what_a_gateway_lacks_with_its_count_and_its_reason() {
+    let others = [
+        "ZADD a 1 b",
+        "LPUSH a b",
+        "LPUSH a c",
+        "MSET {a}b 1 {a}c 2",
+        "client tracking on",
+        "SELECT 16",
+    ];
+    let report = simulate(pages(10).chain(others.map(String::from)), 0.04, "");
+    let named = "these: 2 LPUSH, 1 CLIENT TRACKING, 1 SELECT (DB index is out of range), 1 ZADD. ";
+    says(report.split("\n\n").next().unwrap(), &["lacks some of your commands", named]);
 }

@@ -14,8 +14,6 @@ const FANOUT_GATHERED: f64 = 1.25;
 const SHORT_TRACE_QUERIES: u64 = 20_000;
 /// Guessed: a cluster needs about this long to gather anything, whatever the rate.
 const LEARNING_SECONDS_MIN: f64 = 10.0;
-/// How many of the commands that Huddle lacks are named.
-const NAMED_COMMANDS_MAX: usize = 8;
 
 pub fn verdict(config: &Config, input: &Input, outcome: &Outcome) -> anyhow::Result<String> {
     let Outcome { fanout, fanout_hashed, visits_saved, .. } = *outcome;
@@ -78,15 +76,10 @@ fn caveat(config: &Config, outcome: &Outcome) -> Option<&'static str> {
     }
 }
 
-fn describe_lacking(Capture { lacking, commands, .. }: &Capture) -> Option<String> {
-    let named = lacking.iter().take(NAMED_COMMANDS_MAX);
-    let named: Vec<_> = named.map(|(name, count)| format!("{count} {name}")).collect();
-    let more = if lacking.len() > named.len() { ", and others" } else { "" };
-    (!named.is_empty()).then(|| {
-        format!(
-            "Of the {commands} commands, Huddle lacks these: {}{more}. Keep their keys on Redis, or \
-             change that code.",
-            named.join(", ")
-        )
-    })
+fn describe_lacking(capture: &Capture) -> Option<String> {
+    let (commands, named) = (capture.commands, capture.describe_lacking()?);
+    Some(format!(
+        "Of the {commands} commands, Huddle lacks these: {named}. Keep their keys on Redis, or \
+         change that code."
+    ))
 }

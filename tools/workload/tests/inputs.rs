@@ -44,6 +44,42 @@ fn reads_that_a_connection_sent_together_are_one_query() {
 }
 
 #[test]
+fn hidden_logins_are_taken_to_be_right_and_a_database_is_that_of_its_line() {
+    let lines = [
+        r#"[0 a:1] "AUTH" "(redacted)" "(redacted)""#,
+        r#"[0 a:1] "HELLO" "3" "AUTH" "(redacted)" "(redacted)""#,
+        r#"[0 a:1] "HELLO" "(redacted)""#,
+        r#"[15 a:1] "GET" "a""#,
+        r#"[16 a:2] "GET" "a""#,
+    ];
+    let capture = String::from_iter(lines.map(|line| format!("1.0 {line}\n")));
+    let input = Input::read(capture.as_bytes(), &InputOptions::default()).unwrap();
+    let lacking = input.capture.unwrap().describe_lacking().unwrap();
+    assert_eq!(lacking, "1 GET (its database is above 15)");
+}
+
+#[test]
+fn a_query_of_more_keys_than_a_gateway_takes_names_the_limit_in_any_format() {
+    let forms: [fn(Vec<String>) -> String; 4] = [
+        |keys| keys.join(" "),
+        |keys| {
+            "query,key\n".to_owned() + &String::from_iter(keys.iter().map(|it| format!("1,{it}\n")))
+        },
+        |keys| format!("query,keys\n1,\"{}\"\n", keys.join(",")),
+        |keys| format!("1.0 [0 a:1] \"MGET\" \"{}\"\n", keys.join("\" \"")),
+    ];
+    for form in forms {
+        let read = |count| {
+            let text = form((0..count).map(|number| format!("key:{number}")).collect());
+            huddle_workload::Trace::read(text.as_bytes()).map(|trace| trace.catalogue().len())
+        };
+        assert_eq!(read(65_536).unwrap(), 65_536);
+        let error = read(65_537).unwrap_err().to_string();
+        assert!(error.contains("65536"), "{error}");
+    }
+}
+
+#[test]
 fn several_traces_are_played_in_turn_but_not_beside_captures() {
     let folder = tempfile::tempdir().unwrap();
     let files = [("first", "a b\n"), ("second", "c b\n!set a\n"), ("capture", CAPTURE)];

@@ -7,9 +7,9 @@
 
 use huddle_client::{Error, Flush};
 use huddle_commands::Reply;
-use huddle_commands::words::is;
 use huddle_redis::Task;
 use huddle_redis::table::TaskKind;
+use huddle_redis::tasks::check_flush;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
@@ -29,9 +29,8 @@ pub async fn run(
     socket: &mut Socket<'_, impl AsyncRead + AsyncWrite + Unpin>,
     other_bytes: usize,
 ) -> Done {
-    if !matches!(&task.words[..], [] | [_] if task.words.iter().all(|it| is(it, "sync") || is(it, "async")))
-    {
-        return Reply::Error(huddle_commands::Error::Syntax).into();
+    if let Err(error) = check_flush(&task.words) {
+        return Reply::Error(error).into();
     }
     let client = match setting.client(task).await {
         Ok(client) => client,

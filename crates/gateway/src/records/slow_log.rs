@@ -16,21 +16,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use huddle_client::{LongestWait, Waits};
-use huddle_commands::words::{integer, is, unknown_subcommand};
 use huddle_commands::{Error, Reply};
 use huddle_redis::Settings;
+use huddle_redis::tasks::{SlowLogRequest, SlowLogSetting};
 
-/// The names of the two settings.
-const THRESHOLD: &str = "slowlog-log-slower-than";
-const LENGTH: &str = "slowlog-max-len";
-/// These five are as in Redis.
+/// These four are as in Redis.
 const DEFAULT_THRESHOLD_MICROS: i64 = 10_000;
 const DEFAULT_LENGTH: usize = 128;
-const DEFAULT_COUNT: usize = 10;
 const WORDS_MAX: usize = 32;
 const WORD_BYTES_MAX: usize = 128;
-/// Derived: the log then takes at most 64 MB.
-const LENGTH_MAX: usize = 10_000;
 
 const HELP: [&str; 10] = [
     "SLOWLOG <subcommand> [<arg> ...]. Subcommands are:",
@@ -110,48 +104,35 @@ impl SlowLog {
     /// `SLOWLOG`
     pub fn answer(&self, words: &[Bytes]) -> Result<Reply, Error> {
         let entries = &mut self.entries().newest_first;
-        let newest = |count| Reply::Array(entries.iter().take(count).map(Entry::reply).collect());
-        Ok(match words {
-            [verb] if is(verb, "get") => newest(DEFAULT_COUNT),
-            [verb, count] if is(verb, "get") => match integer(count) {
-                Ok(count @ -1..) => newest(count.try_into().unwrap_or(usize::MAX)),
-                _ => return Err("ERR count should be greater than or equal to -1".into()),
-            },
-            [verb] if is(verb, "len") => Reply::count(entries.len()),
-            [verb] if is(verb, "reset") => {
+        Ok(match SlowLogRequest::parse(words)? {
+            SlowLogRequest::Get(count) => {
+                Reply::Array(entries.iter().take(count).map(Entry::reply).collect())
+            }
+            SlowLogRequest::Length => Reply::count(entries.len()),
+            SlowLogRequest::Reset => {
                 *entries = VecDeque::new();
                 Reply::OK
             }
-            [verb] if is(verb, "help") => Reply::Array(HELP.map(Reply::status).into()),
-            _ => return Err(unknown_subcommand("SLOWLOG", &words[0])),
+            SlowLogRequest::Help => Reply::Array(HELP.map(Reply::status).into()),
         })
     }
 
     /// For `CONFIG GET`.
     pub fn settings(&self) -> [(&'static str, String); 2] {
         [
-            (THRESHOLD, self.threshold_micros.load(Relaxed).to_string()),
-            (LENGTH, self.length_max.load(Relaxed).to_string()),
+            (SlowLogSetting::Threshold.name(), self.threshold_micros.load(Relaxed).to_string()),
+            (SlowLogSetting::Length.name(), self.length_max.load(Relaxed).to_string()),
         ]
     }
 
-    /// Checks one pair of a `CONFIG SET`. None if the setting isn't the log's.
-    pub fn check_setting(name: &[u8], value: &[u8]) -> Option<Result<i64, Error>> {
-        let ranges = [(THRESHOLD, -1..=i64::MAX), (LENGTH, 0..=LENGTH_MAX as i64)];
-        let (name, range) = ranges.into_iter().find(|(known, _)| is(name, known))?;
-        let (least, most) = (range.start(), range.end());
-        let refusal = format!("ERR CONFIG SET failed: '{name}' must be from {least} to {most}");
-        Some(integer(value).ok().filter(|value| range.contains(value)).ok_or(refusal.into()))
-    }
-
-    /// Takes one pair of a `CONFIG SET`, if it is a valid setting of the log's.
-    pub fn set(&self, name: &[u8], value: &[u8]) {
-        let Some(Ok(value)) = Self::check_setting(name, value) else { return };
-        if is(name, THRESHOLD) {
-            self.threshold_micros.store(value, Relaxed);
-        } else {
-            self.length_max.store(value as usize, Relaxed);
-            self.entries().newest_first.truncate(value as usize);
+    /// For `CONFIG SET`.
+    pub fn set(&self, setting: SlowLogSetting, value: i64) {
+        match setting {
+            SlowLogSetting::Threshold => self.threshold_micros.store(value, Relaxed),
+            SlowLogSetting::Length => {
+                self.length_max.store(value as usize, Relaxed);
+                self.entries().newest_first.truncate(value as usize);
+            }
         }
     }
 

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use huddle_client::{Client, Error, ScanOptions};
-use huddle_commands::words::{PageOptions, check_pattern, cursor};
+use huddle_commands::words::{PageOptions, check_pattern};
 use huddle_commands::{Reply, type_named};
 use huddle_redis::Task;
+use huddle_redis::tasks::parse_scan;
 
 use super::{Replied, Setting, describe};
 
@@ -15,14 +16,12 @@ const LISTED_KEY_OVERHEAD_BYTES: usize = size_of::<Reply>() + 16;
 
 /// How many keys a `SCAN` looks at.
 pub fn scan_count(task: &Task) -> usize {
-    PageOptions::parse(&task.words[1..], Some("type")).map_or(0, |it| it.count.min(SCAN_KEYS_MAX))
+    parse_scan(&task.words).map_or(0, |(_, it)| it.count.min(SCAN_KEYS_MAX))
 }
 
-/// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
+/// `SCAN`
 pub async fn scan(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
-    let cursor = cursor(&words[0])?;
-    let PageOptions { pattern, count, type_name, .. } =
-        PageOptions::parse(&words[1..], Some("type"))?;
+    let (cursor, PageOptions { pattern, count, type_name, .. }) = parse_scan(words)?;
     let kind = match type_name.map(|name| type_named(&name)) {
         Some(None) => return Ok(Reply::last_page(Vec::new())),
         kind => kind.flatten(),

@@ -478,7 +478,8 @@ impl Connection {
     }
 }
 
-fn name_if_unknown(error: &str) -> Option<String> {
+/// If `error` says that Huddle lacks a command, its name as in [`Pushed::unsupported`].
+pub fn name_if_unknown(error: &str) -> Option<String> {
     let name = error.strip_prefix("ERR unknown ")?.split('\'').nth(1)?;
     Some(name.to_ascii_lowercase().replace(' ', "|"))
 }

@@ -71,15 +71,11 @@ fn keys_of(name: &[u8], arguments: &[Bytes]) -> Result<Reply, Error> {
     if !spec.takes(arguments.len() + 1) {
         return Err("ERR Invalid number of arguments specified for command".into());
     }
-    let keys = match spec.keys {
-        Keys::None => return Err("ERR The command has no key arguments".into()),
-        Keys::At(places) => places.among(arguments.len()).map(|it| arguments[it].clone()).collect(),
-        Keys::Counted => {
-            let count = huddle_script::key_count(arguments);
-            arguments[2..][..count.or(Err("ERR Invalid arguments specified for command"))?].to_vec()
-        }
-    };
-    Ok(Reply::Array(keys.into_iter().map(Reply::Bulk).collect()))
+    if spec.keys == Keys::None {
+        return Err("ERR The command has no key arguments".into());
+    }
+    let keys = spec.keys_in(arguments).ok_or("ERR Invalid arguments specified for command")?;
+    Ok(Reply::Array(keys.cloned().map(Reply::Bulk).collect()))
 }
 
 fn first_last_and_step(keys: Keys) -> [i64; 3] {

@@ -5,6 +5,7 @@
 //! none is made between `MULTI` and `EXEC`; and none touches a key if the connection's last `SELECT` was refused.
 
 mod handshake;
+mod judging;
 mod login;
 mod subcommands;
 mod transaction;
@@ -24,6 +25,7 @@ use crate::request::{Form, Request, Task, Unit};
 use crate::resp::{Limits, Oversized, Words};
 use crate::settings::{Right, Settings};
 use crate::table::{Action, Own, Spec, TaskKind};
+pub use judging::{Judge, Refused};
 pub use login::Logins;
 use transaction::Queued;
 pub(crate) use transaction::{TRANSACTION_BYTES_MAX, aborted, held_bytes_of};
@@ -194,7 +196,7 @@ impl Session {
     }
 
     fn meaning(&mut self, spec: &Spec, words: Words) -> Result<Meaning, Error> {
-        let (database, writes) = (self.database(), spec.flag == "write");
+        let (database, writes) = (self.database(), spec.writes());
         let concerns_others = || ["info", "list", "kill"].iter().any(|verb| is(&words[0], verb));
         let kind = match spec.action {
             Action::Data(row) => {

@@ -246,10 +246,14 @@ impl State<'_, '_> {
     }
 }
 
+/// Whether a script may call the command of this name. It then means what it does for a client.
+pub fn may_call(name: &[u8]) -> bool {
+    huddle_commands::find(name).is_some() || is_among(name, KEYLESS)
+}
+
 /// Whether a gateway has a command of this name.
 pub fn is_known(name: &[u8]) -> bool {
-    huddle_commands::find(name).is_some()
-        || [KEYLESS, NOT_IN_SCRIPTS, REFUSED].iter().any(|names| is_among(name, names))
+    may_call(name) || [NOT_IN_SCRIPTS, REFUSED].iter().any(|names| is_among(name, names))
 }
 
 fn is_among(name: &[u8], names: &str) -> bool {

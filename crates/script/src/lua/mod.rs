@@ -35,6 +35,7 @@ use mlua::chunk::ChunkMode;
 use mlua::{BString, Error, Function, Lua, LuaOptions, StdLib, Table, Value};
 
 use self::calls::Calls;
+pub use self::calls::may_call;
 use self::errors::{
     CHUNK_NAME, MEMORY_BYTES_MAX, as_raised, describe, message_of, own_limit, stopped, text_of,
 };

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use huddle_wire::limits::KEY_BYTES_MAX;
+use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 
 use super::text::ITEMS_MAX;
 
@@ -51,6 +51,19 @@ pub enum TraceError {
     /// There is nothing to replay.
     #[error("the trace has no queries")]
     NoQueries,
+    /// There is nothing to replay, perhaps because of these commands.
+    #[error("the trace has no queries, and Huddle lacks these of its commands: {0}")]
+    OnlyLacking(String),
+    /// A gateway would refuse a query.
+    #[error(
+        "query {number} has {keys} keys, and a gateway takes at most {COMMAND_KEYS_MAX} at once"
+    )]
+    TooManyKeys {
+        /// Counted from 1.
+        number: usize,
+        /// Its distinct keys.
+        keys: usize,
+    },
     /// The name after `builtin:` is not a workload.
     #[error("{0}")]
     Builtin(String),

@@ -19,6 +19,7 @@ use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::bufread::MultiGzDecoder;
+use huddle_wire::limits::COMMAND_KEYS_MAX;
 use liblzma::bufread::XzDecoder;
 
 use crate::{Trace, Workload};
@@ -221,7 +222,22 @@ impl<'a> Reader<'a> {
             }
             _ => return Err(TraceError::MixedKinds),
         };
-        if input.trace.query_count() == 0 { Err(TraceError::NoQueries) } else { Ok(input) }
+        if input.trace.query_count() == 0 {
+            let lacking = input.capture.as_ref().and_then(Capture::describe_lacking);
+            return Err(lacking.map_or(TraceError::NoQueries, TraceError::OnlyLacking));
+        }
+        // A capture's commands have been judged, and a gateway takes a pipeline of any length.
+        if input.capture.is_none()
+            && let Some((keys, number)) = input
+                .trace
+                .queries()
+                .map(<[_]>::len)
+                .zip(1..)
+                .find(|&(keys, _)| keys > COMMAND_KEYS_MAX)
+        {
+            return Err(TraceError::TooManyKeys { number, keys });
+        }
+        Ok(input)
     }
 }
 

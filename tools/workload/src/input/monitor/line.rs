@@ -1,18 +1,18 @@
 //! One line of `MONITOR`'s output: `1700000000.000123 [0 10.0.0.1:5000] "MGET" "a" "b"`.
 
-use crate::input::printable;
+use bytes::Bytes;
+use huddle_redis::resp::Words;
 
 /// Later times are cut to this, so that no sum of two overflows. Derived: thousands of years.
 const MICROS_MAX: i64 = 1 << 58;
 
 pub struct Command<'a> {
     pub micros: i64,
-    pub database: &'a str,
+    pub database: usize,
     /// Its address, or `lua` for a command of a script.
     pub client: &'a str,
-    /// In capitals.
-    pub name: String,
-    pub arguments: Vec<Vec<u8>>,
+    pub name: Bytes,
+    pub arguments: Words,
 }
 
 pub fn is_command(line: &[u8]) -> bool {
@@ -25,27 +25,29 @@ pub fn parse(line: &[u8]) -> Option<Command<'_>> {
     let (time, source) = str::from_utf8(head).ok()?.trim_start_matches('+').split_once(" [")?;
     let (database, client) = source.trim_end().strip_suffix(']')?.split_once(' ')?;
     let micros = ((time.parse::<f64>().ok()? * 1e6).round() as i64).clamp(0, MICROS_MAX);
-    let mut words = unquote(quoted)?.into_iter();
-    let name = printable(&words.next()?).to_ascii_uppercase();
-    Some(Command { micros, database, client, name, arguments: words.collect() })
+    let mut words = unquote(quoted)?;
+    let (name, arguments) = (words.next()?, words.collect());
+    Some(Command { micros, database: database.parse().ok()?, client, name, arguments })
 }
 
 /// Splits `"a" "b\x00"` into its words, undoing Redis's escapes.
-fn unquote(text: &[u8]) -> Option<Vec<Vec<u8>>> {
-    let (mut words, mut bytes) = (Vec::new(), text.iter().copied());
+fn unquote(text: &[u8]) -> Option<impl Iterator<Item = Bytes>> {
+    let (mut all, mut places, mut bytes) =
+        (Vec::with_capacity(text.len()), Vec::new(), text.iter().copied());
     while let Some(opening) = bytes.find(|byte| !byte.is_ascii_whitespace()) {
         (opening == b'"').then_some(())?;
-        let mut word = Vec::new();
+        let start = all.len();
         loop {
             match bytes.next()? {
                 b'"' => break,
-                b'\\' => word.push(unescape(&mut bytes)?),
-                byte => word.push(byte),
+                b'\\' => all.push(unescape(&mut bytes)?),
+                byte => all.push(byte),
             }
         }
-        words.push(word);
+        places.push(start..all.len());
     }
-    Some(words)
+    let all = Bytes::from(all);
+    Some(places.into_iter().map(move |place| all.slice(place)))
 }
 
 fn unescape(bytes: &mut impl Iterator<Item = u8>) -> Option<u8> {

@@ -2,12 +2,12 @@
 //!
 //! A gateway treats the reads that a connection sends together as one query. A capture doesn't say
 //! which those were, so it is inferred: `bursts` finds them on each connection, and `joining` across
-//! the nodes of a Redis Cluster. Where that is doubtful, the [`Capture`] says so. Commands that Huddle
-//! lacks are counted, named and left out.
+//! the nodes of a Redis Cluster. Where that is doubtful, the [`Capture`] says so. A gateway's own
+//! session judges each connection's commands, and those that it would refuse are counted and named.
 
 mod bursts;
-mod effect;
 mod joining;
+mod lacking;
 mod line;
 mod recording;
 mod shards;
@@ -30,6 +30,8 @@ const DOUBTFUL_SHARE: f64 = 0.03;
 
 /// With pauses in more of the queries, a live cluster's fan-out is higher. Measured (journal/verdicts.md).
 const PAUSED_SHARE_MAX: f64 = 0.1;
+/// How many of the commands that Huddle lacks are named. Guessed: more than an application uses.
+const NAMED_COMMANDS_MAX: usize = 200;
 
 /// What a capture says beyond its trace.
 #[derive(Debug)]
@@ -40,10 +42,20 @@ pub struct Capture {
     pub hosts: usize,
     /// All commands, of every kind.
     pub commands: usize,
-    /// What Huddle lacks, each with how often it came, the commonest first.
+    /// What a gateway would refuse, each with how often it came, the commonest first.
     pub lacking: Vec<(String, usize)>,
     /// Why the trace's queries may not be the application's, and what to do, in whole sentences.
     pub doubts: Vec<String>,
+}
+
+impl Capture {
+    /// Each thing that Huddle lacks after its count, if there are any.
+    pub fn describe_lacking(&self) -> Option<String> {
+        let named = self.lacking.iter().take(NAMED_COMMANDS_MAX);
+        let named: Vec<_> = named.map(|(name, count)| format!("{count} {name}")).collect();
+        let more = if self.lacking.len() > named.len() { ", and others" } else { "" };
+        (!named.is_empty()).then(|| named.join(", ") + more)
+    }
 }
 
 enum Event {
@@ -213,8 +225,7 @@ impl Recording {
              pipelined (at most {gap_micros} µs apart on one connection){across}, make {} of the queries",
             events.joined_commands, events.joined_queries,
         );
-        let mut lacking: Vec<_> = self.lacking.into_iter().collect();
-        lacking.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        let lacking = self.lacking.into_counts();
         let (hosts, doubts) = (self.hosts.len(), events.doubts);
         let capture = Some(Capture { query_micros, hosts, commands, lacking, doubts });
         Input { trace: self.builder.finish(), understood_as, capture }

@@ -1,18 +1,24 @@
 //! The commands of one or more captures, sorted by connection, before any are joined into queries.
 
-use std::collections::BTreeMap;
 use std::io::BufRead;
 use std::ops::Range;
 
-use huddle_wire::limits::KEY_BYTES_MAX;
+use bytes::Bytes;
+use huddle_redis::Judge;
+use huddle_redis::table::{Action, Own, Spec};
+use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 use huddle_wire::redis_cluster::redis_slot;
 use indexmap::{IndexMap, IndexSet};
+use rustc_hash::FxBuildHasher;
 
-use super::effect::{Effect, effect};
+use super::lacking::Lacking;
 use super::line::{Command, parse};
 use crate::Item;
 use crate::input::builder::Builder;
 use crate::input::{LineError, TraceError, printable};
+
+/// What `MONITOR` shows for a user's name and password.
+const REDACTED: &str = "(redacted)";
 
 /// One command that reads.
 pub struct Read {
@@ -31,11 +37,8 @@ pub struct Connection {
     pub reads: Vec<Read>,
     pub items: Vec<Item>,
     pub writes: Vec<(i64, Item)>,
-    transaction: Option<Transaction>,
-}
-
-#[derive(Default)]
-struct Transaction {
+    judge: Judge,
+    /// Whether its open transaction has read.
     has_read: bool,
 }
 
@@ -45,27 +48,31 @@ pub struct Recording {
     pub builder: Builder,
     pub nodes: usize,
     pub hosts: IndexSet<String>,
-    pub connections: IndexMap<(usize, String), Connection>,
+    pub connections: IndexMap<(usize, String), Connection, FxBuildHasher>,
     /// Each item's slot in Redis Cluster.
     pub slots: Vec<u16>,
     /// Whether some command read keys of several slots, which Redis Cluster refuses.
     pub has_read_across_slots: bool,
     pub commands: usize,
-    pub lacking: BTreeMap<String, usize>,
+    pub lacking: Lacking,
+    scripts_judge: Judge,
 }
 
 impl Recording {
-    pub fn add_node(&mut self, input: impl BufRead) -> Result<(), TraceError> {
+    pub fn add_node(&mut self, mut input: impl BufRead) -> Result<(), TraceError> {
         let commands_before = self.commands;
-        let mut lines = input.split(b'\n').zip(1..).peekable();
-        while let Some((text, line)) = lines.next() {
-            let text = text?;
-            let text = text.trim_ascii();
+        let mut buffer = Vec::new();
+        for line in 1.. {
+            buffer.clear();
+            if input.read_until(b'\n', &mut buffer)? == 0 {
+                break;
+            }
+            let text = buffer.trim_ascii();
             let outcome = match parse(text) {
-                Some(command) => self.add(&command),
+                Some(command) => self.add(command),
                 // Before the first command comes `OK`, and perhaps a warning. A capture is ended by
                 // interrupting it, which may cut its last line.
-                None if text.is_empty() || text == b"OK" || lines.peek().is_none() => Ok(()),
+                None if text.is_empty() || text == b"OK" || input.fill_buf()?.is_empty() => Ok(()),
                 None if self.commands == commands_before => Ok(()),
                 None => Err(LineError::NotMonitor(printable(text))),
             };
@@ -75,63 +82,77 @@ impl Recording {
         Ok(())
     }
 
-    fn add(&mut self, command: &Command) -> Result<(), LineError> {
-        let is_scripted = command.client == "lua";
-        self.commands += usize::from(!is_scripted);
-        match effect(command) {
-            Effect::Lacking(name) if is_scripted => self.lack(format!("{name} in a script")),
-            Effect::Lacking(name) => self.lack(name),
-            _ if is_scripted => {}
-            Effect::Reads(keys) => self.add_read(command, keys)?,
-            Effect::Writes(keys) => self.add_writes(command, &keys)?,
-            Effect::Begins => self.connection(command).transaction = Some(Transaction::default()),
-            Effect::Ends => self.connection(command).transaction = None,
-            Effect::Nothing => {}
+    fn add(&mut self, mut command: Command) -> Result<(), LineError> {
+        // A login that is hidden is taken to be right.
+        if let Some(place) = command.arguments.iter().position(|word| word == REDACTED) {
+            match Spec::find(&command.name).map(|spec| spec.action) {
+                Some(Action::Own(Own::Auth)) => command.arguments.truncate(1),
+                Some(Action::Own(Own::Hello)) => command.arguments.truncate(place.min(1)),
+                _ => {}
+            }
+        }
+        let (Command { database, name, arguments, .. }, spec) =
+            (&command, Spec::find(&command.name));
+        if command.client == "lua" {
+            let refused = self.scripts_judge.judge_call(*database, spec, name, arguments);
+            refused.into_iter().for_each(|it| self.lacking.add(it, true));
+            return Ok(());
+        }
+        self.commands += 1;
+        let index = self.connection(command.client);
+        let Connection { judge, has_read, .. } = &mut self.connections[index];
+        judge
+            .judge(*database, spec, name, arguments)
+            .into_iter()
+            .for_each(|it| self.lacking.add(it, false));
+        *has_read &= judge.is_queueing();
+        let Some(spec) = spec else { return Ok(()) };
+        let Some(keys) = spec.keys_in(arguments).filter(|it| it.len() <= COMMAND_KEYS_MAX) else {
+            return Ok(());
+        };
+        if spec.writes() {
+            let items = self.items(*database, keys)?;
+            self.connections[index]
+                .writes
+                .extend(items.into_iter().map(|item| (command.micros, item)));
+        } else if matches!(spec.action, Action::Data(_) | Action::Own(Own::Fetch)) {
+            let items = self.items(*database, keys)?;
+            self.add_read(index, command.micros, items);
         }
         Ok(())
     }
 
-    fn add_read(&mut self, command: &Command, keys: &[Vec<u8>]) -> Result<(), LineError> {
-        let items = self.items(command, keys.iter())?;
+    fn add_read(&mut self, connection: usize, micros: i64, items: Vec<Item>) {
         let mut slots = items.iter().map(|&item| self.slots[item as usize]);
-        let Some(first_slot) = slots.next() else { return Ok(()) };
+        let Some(first_slot) = slots.next() else { return };
         self.has_read_across_slots |= slots.any(|slot| slot != first_slot);
-        let connection = self.connection(command);
-        let has_read = |it: &mut Transaction| std::mem::replace(&mut it.has_read, true);
+        let connection = &mut self.connections[connection];
         let start = connection.items.len();
         connection.items.extend(items);
         // A clock may be set back.
         let earliest = connection.reads.last().map_or(0, |read| read.micros);
         connection.reads.push(Read {
-            micros: command.micros.max(earliest),
+            micros: micros.max(earliest),
             items: start..connection.items.len(),
-            continues_transaction: connection.transaction.as_mut().is_some_and(has_read),
+            continues_transaction: std::mem::replace(
+                &mut connection.has_read,
+                connection.judge.is_queueing(),
+            ),
         });
-        Ok(())
     }
 
-    fn add_writes(&mut self, command: &Command, keys: &[&Vec<u8>]) -> Result<(), LineError> {
-        let items = self.items(command, keys.iter().copied())?;
-        let connection = self.connection(command);
-        connection.writes.extend(items.into_iter().map(|item| (command.micros, item)));
-        Ok(())
-    }
-
+    /// Keys that a gateway would refuse are left out.
     fn items<'a>(
         &mut self,
-        command: &Command,
-        keys: impl Iterator<Item = &'a Vec<u8>>,
+        database: usize,
+        keys: impl Iterator<Item = &'a Bytes>,
     ) -> Result<Vec<Item>, LineError> {
         let mut items = Vec::new();
-        for key in keys {
-            let name = match command.database {
-                "0" => key,
-                other => &[b"db", other.as_bytes(), b":", key].concat(),
+        for key in keys.filter(|key| key.len() <= KEY_BYTES_MAX) {
+            let name = match database {
+                0 => &key[..],
+                _ => &[format!("db{database}:").as_bytes(), key].concat(),
             };
-            if key.len() > KEY_BYTES_MAX {
-                self.lack(format!("uses of keys over {KEY_BYTES_MAX} bytes"));
-                continue;
-            }
             let item = self.builder.item(&name[..name.len().min(KEY_BYTES_MAX)])?;
             if item as usize == self.slots.len() {
                 self.slots.push(redis_slot(key));
@@ -141,16 +162,16 @@ impl Recording {
         Ok(items)
     }
 
-    fn connection(&mut self, command: &Command) -> &mut Connection {
-        self.connections.entry((self.nodes, command.client.into())).or_insert_with(|| {
-            let host = command.client.rsplit_once(':').map_or(command.client, |(host, _)| host);
+    /// The place of this client's connection to the latest node.
+    fn connection(&mut self, client: &str) -> usize {
+        let entry = self.connections.entry((self.nodes, client.into()));
+        let index = entry.index();
+        entry.or_insert_with(|| {
+            let host = client.rsplit_once(':').map_or(client, |(host, _)| host);
             let host = self.hosts.insert_full(host.into()).0;
             Connection { node: self.nodes, host, ..Connection::default() }
-        })
-    }
-
-    fn lack(&mut self, name: String) {
-        *self.lacking.entry(name).or_default() += 1;
+        });
+        index
     }
 }
 

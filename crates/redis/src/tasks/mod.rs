@@ -1,0 +1,44 @@
+//! What the words of a [`Task`] ask for, and which are refused whatever the cluster holds.
+
+mod clients;
+mod config;
+
+use bytes::Bytes;
+use huddle_commands::Error;
+use huddle_commands::words::{PageOptions, check_pattern, cursor, is};
+use huddle_script::CacheRequest;
+
+use crate::request::Task;
+use crate::table::TaskKind;
+pub use clients::{ClientFilter, ClientRequest};
+pub use config::{ConfigRequest, SlowLogRequest, SlowLogSetting};
+
+/// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
+pub fn parse_scan(words: &[Bytes]) -> Result<(u64, PageOptions), Error> {
+    Ok((cursor(&words[0])?, PageOptions::parse(&words[1..], Some("type"))?))
+}
+
+/// `FLUSHDB [SYNC | ASYNC]`, and `FLUSHALL`.
+pub fn check_flush(words: &[Bytes]) -> Result<(), Error> {
+    match words {
+        [] => Ok(()),
+        [mode] if is(mode, "sync") || is(mode, "async") => Ok(()),
+        _ => Err(Error::Syntax),
+    }
+}
+
+/// Reads its words as a gateway does. Huddle's own commands aren't looked at.
+pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
+    use TaskKind::*;
+    match kind {
+        Client => ClientRequest::parse(words).map(drop),
+        Config => ConfigRequest::parse(words, Vec::new()).map(drop),
+        FlushAll | FlushDb => check_flush(words),
+        Keys => check_pattern(&words[0]),
+        Scan => parse_scan(words).map(drop),
+        Script => CacheRequest::parse(words).map(drop),
+        SlowLog => SlowLogRequest::parse(words).map(drop),
+        DbSize | Info | Monitor | Time => Ok(()),
+        Admin | Cluster | Dump | Explain | Load | Move | Status => Ok(()),
+    }
+}
