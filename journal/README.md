@@ -99,6 +99,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
 | [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
+| [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |
 | [scale](scale.md) | What broke on the way to a thousand servers? |

@@ -81,13 +81,14 @@ class DataInAndOut(TlsClusterTest):
         client = source()
         client.mset({f"item:{number}": number for number in range(20_000)})
         client.mset({f"large:{number}": os.urandom(MIB) for number in range(12)})
+        client.set("longest", os.urandom(16 * MIB))
         client.hset("largest hash", "f", b"v" * (MIB - 5))
         client.hset("wide", mapping=dict.fromkeys(range(100_000), 1))
         client.sadd("many", *range(100_000))
         expected = everything(source)
         client.sadd("too many", *range(200_000))
         client.rpush("list", 1), client.zadd("zset", {"a": 1}), client.xadd("stream", {"a": 1})
-        client.mset({b"k" * 481: 1, "too long": b"v" * (MIB + 1)})
+        client.mset({b"k" * 481: 1, "too long": b"v" * (16 * MIB + 1)})
         client.hset("just too large", "f", b"v" * (MIB - 4))
         client.hset("far too large", "f", b"v" * 80 * MIB)
         client.hset("too wide", mapping=dict.fromkeys(range(270_000), 1))
@@ -101,7 +102,7 @@ class DataInAndOut(TlsClusterTest):
         reasons |= {"key_too_long": 1, "value_too_long": 5, "database_above_15": 1}
         self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
                          (len(expected), 10, reasons))
-        self.assertLess(client.info()["total_net_output_bytes"], 40 * MIB, "the huge hash was never read")
+        self.assertLess(client.info()["total_net_output_bytes"], 56 * MIB, "the huge hash was never read")
         self.assertTrue(everything(self.huddle) == expected)
 
         self.assertEqual(self.report("backup", "--to", self.scratch / "shop")["items"], len(expected))

@@ -5,7 +5,7 @@ import time
 from structures import CELLS, is_error
 
 WINDOW_MILLIS = 150
-TOO_FAR = 1 << 20  # a SETRANGE here passes the limit on a string
+TOO_FAR = 16 << 20  # a SETRANGE here passes the limit on a string
 APPEND = "local old = redis.call('get', KEYS[1]) or '' redis.call('set', KEYS[1], old .. ARGV[1]) return #old"
 LONG_KEY = "redis.call('append', KEYS[1], ARGV[1]) redis.pcall('set', string.rep('k', 481), 1) return 1"
 OVERSIZE = f"redis.call('append', KEYS[1], ARGV[1]) redis.pcall('setrange', KEYS[1], {TOO_FAR}, 'x') return 1"

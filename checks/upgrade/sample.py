@@ -68,7 +68,7 @@ CASES = [
     Case("written-after-expiry", "", "SET @ 5 PX 20; wait; INCR @"),
     Case("multi", "SET @ 1", "MULTI; INCR @; HSET @ f v; APPEND @ 0; GET @; EXEC", "0.4"),
     Case("multi-expiry", "", f"MULTI; HSET @ f v; PEXPIREAT @ {FAR_MILLIS}; EXEC", "0.4"),
-    Case("multi-too-large", "SET @ v", "MULTI; APPEND @ w; SETRANGE @ 2000000 x; EXEC", "0.4"),
+    Case("multi-too-large", "SET @ v", "MULTI; APPEND @ w; SETRANGE @ 20000000 x; EXEC", "0.4"),
     Case("members", "SADD @ a b c 1 2", "SADD @ d a; SREM @ b z", "0.4"),
     Case("members-emptied", "SADD @ a", "SREM @ a", "0.4"),
     Case("members-popped", f"SADD @ {' '.join(map(str, range(40)))}", "SPOP @; SPOP @ 15", "0.4"),

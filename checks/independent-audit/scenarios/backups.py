@@ -131,7 +131,7 @@ def imports(run, has_mover=True):
         ["RPUSH", "list", "a"],
         ["ZADD", "z", "1", "a"],
         ["SET", "k" * 481, "v"],
-        ["SET", "big", "v" * (2**20 + 1)],
+        ["SET", "big", "v" * (2**24 + 1)],
     ]
 
     def importer(session, gateway, rng):

@@ -77,12 +77,12 @@ def limits(run):
     """What is beyond the gateway's limits, or needs two keys at once, is refused and changes nothing."""
     run.start("--servers", 3)
     connection, promise = Connection(run.cluster.gateways[0].address), "the gateway's limits are as documented"
-    for key, value in ("k" * 480, "v"), ("k", "v" * (1 << 20)):
+    for key, value in ("k" * 480, "v"), ("k", "v" * (16 << 20)):
         connection.call(["SET", key, value])
         run.expect(promise, connection.call(["GET", key]) == value, "the largest key or value")
     for words in (
         ["MSET", "new", "v", "k" * 481, "v"],
-        ["MSET", "new", "v", "k", "v" * ((1 << 20) + 1)],
+        ["MSET", "new", "v", "k", "v" * ((16 << 20) + 1)],
         ["MGET", *map(str, range(65_537))],
         ["APPEND", "k", "v"],
         ["HSET", "new", "a", "v" * 600_000, "b", "v" * 600_000],

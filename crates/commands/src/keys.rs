@@ -72,7 +72,9 @@ impl Keys {
         self.drafts.entry(key).or_insert_with(|| {
             // The next command finds out if this was too much.
             self.context.meter.spent_bytes += stored.as_ref().map_or(0, Bytes::len);
-            Draft::new(stored)
+            let draft = Draft::new(stored);
+            self.context.meter.allow_for(draft.payload_bytes());
+            draft
         });
     }
 

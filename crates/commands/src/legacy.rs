@@ -44,10 +44,10 @@ pub fn run(
 ) -> Effect {
     let item = &mut Draft::new(stored.map(Bytes::copy_from_slice));
     let meter = Meter {
-        spent_bytes: 0,
         work_bytes_max: WORK_BYTES_MAX,
         string_bytes_max: ITEM_BYTES_MAX,
         collection_bytes_max: ITEM_BYTES_MAX,
+        ..Meter::default()
     };
     let (read_bytes, context) =
         (item.payload_bytes(), &mut Context { meter, ..Context::new(time, 0) });

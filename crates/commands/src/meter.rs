@@ -17,6 +17,8 @@ pub(crate) struct Meter {
     pub work_bytes_max: usize,
     pub string_bytes_max: usize,
     pub collection_bytes_max: usize,
+    /// The longest string that has been met, if no hash can be so long. It may be handled twice more.
+    pub long_string_bytes: usize,
 }
 
 impl Default for Meter {
@@ -26,6 +28,7 @@ impl Default for Meter {
             work_bytes_max: WORK_BYTES_MAX,
             string_bytes_max: VALUE_BYTES_MAX,
             collection_bytes_max: COLLECTION_BYTES_MAX,
+            long_string_bytes: 0,
         }
     }
 }
@@ -34,8 +37,16 @@ impl Meter {
     /// After a failure, nothing is left.
     pub fn spend(&mut self, bytes: usize) -> Result<(), Limit> {
         let total = self.spent_bytes.saturating_add(bytes);
-        self.spent_bytes = total.min(self.work_bytes_max);
-        if total <= self.work_bytes_max { Ok(()) } else { Err(Limit::Work) }
+        let bytes_max = self.work_bytes_max + 2 * self.long_string_bytes;
+        self.spent_bytes = total.min(bytes_max);
+        if total <= bytes_max { Ok(()) } else { Err(Limit::Work) }
+    }
+
+    /// Commands may now work on an item whose contents take this much.
+    pub fn allow_for(&mut self, payload_bytes: usize) {
+        if payload_bytes > self.collection_bytes_max {
+            self.long_string_bytes = self.long_string_bytes.max(payload_bytes);
+        }
     }
 
     /// Pays for a string in a reply.
@@ -45,11 +56,16 @@ impl Meter {
     }
 
     /// Whether an item's contents may take this much.
-    pub fn check_size(&self, kind: Kind, payload_bytes: usize) -> Result<(), Limit> {
+    pub fn check_size(&mut self, kind: Kind, payload_bytes: usize) -> Result<(), Limit> {
         let (bytes_max, limit) = match kind {
             Kind::String => (self.string_bytes_max, Limit::String),
             Kind::Hash | Kind::Set => (self.collection_bytes_max, Limit::Collection),
         };
-        if payload_bytes <= bytes_max { Ok(()) } else { Err(limit) }
+        if payload_bytes <= bytes_max {
+            self.allow_for(payload_bytes);
+            Ok(())
+        } else {
+            Err(limit)
+        }
     }
 }

@@ -19,6 +19,9 @@ use crate::running::{call_needs_value, row_of, run_call};
 use crate::stored::{HEAD_BYTES_MIN, Stored};
 use crate::strings;
 
+/// The room for other replies beside a long string. Guessed.
+const SMALL_RESULTS_BYTES: usize = 512 << 10;
+
 /// What a query asks for a command that only reads. `seed` is called if the command chooses at random.
 pub fn ask(call: Call, seed: impl FnOnce() -> u64) -> Ask {
     match row_of(&call) {
@@ -64,11 +67,14 @@ pub fn answer_string(mut stored: Bytes) -> Answer {
 }
 
 /// The answer to all that is asked of one qualified key, and the work that it took. The replies take at
-/// most [`RESULTS_BYTES_MAX`] together: one that would pass that is replaced by its error.
+/// most [`RESULTS_BYTES_MAX`] together, or a little more than the item: one that would pass that is replaced by its
+/// error.
 pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask]) -> (Answer, usize) {
     let (item, context) =
         (&mut Draft::new(seen.stored.clone()), &mut Context::new(seen.wall_time, 0));
-    let mut room_bytes = RESULTS_BYTES_MAX;
+    context.meter.allow_for(item.payload_bytes());
+    let bytes_max = RESULTS_BYTES_MAX.max(item.payload_bytes() + SMALL_RESULTS_BYTES);
+    let mut room_bytes = bytes_max;
     let tell = |ask: &Ask| {
         let key = &mut Key { name, item, context };
         let told = match ask {
@@ -80,7 +86,7 @@ pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask]) -> (Answer, usize) {
             }
             _ => failure("ERR a query can't write".into()),
         };
-        let bytes = (RESULTS_BYTES_MAX - room_bytes + told.size_bytes()) as u64;
+        let bytes = (bytes_max - room_bytes + told.size_bytes()) as u64;
         let Some(left) = room_bytes.checked_sub(told.size_bytes()) else {
             return failure(Limit::Reply { bytes }.into());
         };

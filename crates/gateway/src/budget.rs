@@ -6,7 +6,8 @@
 //!   refused once it is too old. Large batches may fill three quarters of the budget. Modest ones have a line of their
 //!   own and may use the rest, so that large values stall nobody else.
 //! - Well before the budget is reached, connections stop reading ahead, and begin no batch while a reply is unsent.
-//! - Commands can't be refused unread, so while the total is over the budget, a connection that grows beyond its
+//! - A long word of a command waits for its memory as a batch does, and is left unread meanwhile.
+//! - Other commands can't be refused unread, so while the total is over the budget, a connection that grows beyond its
 //!   share is closed. So the total stays under twice the budget.
 //! - While a batch waits, a connection that has over half its share and is stalled is closed.
 

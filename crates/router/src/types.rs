@@ -162,7 +162,9 @@ pub enum Rejected {
     #[error("a key is longer than {KEY_BYTES_MAX} bytes")]
     KeyTooLong,
     /// A value breaks the limit, or one key's operations or one query's asks break theirs.
-    #[error("a value is longer than {VALUE_BYTES_MAX} bytes")]
+    #[error(
+        "a value is longer than {VALUE_BYTES_MAX} bytes, or the arguments take too much together"
+    )]
     ValueTooLong,
     /// There are more than [`OPERATION_KEYS_MAX`] keys.
     #[error("more than {OPERATION_KEYS_MAX} keys at once")]

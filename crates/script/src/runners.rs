@@ -28,7 +28,7 @@ use crate::work::{Ending, Ran, Task, Work};
 const SMALL_RUNNERS_MAX: usize = 16;
 /// Derived: the fewest with which a script that never ends delays no other.
 const LARGE_RUNNERS_MAX: usize = 2;
-/// Derived: a few copies of the largest item, beside the program's own data and a thread's stack.
+/// Derived: a few copies of the largest hash, beside the program's own data and a thread's stack.
 const SMALL_RUNNER_BYTES_MAX: u64 = 12 << 20;
 /// Derived: the records that a run was given, what it may add to them, and its replies.
 const ANSWER_BYTES_MAX: usize = 4 * COMMIT_BYTES_MAX;

@@ -10,12 +10,13 @@ use crate::CellId;
 use crate::guard::Version;
 use crate::item::{Contents, Item};
 use crate::keyspace::Database;
-use crate::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::limits::{COLLECTION_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_base::UnixMillis;
 
 /// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
 pub const LOAD_ENTRIES_MAX: usize = 2048;
-/// The most bytes of entries in one `HUDDLE.LOAD`. Derived: the largest hash or set takes under 3 MiB.
+/// The most bytes of entries in one `HUDDLE.LOAD`, unless it has only a string. Derived: the largest hash or set
+/// takes under 3 MiB.
 pub const LOAD_BYTES_MAX: usize = 4 << 20;
 
 const IS_HASH: u8 = 1;
@@ -158,14 +159,25 @@ impl Entry {
     pub fn is_within_limits(&self) -> bool {
         // A cell stores each field and each value after its length, in seven bits a byte.
         let stored = |bytes: &Bytes| bytes.len() + (bytes.len().max(1).ilog2() / 7 + 1) as usize;
-        let value_bytes = match &self.item.contents {
-            Contents::String(value) => value.len(),
-            Contents::Hash(pairs) => pairs.iter().map(|it| stored(&it.0) + stored(&it.1)).sum(),
+        let (value_bytes, bytes_max): (usize, _) = match &self.item.contents {
+            Contents::String(value) => (value.len(), VALUE_BYTES_MAX),
+            Contents::Hash(pairs) => {
+                (pairs.iter().map(|it| stored(&it.0) + stored(&it.1)).sum(), COLLECTION_BYTES_MAX)
+            }
             // A member is stored as a field with an empty value.
-            Contents::Set(members) => members.iter().map(|it| stored(it) + 1).sum(),
+            Contents::Set(members) => {
+                (members.iter().map(|it| stored(it) + 1).sum(), COLLECTION_BYTES_MAX)
+            }
         };
-        self.key.len() <= KEY_BYTES_MAX && value_bytes <= VALUE_BYTES_MAX
+        self.key.len() <= KEY_BYTES_MAX && value_bytes <= bytes_max
     }
+}
+
+/// Whether `input` is exactly one entry, and that is a string. Unlike a hash or a set, it takes no memory to decode.
+pub fn is_one_string(input: &Bytes) -> bool {
+    let mut rest = input.clone();
+    let is_string = input.get(1).is_some_and(|flags| flags & !HAS_EXPIRY == 0);
+    is_string && Entry::decode(&mut rest).is_ok() && rest.is_empty()
 }
 
 /// The entries that lie end to end in `input`. Nothing follows an error.

@@ -8,15 +8,15 @@ pub const KEY_BYTES_MAX: usize = 480;
 /// The longest key with the prefix that names its database: what a cell may be asked to store.
 pub const QUALIFIED_KEY_BYTES_MAX: usize = KEY_BYTES_MAX + crate::keyspace::PREFIX_BYTES;
 /// The longest string.
-pub const VALUE_BYTES_MAX: usize = 1 << 20;
+pub const VALUE_BYTES_MAX: usize = 16 << 20;
 /// The most that a hash's fields and values, or a set's members, may take with their lengths.
 pub const COLLECTION_BYTES_MAX: usize = 1 << 20;
 /// The most keys in one command. Guessed.
 pub const COMMAND_KEYS_MAX: usize = 1 << 16;
 /// The work that one cell's share of a commit may do, counted in bytes read, made or copied. Guessed: on the
-/// widest hashes, a server's thread takes a tenth of a second for it. It also fits a command that reads
-/// and returns the longest string.
-pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * VALUE_BYTES_MAX;
+/// widest hashes, a server's thread takes a tenth of a second for it. A string that is longer than any hash adds
+/// twice its length, since it is only copied.
+pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * COLLECTION_BYTES_MAX;
 /// The longest script. Guessed.
 pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
 /// The most that a script's keys and arguments may take. Guessed: any string, and several large hashes.
@@ -28,7 +28,8 @@ pub const REQUEST_KEYS_MAX: usize = 4096;
 pub const WRITE_OVERHEAD_BYTES: usize = 256;
 /// The most bytes of operations in one write, and of asks in one query.
 pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
-/// The most bytes that the answers to one key's asks may take. It fits any hash whole.
+/// The most bytes that the answers to one key's asks may take. It fits any hash whole. A longer
+/// string has room for itself.
 pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;
@@ -39,7 +40,11 @@ pub const WAITING_VALUE_BYTES_MIN: usize = 256 << 10;
 pub const COPY_BYTES_MAX: usize = 64 << 10;
 /// The most keys in one request for refills of copies.
 pub const REFILL_KEYS_MAX: usize = 128;
-/// The longest frame on either port.
-pub const FRAME_BYTES_MAX: usize = 16 << 20;
+/// The most that the replies for one request may take. Derived: those before the last, and then the longest
+/// string, with room for small ones behind it.
+pub const LONGEST_REPLY_BYTES: usize = REPLY_BYTES_MAX + VALUE_BYTES_MAX + (1 << 20);
+/// The longest frame on either port. Derived: the longest reply, which a cell may store, at the end of a full page
+/// of a table.
+pub const FRAME_BYTES_MAX: usize = LONGEST_REPLY_BYTES + (3 << 20);
 /// What an item, tombstone or pointer counts toward capacity, beside its key and value.
 pub const RECORD_OVERHEAD_BYTES: u64 = 16;

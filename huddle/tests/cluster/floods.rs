@@ -6,11 +6,13 @@ use huddle_launch::{Process, ServerEntry, http_get};
 use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::codec::Encoded;
 use huddle_wire::data::{Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
-use huddle_wire::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::{CellId, RequestId, RouterId};
 use redis::Commands;
 
 use crate::support::*;
+
+const LARGE_BYTES: usize = 1 << 20;
 
 async fn call(server: &ServerEntry) -> Connection {
     let hello = Hello::from_router(Port::Data);
@@ -36,7 +38,7 @@ async fn nor_does_one_whose_reads_are_answered_together_after_a_check() {
 async fn flood_without_reading(mode: ReadMode) {
     const READS: u64 = 300;
     let cluster = TestCluster::start(3);
-    cluster.redis().set::<_, _, ()>("large", vec![7; VALUE_BYTES_MAX]).unwrap();
+    cluster.redis().set::<_, _, ()>("large", vec![7; LARGE_BYTES]).unwrap();
     let Process::Server(leader) = cluster.leader(0) else { unreachable!() };
     let server = &cluster.manifest.servers[leader as usize];
 

@@ -158,6 +158,17 @@ fn more_than_a_socket_or_a_reply_holds_gets_through() {
 }
 
 #[test]
+fn the_longest_strings_are_written_and_fetched() {
+    let (cluster, runtime) = (TestCluster::start(3), Runtime::new().unwrap());
+    let client = connect(&cluster, &runtime, RouterOptions::default());
+    let bytes = 0..huddle_wire::limits::VALUE_BYTES_MAX;
+    let value = Bytes::from_iter(bytes.map(|position| (position % 251) as u8));
+    let keys = fill(&client, &runtime, 5, &value);
+    let fetched = eventually("all is read", || runtime.block_on(client.fetch(keys.clone())).ok());
+    assert!(fetched.values == vec![Some(value); 5]);
+}
+
+#[test]
 fn with_the_coordinator_and_a_cell_down_errors_are_exact_and_moves_dont_fall() {
     let (mut cluster, runtime) = (TestCluster::start(6), Runtime::new().unwrap());
     let client = connect(&cluster, &runtime, RouterOptions::default());

@@ -23,6 +23,7 @@ mod hanging_up;
 mod library;
 mod lifecycle;
 mod load;
+mod long_strings;
 mod operating;
 mod overload;
 mod own_limits;

@@ -29,9 +29,10 @@ const HANDOVER_KEYS_MAX: usize = 1024;
 /// Guessed.
 const HANDOVER_SLACK_BYTES: u64 = 256;
 /// A directory travels in one frame, and its slots have no home until it has arrived. A slot whose
-/// keys count for more than this is *crowded*. Derived: the frame has room for the reserve's slack,
-/// and for pointers that encode to nearly twice their charge.
-const DIRECTORY_BYTES_MAX: u64 = FRAME_BYTES_MAX as u64 / 16 * 7;
+/// keys count for more than this is *crowded*. Logs depend on it. The frame needs room for the
+/// reserve's slack, and for pointers that encode to nearly twice their charge.
+const DIRECTORY_BYTES_MAX: u64 = 7 << 20;
+const _: () = assert!(DIRECTORY_BYTES_MAX <= FRAME_BYTES_MAX as u64 / 16 * 7);
 /// A handover that reserves more than this goes in parts.
 pub(super) const WHOLE_RESERVE_BYTES_MAX: u64 =
     reserve_bytes(DIRECTORY_BYTES_MAX, HANDOVER_SLACK_BYTES);

@@ -53,6 +53,8 @@ pub(crate) enum Section {
     /// The backup that is being made, and the records that have been replaced since its cut.
     Backup = 36,
     Kept = 37,
+    /// What each prepared share has yielded.
+    Yields = 38,
 }
 
 /// A key with its hash.

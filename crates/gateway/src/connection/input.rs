@@ -15,6 +15,9 @@ use crate::backlog::Backlog;
 pub const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a batch of small commands. Guessed.
 pub const READ_BYTES_MAX: usize = 2 << 20;
+/// A longer word gets its room all at once, when this much of its command has come. Guessed: merely declaring it gets
+/// a client nothing, and hundreds that wait take little.
+const EARNEST_BYTES: usize = 64 << 10;
 
 /// What comes next in the input.
 pub enum Parsed {
@@ -35,6 +38,8 @@ pub struct Input {
     allocated_bytes: usize,
     /// How much had come of the next command, if the parser found that it wasn't whole.
     unfinished_bytes: usize,
+    /// Where the buffer is to end, if room has been sought for a long word of that command.
+    long_end: usize,
     /// The command that is being dropped. `bytes` begins somewhere inside it.
     oversized: Option<Oversized>,
 }
@@ -60,7 +65,10 @@ impl Input {
         bytes_max: usize,
     ) -> Poll<io::Result<usize>> {
         let (bytes_before, had_ended) = (self.bytes.len(), self.has_ended);
-        let bytes_max = bytes_max.min(bytes_before + READ_BYTES_MAX);
+        let mut bytes_max = bytes_max.min(bytes_before + READ_BYTES_MAX);
+        if bytes_before < self.long_end {
+            bytes_max = bytes_max.min(self.long_end);
+        }
         while !self.has_ended && self.bytes.len() < bytes_max {
             if self.bytes.len() == self.bytes.capacity() || self.bytes.is_empty() {
                 self.bytes.reserve(self.bytes.len().max(INPUT_BYTES_USUAL / 2));
@@ -98,6 +106,7 @@ impl Input {
             None => {
                 let parsed = self.parser.next(&mut self.bytes, limits);
                 self.unfinished_bytes = if parsed == Ok(None) { self.bytes.len() } else { 0 };
+                self.long_end = if parsed == Ok(None) { self.long_end } else { 0 };
                 match parsed {
                     Err(error) if may_drop => {
                         self.parser = Parser::default();
@@ -115,6 +124,33 @@ impl Input {
             self.oversized = Some(oversized);
             Ok(None)
         }
+    }
+
+    /// Once for each long word that has begun to arrive: the buffer that it needs.
+    pub fn take_long_word(&mut self, limits: Limits) -> Option<usize> {
+        let word = self
+            .parser
+            .awaited_argument(&self.bytes)
+            .filter(|_| self.bytes.len() >= EARNEST_BYTES)?;
+        if word.len() <= READ_BYTES_MAX || word.end <= self.long_end || word.end > limits.bytes_max
+        {
+            return None;
+        }
+        self.long_end = word.end + INPUT_BYTES_USUAL;
+        Some(self.long_end)
+    }
+
+    /// Gives it a buffer of exactly this size.
+    pub fn grow_to(&mut self, buffer_bytes: usize) {
+        let mut bytes = BytesMut::with_capacity(buffer_bytes);
+        bytes.extend_from_slice(&self.bytes);
+        (self.bytes, self.allocated_bytes) = (bytes, buffer_bytes);
+    }
+
+    /// Drops the command that has that word.
+    pub fn drop_long_command(&mut self) {
+        (self.parser, self.unfinished_bytes, self.long_end) = Default::default();
+        self.oversized = Oversized::begin(ProtocolError::NoRoom, &mut self.bytes);
     }
 
     /// Whether it stands inside an oversized command.
@@ -145,7 +181,7 @@ impl Input {
 
     /// Lets go of a large buffer once little of it is in use.
     pub fn shrink(&mut self) {
-        if self.allocated_bytes > (self.bytes.len() * 4).max(INPUT_BYTES_USUAL) {
+        if self.allocated_bytes > (self.bytes.len() * 4).max(self.long_end).max(INPUT_BYTES_USUAL) {
             self.bytes = BytesMut::from(&self.bytes[..]);
             self.allocated_bytes = self.bytes.capacity();
         }

@@ -154,6 +154,13 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             if !self.holding.set(self.held_bytes()) {
                 return self.close_for_memory().await;
             }
+            if is_drained
+                && self.socket.is_written()
+                && let Some(bytes) = self.socket.input.take_long_word(self.socket.limits)
+            {
+                Box::pin(self.await_room_for_input(bytes)).await;
+                continue;
+            }
             if self.socket.input.is_dropping() {
                 // A fast sender would otherwise keep the thread to itself.
                 tokio::task::yield_now().await;

@@ -173,6 +173,20 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
         (!has_room).then(|| Outcome::Refused(Refusal::Unavailable(NO_ROOM.into())))
     }
 
+    /// Leaves the rest of a long word unread until there is room for all of it, so that many writers of long strings
+    /// take turns. If none comes in time, its command is refused.
+    pub(super) async fn await_room_for_input(&mut self, bytes: usize) {
+        if self.holding.at_most(bytes) < bytes {
+            return;
+        }
+        let deadline = Instant::now() + self.worker.gateway.deadline() / WAIT_DIVISOR;
+        match self.holding.reserve(bytes, deadline, || {}).await {
+            true => self.socket.input.grow_to(bytes),
+            false => self.socket.input.drop_long_command(),
+        }
+        self.holding.end_batch(self.held_bytes());
+    }
+
     async fn await_doubt(&mut self, ends_by: Time) -> Outcome {
         self.socket.failure = self.socket.send().await.err();
         let other_bytes = self.command_bytes();

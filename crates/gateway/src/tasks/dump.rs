@@ -7,7 +7,7 @@ use huddle_commands::Reply;
 use huddle_commands::words::{is, number};
 use huddle_wire::dump::{
     Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
-    entries,
+    entries, is_one_string,
 };
 use huddle_wire::keyspace::Cursor;
 
@@ -95,7 +95,7 @@ async fn store(
 
 fn decode(encoded: &Bytes) -> Result<Vec<Entry>, Error> {
     let too_many = || Error::Refused("too many entries at once".into());
-    if encoded.len() > LOAD_BYTES_MAX {
+    if encoded.len() > LOAD_BYTES_MAX && !is_one_string(encoded) {
         return Err(too_many());
     }
     let entries =

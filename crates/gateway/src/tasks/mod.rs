@@ -21,6 +21,7 @@ use huddle_redis::Task;
 use huddle_redis::failure::Failure;
 use huddle_redis::table::TaskKind;
 use huddle_script::CacheRequest;
+use huddle_wire::dump::is_one_string;
 use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX, REPLY_BYTES_MAX};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
@@ -109,6 +110,8 @@ pub fn work_bytes(task: &Task) -> usize {
         TaskKind::Move => task.words.len() * LISTED_KEY_BYTES,
         // The page is there as it came, decoded and encoded.
         TaskKind::Backup | TaskKind::Dump => 3 * REPLY_BYTES_MAX,
+        // It is copied into a step, and then into a frame.
+        TaskKind::Load if is_one_string(&task.words[1]) => 2 * task.words[1].len(),
         TaskKind::Load => DECODED_FACTOR * task.words[1].len(),
         _ => 0,
     }

@@ -10,11 +10,11 @@ use huddle_router::{Found, Options, Output, Want};
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
-use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::recovery::RecoveryMessage;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId, Settings};
 
+use crate::USUAL_FRAME_BYTES_MAX;
 use crate::extremes::{move_bytes, read_twins, twin, write_twins};
 use crate::harness::{Cluster, Packet};
 use crate::moves::carries;
@@ -32,7 +32,7 @@ const MOVED: u32 = 3000;
 fn open(servers: u32) -> (Shop, CellId, CellId) {
     let settings = Settings { move_budget: 3_000_000.into(), ..hashed() };
     let mut shop = Shop::open_with(servers, servers, settings);
-    shop.loses = Box::new(|packet| move_bytes(packet) > FRAME_BYTES_MAX);
+    shop.loses = Box::new(|packet| move_bytes(packet) > USUAL_FRAME_BYTES_MAX);
     let (home, other) = write_twins(&mut shop, TWINS);
     let (leader, keys) = (shop.leader_of(home).unwrap(), (0..MOVED).map(twin).collect());
     shop.tell(leader, Control::Move { id: RequestId(1), target: other, keys });
@@ -78,7 +78,7 @@ fn drain_up_to_part(shop: &mut Shop, home: CellId, first_lost: u32) -> Rc<Cell<u
         let is_late =
             |it: &MoveMessage| matches!(it, MoveMessage::Part { part, .. } if *part >= limit.get());
         noted.set(noted.get() || carries(packet, is_late));
-        carries(packet, is_late) || move_bytes(packet) > FRAME_BYTES_MAX
+        carries(packet, is_late) || move_bytes(packet) > USUAL_FRAME_BYTES_MAX
     });
     order(shop, Order::DrainCell(home)).unwrap();
     shop.wait_until("a part is lost", |_| has_lost.get());

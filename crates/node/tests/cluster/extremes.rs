@@ -9,14 +9,17 @@ use huddle_router::{Found, Want};
 use huddle_wire::codec::Message;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::coordination::Order;
-use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::{CellId, KeyHash, RequestId, Settings};
 
+use crate::USUAL_FRAME_BYTES_MAX;
 use crate::harness::Packet;
 use crate::moves::{SETTLE, carries};
 use crate::recovery::order;
 use crate::shop::{ITEMS, Shop, hashed, key};
+
+const LARGE_BYTES: usize = 1 << 20;
 
 /// Keys of the greatest length that all have one hash. Where half of a word equals the hash's
 /// public secret, the other half is merely added to a sum, so two such words can cancel out.
@@ -114,7 +117,10 @@ fn large_directories_that_arrive_together_are_logged_in_entries_that_fit_in_a_fr
     // A new leader asks all four for their decisions at once.
     shop.loses = Box::new(|packet| {
         let Packet::Peer { message, .. } = packet else { return false };
-        assert!(message.to_bytes().len() <= FRAME_BYTES_MAX, "no link can carry this message");
+        assert!(
+            message.to_bytes().len() <= USUAL_FRAME_BYTES_MAX,
+            "no link can carry this message"
+        );
         false
     });
     let leader = shop.leader_of(target).unwrap();
@@ -127,7 +133,7 @@ fn large_directories_that_arrive_together_are_logged_in_entries_that_fit_in_a_fr
 #[test]
 fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
     let mut shop = Shop::open(6, 6);
-    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let (value, map) = (Bytes::from(vec![7; LARGE_BYTES]), shop.map());
     let keys = (1000..).map(key).filter(|key| map.home(KeyHash::of(key)) == CellId(1));
     let keys: Vec<_> = keys.take(40).collect();
     keys.iter().for_each(|key| shop.change(vec![Change::set(key.clone(), value.clone())]));
@@ -136,7 +142,10 @@ fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
     shop.tell(host, Control::Order { id: RequestId(1), order: Order::DrainCell(CellId(1)) });
     shop.wait_until("the cell is gone", |cluster| {
         let bytes: usize = cluster.network.iter().map(move_bytes).sum();
-        assert!(bytes <= FRAME_BYTES_MAX, "{bytes} bytes at once are more than a link queues");
+        assert!(
+            bytes <= USUAL_FRAME_BYTES_MAX,
+            "{bytes} bytes at once are more than a link queues"
+        );
         cluster.map().live_cells().count() == 1
     });
     let found = shop.query_keys(keys.clone(), Want::Presence).found;
@@ -149,7 +158,7 @@ fn a_cell_of_large_values_is_drained_a_few_at_a_time() {
 fn moves_go_on_though_each_takes_longer_at_the_inbound_rate_than_a_source_waits() {
     let mut shop =
         Shop::open_with(6, 6, Settings { inbound_bytes_per_second: 100_000, ..hashed() });
-    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let (value, map) = (Bytes::from(vec![7; LARGE_BYTES]), shop.map());
     let items = (1000..).filter(|&item| map.home(KeyHash::of(&key(item))) == CellId(1));
     for item in items.take(4) {
         shop.change(vec![Change::set(key(item), value.clone())]);
@@ -178,7 +187,7 @@ fn a_key_that_is_written_without_a_break_does_not_hold_up_a_drain() {
 #[test]
 fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
     let mut shop = Shop::open(3, 3);
-    let value = Bytes::from(vec![7; VALUE_BYTES_MAX / 2]);
+    let value = Bytes::from(vec![7; LARGE_BYTES / 2]);
     let create = |item| Change::set(key(item), value.clone());
     let tickets = Vec::from_iter((1000..1060).map(|item| shop.begin_write(vec![create(item)])));
     let leader = shop.leader_of(CellId(0)).unwrap();
@@ -195,7 +204,7 @@ fn writes_that_an_overloaded_cell_turns_away_are_applied_once() {
 #[test]
 fn an_offer_stays_small_though_its_items_grow_before_it_is_repeated() {
     let mut shop = Shop::open(6, 6);
-    let (value, map) = (Bytes::from(vec![7; VALUE_BYTES_MAX]), shop.map());
+    let (value, map) = (Bytes::from(vec![7; LARGE_BYTES]), shop.map());
     let keys = ITEMS.map(key).filter(|key| map.home(KeyHash::of(key)) == CellId(1));
     let keys: Vec<_> = keys.take(20).collect();
     shop.loses = Box::new(|packet| move_bytes(packet) > 0);
@@ -206,7 +215,7 @@ fn an_offer_stays_small_though_its_items_grow_before_it_is_repeated() {
     keys.iter().for_each(|key| shop.change(vec![Change::set(key.clone(), value.clone())]));
 
     shop.loses = Box::new(|packet| {
-        assert!(move_bytes(packet) < 2 * VALUE_BYTES_MAX, "{} bytes", move_bytes(packet));
+        assert!(move_bytes(packet) < 2 * LARGE_BYTES, "{} bytes", move_bytes(packet));
         false
     });
     shop.wait_until("the order is answered", |cluster| !cluster.notices.is_empty());

@@ -8,7 +8,6 @@ use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::Ticket;
 use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
-use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId};
 
 use crate::shop::Shop;
@@ -103,7 +102,7 @@ fn a_flood_of_entries_that_each_take_almost_half_a_lease_elects_nobody() {
     for (server, millis) in shop.servers.iter_mut().zip([250, 290, 270]) {
         server.apply_time = Duration::from_millis(millis);
     }
-    let value = Bytes::from(vec![0; VALUE_BYTES_MAX]);
+    let value = Bytes::from(vec![0; 1 << 20]);
     for number in 0..100 {
         begin(&mut shop, Change::set(format!("large{}", number % 8), value.clone()));
         shop.run(Duration::from_millis(100));

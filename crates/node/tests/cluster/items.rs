@@ -18,12 +18,15 @@ use huddle_wire::coordination::Order;
 use huddle_wire::data::Request;
 use huddle_wire::item::{Deadline, Expiry, Operation, Projection, Value};
 use huddle_wire::keyspace::{Cursor, Database, List, Page};
-use huddle_wire::limits::{FRAME_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::step::Call;
 use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId, Settings};
 
+use crate::USUAL_FRAME_BYTES_MAX;
 use crate::harness::{Packet, write_request};
 use crate::shop::{ITEMS, Shop, key};
+
+const LARGE_BYTES: usize = 1 << 20;
 
 pub const HOUR_MILLIS: i64 = 3_600_000;
 /// Items that the shop doesn't stock.
@@ -246,7 +249,7 @@ fn the_largest_key_and_value_move_with_their_database_and_expiry() {
     let mut shop = Shop::open(6, 6);
     let mut name = Bytes::from(vec![b'k'; KEY_BYTES_MAX]);
     Database::new(15).unwrap().qualify(&mut name);
-    run_all(&mut shop, vec![set_for(name.clone(), vec![7; VALUE_BYTES_MAX], HOUR_MILLIS)]);
+    run_all(&mut shop, vec![set_for(name.clone(), vec![7; LARGE_BYTES], HOUR_MILLIS)]);
     let whole = |shop: &mut Shop| {
         project(
             shop,
@@ -272,9 +275,9 @@ fn the_largest_key_and_value_move_with_their_database_and_expiry() {
 #[test]
 fn writes_that_return_more_than_a_frame_holds_are_each_applied_once() {
     let mut shop = Shop::open(3, 3);
-    let too_long = |packet: &Packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > FRAME_BYTES_MAX);
+    let too_long = |packet: &Packet| matches!(packet, Packet::Reply(_, reply) if reply.to_bytes().len() > USUAL_FRAME_BYTES_MAX);
     shop.loses = Box::new(too_long);
-    let value = Bytes::from(vec![7; VALUE_BYTES_MAX]);
+    let value = Bytes::from(vec![7; LARGE_BYTES]);
     CARTS.for_each(|cart| shop.change(vec![Change::set(key(cart), value.clone())]));
     let take = |cart| Change::run(key(cart), vec![Operation::GetDelete]);
     let taken = run_all(&mut shop, CARTS.map(take).collect());
@@ -382,7 +385,7 @@ fn a_scan_returns_each_key_once_while_items_move_and_a_cell_drains() {
 fn a_write_whose_results_are_too_large_changes_nothing() {
     let mut shop = Shop::open(3, 3);
     shop.restart_router(huddle_router::Options { value_bytes_max: 1 << 20, ..Default::default() });
-    shop.change(vec![Change::set("long", vec![7; VALUE_BYTES_MAX - 100])]);
+    shop.change(vec![Change::set("long", vec![7; LARGE_BYTES - 100])]);
     let mut operations = vec![Operation::Read(Projection::String); 7];
     operations.push(Operation::Append("x".into()));
 
@@ -395,5 +398,5 @@ fn a_write_whose_results_are_too_large_changes_nothing() {
     ])));
     assert_eq!(written.iter().filter(|it| **it == Written::NotApplied).count(), 15);
     let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
-    assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(VALUE_BYTES_MAX as i64 - 100)]);
+    assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(LARGE_BYTES as i64 - 100)]);
 }

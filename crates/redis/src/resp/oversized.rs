@@ -32,8 +32,10 @@ pub struct Oversized {
 impl Oversized {
     /// Begins to drop the command at the front of `input`, if `error` says only that it is a large array.
     pub fn begin(error: ProtocolError, input: &mut BytesMut) -> Option<Self> {
-        use ProtocolError::{TooLong, TooManyArguments};
-        if !matches!(error, TooLong(_) | TooManyArguments(_)) || input.first() != Some(&b'*') {
+        use ProtocolError::{NoRoom, TooLong, TooManyArguments};
+        if !matches!(error, TooLong(_) | TooManyArguments(_) | NoRoom)
+            || input.first() != Some(&b'*')
+        {
             return None;
         }
         let (arguments_left, line_bytes) = read_length(input).ok()??;

@@ -67,6 +67,9 @@ pub enum ProtocolError {
     /// See [`Limits::bytes_max`].
     #[error("a command may take at most {0} bytes")]
     TooLong(usize),
+    /// Only the parser's caller finds this.
+    #[error("the gateway has no room for so long a command just now, and did nothing")]
+    NoRoom,
 }
 
 /// Remembers how far it got in the command at the front of the input.
@@ -99,6 +102,14 @@ impl Parser {
     /// The memory that an unfinished command takes, beside the input.
     pub fn held_bytes(&self) -> usize {
         self.arguments.capacity() * size_of::<Range<u32>>()
+    }
+
+    /// Where in `input` the argument that is still arriving will lie, once its length has come.
+    pub fn awaited_argument(&self, input: &[u8]) -> Option<Range<usize>> {
+        self.declared.filter(|&declared| self.arguments.len() < declared)?;
+        let (length, line_bytes) = read_length(input.get(self.position..)?).ok()??;
+        let start = self.position + line_bytes;
+        Some(start..start.saturating_add(length))
     }
 
     /// The length and the words of the next command, if it is a whole array. It stays in the input.

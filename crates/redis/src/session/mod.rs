@@ -21,8 +21,9 @@ use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 
 use crate::cluster_mode::{self, Endpoint};
+use crate::failure::Failure;
 use crate::request::{Form, Request, Task, Unit};
-use crate::resp::{Limits, Oversized, Words};
+use crate::resp::{Limits, Oversized, ProtocolError, Words};
 use crate::settings::{Right, Settings};
 use crate::table::{Action, Own, Spec, TaskKind};
 pub use judging::{Judge, Refused};
@@ -148,7 +149,13 @@ impl Session {
             matches!(spec.action, Action::Own(own)
                 if !matches!(own, Command | Echo | Fetch | Function | Locate | Ping | Role))
         });
-        Request::Reply(Reply::Error(self.abort_transaction(format!("ERR {limit}").into())))
+        let error = match limit {
+            ProtocolError::NoRoom => {
+                Failure::Unavailable.for_all([].into_iter(), &limit.to_string())
+            }
+            _ => format!("ERR {limit}"),
+        };
+        Request::Reply(Reply::Error(self.abort_transaction(error.into())))
     }
 
     fn admit(

@@ -5,11 +5,12 @@ use huddle_commands::changes::{Change, Written};
 use huddle_router::{Options, Want};
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{CopyOffer, CopyStamp};
-use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::assert_whole;
 use crate::fake_cluster::{FakeCluster, keys, millis};
+
+const LARGE_BYTES: usize = 1 << 20;
 
 const CELL: CellId = CellId(0);
 const STAMP: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
@@ -93,7 +94,7 @@ fn a_sibling_that_meets_a_dead_leader_has_the_first_find_the_next() {
 #[test]
 fn siblings_share_one_window_for_large_writes() {
     let mut second = FakeCluster::warm(1, crate::plain()).sibling();
-    let large = |key| Change::set(key, vec![0; VALUE_BYTES_MAX]);
+    let large = |key| Change::set(key, vec![0; LARGE_BYTES]);
     second.write(vec![Change::set("a", "0")]);
     let first = second.first();
     first.write(vec![Change::set("a", "0")]);

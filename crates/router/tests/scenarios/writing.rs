@@ -14,6 +14,8 @@ use huddle_wire::{CellId, ServerId};
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::plain;
 
+const LARGE_BYTES: usize = 1 << 20;
+
 const CELL: CellId = CellId(0);
 const CREATED: Written = Written::Applied { existed: false };
 const REPLACED: Written = Written::Applied { existed: true };
@@ -149,7 +151,7 @@ fn what_a_slow_cell_has_not_come_to_by_the_deadline_is_not_applied_rather_than_u
 }
 
 fn large_change(key: Bytes) -> Vec<Change> {
-    vec![Change::set(key, vec![0; VALUE_BYTES_MAX])]
+    vec![Change::set(key, vec![0; LARGE_BYTES])]
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! A command's reply as a Lua value, and a script's value as its reply.
 
 use bytes::Bytes;
-use huddle_commands::limits::{REPLY_DEPTH_MAX, VALUE_BYTES_MAX};
+use huddle_commands::limits::{COLLECTION_BYTES_MAX, REPLY_DEPTH_MAX, VALUE_BYTES_MAX};
 use huddle_commands::{Error as CommandError, Reply};
 use mlua::{Error, IntoLua, Lua, Table, Value};
 
 use super::numbers;
 
-/// The longest reply. Guessed: it fits the widest hash, and any string.
-pub const REPLY_BYTES_MAX: usize = (7 << 20) + VALUE_BYTES_MAX;
+/// The longest reply. Guessed: it fits the widest hash. One string that is longer than any hash doesn't count.
+pub const REPLY_BYTES_MAX: usize = 8 << 20;
 /// What each element counts beside its bytes. Derived: the least that it takes in RESP.
 const ELEMENT_BYTES: usize = 4;
 
@@ -60,12 +60,13 @@ pub fn value_of(lua: &Lua, reply: Reply, is_resp3: bool) -> mlua::Result<Value> 
 
 /// It runs none of the script's code.
 pub fn reply_of(value: &Value, is_resp3: bool) -> mlua::Result<Reply> {
-    Converter { is_resp3, bytes: 0 }.reply(value, 0)
+    Converter { is_resp3, bytes: 0, has_long_string: false }.reply(value, 0)
 }
 
 struct Converter {
     is_resp3: bool,
     bytes: usize,
+    has_long_string: bool,
 }
 
 impl Converter {
@@ -136,14 +137,18 @@ impl Converter {
         self.bytes += bytes;
         if self.bytes > REPLY_BYTES_MAX {
             return Err(Error::runtime(format!(
-                "a script's reply may take at most {REPLY_BYTES_MAX} bytes"
+                "a script's reply may take at most {REPLY_BYTES_MAX} bytes, beside one long string"
             )));
         }
         Ok(())
     }
 
     fn copy(&mut self, text: &mlua::LuaString) -> mlua::Result<Bytes> {
-        self.count(text.as_bytes().len()).map(|()| Bytes::copy_from_slice(&text.as_bytes()))
+        let text = text.as_bytes();
+        let is_long = (COLLECTION_BYTES_MAX + 1..=VALUE_BYTES_MAX).contains(&text.len());
+        self.count(if is_long && !self.has_long_string { 0 } else { text.len() })?;
+        self.has_long_string |= is_long;
+        Ok(Bytes::copy_from_slice(&text))
     }
 
     /// Text for a type of reply that ends with its line.

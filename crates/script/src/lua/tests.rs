@@ -95,7 +95,7 @@ fn an_error_that_redis_would_give_keeps_the_earlier_writes() {
 #[test]
 fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the_error() {
     for passing in [
-        "pcall(redis.call, 'SETRANGE', 'k', 2000000, 'x')",
+        "pcall(redis.call, 'SETRANGE', 'k', 20000000, 'x')",
         "pcall(redis.call, 'FLUSHALL')",
         "redis.call('DEL', 'k') redis.call('SADD', 'k', 1) pcall(redis.call, 'SRANDMEMBER', 'k', -1e7)",
         "pcall(redis.call, 'HUDDLE.LOCATE', 'k')",

@@ -23,8 +23,8 @@ use tokio::task::{JoinHandle, spawn_local};
 pub use self::link::Deliver;
 use self::link::{Call, Queue};
 
-/// Messages for a server that has this much unsent are dropped. Guessed.
-const QUEUED_BYTES_MAX: usize = 16 << 20;
+/// Messages for a server that has this much unsent are dropped. Derived: pings still follow the longest one.
+const QUEUED_BYTES_MAX: usize = huddle_wire::limits::FRAME_BYTES_MAX;
 
 struct Link {
     address: String,

@@ -14,7 +14,7 @@ use huddle_net::clock;
 use huddle_wire::dump::Entry;
 use huddle_wire::item::{Contents, Item, Kind};
 use huddle_wire::keyspace::Database;
-use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::{COLLECTION_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use redis::{Cmd, Value, cmd};
 
 use super::address::Address;
@@ -29,7 +29,7 @@ const DATABASES_MAX: usize = 1 << 16;
 /// The values asked for in one pipeline weigh about this much. Guessed.
 const PIPELINE_BYTES: usize = 4 << 20;
 /// A hash or a set with more fields can't fit. Derived: nearly all of them take four bytes or more.
-const HASH_FIELDS_MAX: usize = VALUE_BYTES_MAX / 4;
+const HASH_FIELDS_MAX: usize = COLLECTION_BYTES_MAX / 4;
 /// A hash that takes more of Redis's memory can't fit. Derived: over 200 bytes for each such field.
 const HASH_MEMORY_BYTES_MAX: usize = 64 << 20;
 /// What a field is taken to weigh, if Redis refuses `MEMORY USAGE`. Guessed.

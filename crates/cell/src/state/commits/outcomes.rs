@@ -27,7 +27,7 @@ use crate::state::layout::{self, Section};
 /// The most lanes that decide anything here. As many again may be cancelled, since other cells' locks
 /// wait for that. Guessed: a few hundred for each of a thousand routers.
 const LANES_MAX: usize = 1 << 18;
-/// The most that large outcomes take together. Guessed: five of the largest.
+/// The most that large outcomes take together. Guessed: three of the largest.
 const LARGE_BYTES_MAX: usize = 64 << 20;
 /// One entry forgets this many outcomes. Guessed: it takes a few milliseconds.
 const FORGOTTEN_PER_ENTRY: usize = 4096;

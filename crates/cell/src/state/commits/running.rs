@@ -12,7 +12,7 @@ use huddle_commands::{Keys, Limit, needs_value, placeholder, watched_placeholder
 use huddle_store::HEADS_ONLY;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share};
 use huddle_wire::commit::{Commit, Committed, Version};
-use huddle_wire::limits::{REPLY_BYTES_MAX, RESULTS_BYTES_MAX};
+use huddle_wire::limits::{LONGEST_REPLY_BYTES, REPLY_BYTES_MAX};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{MoveId, Redirect};
 
@@ -162,7 +162,7 @@ impl Applier<'_> {
         let steps = || commit.steps.iter().zip(places.iter().map(|&place| place as usize));
         steps().for_each(|(step, place)| keys[place].needs_value |= needs_value(step));
         let seed = (id.lane.0.0.0 ^ id.number).rotate_left(32) ^ self.index;
-        let reply_bytes_max = commit.reply_bytes_max.min(WORK_BYTES_MAX + RESULTS_BYTES_MAX);
+        let reply_bytes_max = commit.reply_bytes_max.min(LONGEST_REPLY_BYTES);
         let mut overlay = Keys::new(wall_time, seed, reply_bytes_max);
         let mut loaded = 0_usize;
         let mut run = |(position, (step, place)): (u32, (_, usize))| {

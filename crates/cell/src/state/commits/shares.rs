@@ -38,6 +38,8 @@ pub(crate) struct PreparedShare {
     reserved_bytes: u64,
     changed_bytes: u64,
     keys: Vec<(Bytes, Option<Change>)>,
+    /// It is stored apart, since a frame has no room for it and the changes, if both are the longest string.
+    #[serde(skip)]
     yielded: Committed,
 }
 
@@ -89,7 +91,11 @@ impl Shares {
         let mut shares =
             Self { overwrites: layout::load_all(table, Section::Overwrites), ..Self::default() };
         let prepared: BTreeMap<_, _> = layout::load_all(table, Section::Shares);
-        prepared.into_iter().for_each(|(id, share)| shares.insert(id, share));
+        let mut yields: BTreeMap<ShareId, _> = layout::load_all(table, Section::Yields);
+        for (id, share) in prepared {
+            let yielded = yields.remove(&id).expect("it was saved with its share");
+            shares.insert(id, PreparedShare { yielded, ..share });
+        }
         shares
     }
 
@@ -149,6 +155,7 @@ impl Applier<'_> {
         self.state.totals.bytes += share.reserved_bytes;
         self.state.totals.staged_bytes += share.reserved_bytes;
         layout::save(self.table, Section::Shares, id, &share);
+        layout::save(self.table, Section::Yields, id, &share.yielded);
         let outcome = share.outcome();
         self.state.shares.insert(id, share);
         outcome
@@ -199,6 +206,7 @@ impl Applier<'_> {
         let locks = Arc::make_mut(&mut shares.locks);
         let still_held = share.keys().filter(|key| locks.remove(key)).cloned().collect();
         layout::remove(self.table, Section::Shares, id);
+        layout::remove(self.table, Section::Yields, id);
         self.unreserve(share.reserved_bytes);
         if let Verdict::Commit { prepared_at, decided_at } = verdict
             && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))

@@ -13,6 +13,8 @@ use super::{is_decide, on_all, replies, step};
 use crate::harness::Cluster;
 use crate::shop::{Shop, hashed};
 
+const LARGE_BYTES: usize = 1 << 20;
+
 #[test]
 fn a_limit_in_any_cell_refuses_all_and_names_its_step() {
     let mut shop = Shop::open(9, 9);
@@ -77,16 +79,16 @@ fn the_most_keys_are_one_commit_and_more_are_refused() {
     let counts = replies(shop.commit(on_all("incr", &keys[1..], &[])));
     assert!(counts == vec![Reply::Integer(1); COMMIT_KEYS_MAX]);
 
-    let large = on_all("set", &keys[..65], &[&"a".repeat(VALUE_BYTES_MAX)]);
+    let large = on_all("set", &keys[..65], &[&"a".repeat(LARGE_BYTES)]);
     assert_eq!(shop.router().commit(now, large, Time::NEVER), Err(Rejected::CommitTooLarge));
 }
 
 #[test]
 fn short_steps_on_large_items_are_spread_over_entries() {
     let mut shop = Shop::open(3, 3);
-    let (keys, value) = (shop.keys_of(0, 30), "a".repeat(VALUE_BYTES_MAX - 1));
+    let (keys, value) = (shop.keys_of(0, 30), "a".repeat(LARGE_BYTES - 1));
     shop.commit(on_all("set", &keys, &[&value])).unwrap();
-    let length = Reply::Integer(VALUE_BYTES_MAX as i64);
+    let length = Reply::Integer(LARGE_BYTES as i64);
     assert_eq!(replies(shop.commit(on_all("append", &keys, &["a"]))), vec![length; 30]);
     for _ in 0..40 {
         let values = replies(shop.commit(on_all("getex", &keys[..3], &[])));
