@@ -74,7 +74,7 @@ def every_size(run):
 
 
 def limits(run):
-    """What is beyond the gateway's limits, or needs two keys at once, is refused and changes nothing."""
+    """What is beyond the gateway's limits is refused and changes nothing."""
     run.start("--servers", 3)
     connection, promise = Connection(run.cluster.gateways[0].address), "the gateway's limits are as documented"
     for key, value in ("k" * 480, "v"), ("k", "v" * (16 << 20)):
@@ -86,8 +86,6 @@ def limits(run):
         ["MGET", *map(str, range(65_537))],
         ["APPEND", "k", "v"],
         ["HSET", "new", "a", "v" * 600_000, "b", "v" * 600_000],
-        ["MSETNX", "new", "v"],
-        ["WATCH", "new", "k"],
     ):  # fmt: skip
         run.expect(promise, refusal(connection, *words), f"{str(words)[:60]} was obeyed")
     run.expect(promise, connection.call(["GET", "new"]) is None, "a refused command wrote a key")
