@@ -29,6 +29,7 @@ sees the two values in the wrong order. Beside such a router, the key may go bac
   It showed in 2 of 1,000 seeds. We found no script that shows it, so it has no test of its own.
 - A write that its client had been told had failed took effect in a salvaged cell. The disk was a cut-off leader's, and the other two had gone on without its last entry. One disk can't tell such
   an entry from a confirmed one, and dropping the end of its log would lose confirmed writes. So the entry stays, and the plan now says that this can happen.
+- A server that had just started saved a stand-in for the time of day, as the time at which its disk was complete. A plan then printed that. A replica now gets no time until its cell has agreed on one.
 
 The judge itself was wrong twice. It lacked the exception above, and it held a lower capacity against bytes that only a history which was given up had held.
 

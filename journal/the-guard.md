@@ -45,4 +45,5 @@ A server that no coordinator answers, or that leads it, greets four servers of o
 ## Tests
 
 `crates/router/tests/scenarios/guard.rs`, and `write_offs.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`. They catch the planted bugs `TrustOneCell`, `ServeWithoutHalf` and `AnswerAnyHistory`.
+The simulation's `--wide --recoveries --freezes` catches the first and the last within a few hundred seeds.
 `after_a_power_cut_one_machine_…` in `huddle/tests/cluster/recovery.rs` uses real processes.

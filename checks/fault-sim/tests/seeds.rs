@@ -293,8 +293,9 @@ fn every_planted_bug_is_caught() {
         Bug::IgnoreLaterLife,
         Bug::RestartedPairGoesOn,
     ];
-    const RECOVERY_BUGS: [Bug; 5] = [
+    const RECOVERY_BUGS: [Bug; 6] = [
         Bug::TrustOneCell,
+        Bug::AnswerAnyHistory,
         Bug::WholeFromOneDisk,
         Bug::CompleteWithoutLease,
         Bug::PlanBeforeLocks,
@@ -304,6 +305,7 @@ fn every_planted_bug_is_caught() {
         let freezes = matches!(
             bug,
             Bug::ReadWithoutCheck
+                | Bug::AnswerAnyHistory
                 | Bug::RenewWithoutCheck
                 | Bug::UseUnconfirmedCopy
                 | Bug::MirrorUsesUnconfirmedCopy
@@ -358,8 +360,9 @@ fn every_planted_bug_is_caught() {
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
-            // `guard::` in the tests of the router and of the node catches these.
-            Bug::ServeWithoutHalf | Bug::AnswerAnyHistory => continue,
+            Bug::AnswerAnyHistory => &[Promise::Latest],
+            // Few runs have enough cells. `guard::` in the router's tests catches it.
+            Bug::ServeWithoutHalf => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
             // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.

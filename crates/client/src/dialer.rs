@@ -54,18 +54,18 @@ impl Dialer {
             let mut pause = std::pin::pin!(sleep(SEED_INTERVAL));
             loop {
                 tokio::select! {
-                                    Some(Ok(attempt)) = attempts.join_next() => match attempt {
-                                        Ok((dialer, map)) => {
-                let dialer = Self { seeds: seeds.into(), ..dialer };
-                let map = dialer.latest_generation(map).await?;
-                return Ok((dialer, map));
+                    Some(Ok(attempt)) = attempts.join_next() => match attempt {
+                        Ok((dialer, map)) => {
+                            let dialer = Self { seeds: seeds.into(), ..dialer };
+                            let map = dialer.latest_generation(map).await?;
+                            return Ok((dialer, map));
+                        }
+                        // A seed that is down must not hide what the others say.
+                        Err(it) if it.is_refusal || !problem.is_refusal => problem = it,
+                        Err(_) => {}
+                    },
+                    () = &mut pause => break,
                 }
-                                        // A seed that is down must not hide what the others say.
-                                        Err(it) if it.is_refusal || !problem.is_refusal => problem = it,
-                                        Err(_) => {}
-                                    },
-                                    () = &mut pause => break,
-                                }
             }
             if Instant::now() >= deadline {
                 break;

@@ -62,9 +62,9 @@ impl AgreedTime {
         WallClock { offset_micros: self.own }
     }
 
-    /// While it isn't settled this is the last agreement, or else a time at which nothing is due.
-    pub fn clock(&self) -> WallClock {
-        WallClock { offset_micros: self.agreed.unwrap_or(0) }
+    /// While it isn't settled this is the last agreement, if there was one.
+    pub fn clock(&self) -> Option<WallClock> {
+        self.agreed.map(|offset_micros| WallClock { offset_micros })
     }
 
     pub fn is_settled(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The guide's way back from losing a cell and the coordinator for good, on real processes.
 
+use huddle_client::{Client, Options};
 use huddle_launch::Process;
 use redis::{Commands, RedisResult};
 use serde_json::Value;
@@ -82,6 +83,27 @@ fn after_a_power_cut_one_machine_that_never_returns_stops_only_its_own_cell() {
     assert_eq!(verdicts(&plan)[..2], ["whole", "whole"]);
     wait_until("all keys are back", || redis.mget::<_, Vec<Option<String>>>(&keys).is_ok());
     fetch(&mut redis, &keys);
+}
+
+#[test]
+fn a_client_refuses_seeds_of_two_halves_that_were_recovered_apart() {
+    let mut cluster = TestCluster::start(6);
+    for (half, other) in [(0..3, 3..6), (3..6, 0..3)] {
+        other.for_each(|server| cluster.kill(Process::Server(server)));
+        if half.start > 0 {
+            half.clone().for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+        }
+        cluster.recover(half);
+    }
+    (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+
+    let seeds = Vec::from_iter(cluster.manifest.servers.iter().map(|it| &it.peer_address));
+    let (runtime, mut options) = (tokio::runtime::Runtime::new().unwrap(), Options::default());
+    options.takes_any_cluster = true;
+    let error = eventually("both halves answer", || {
+        runtime.block_on(Client::connect(&seeds, options.clone())).err()
+    });
+    assert!(error.to_string().contains("two separate recoveries"), "{error}");
 }
 
 #[test]

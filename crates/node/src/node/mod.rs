@@ -125,7 +125,8 @@ impl Node {
     }
 
     fn tell_time_of_day(&mut self) {
-        let agreed = self.time_of_day.clock();
+        // A replica would save any stand-in, as the time at which its disk was complete.
+        let Some(agreed) = self.time_of_day.clock() else { return };
         self.cell_mut().into_iter().for_each(|cell| cell.set_wall_clock(agreed));
     }
 
