@@ -2,11 +2,17 @@
 
 import contextlib
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 from beside import in_background
 from check import READS, WRITES, out_of_order
+from cluster import wait_for
 from record import GatewayError, lines_of
+
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+import recovering
 
 READ_LIMIT = 3000  # items a second: too few for one cell to hold every set
 TRUST_CLOCKS = "--gateway-arg=--trust-clocks"  # only the reads of such gateways rest on leases
@@ -90,3 +96,22 @@ def admin(run, *words):
         if time.monotonic() > end:
             raise RuntimeError(f"{words}: {result.stderr}")
         time.sleep(0.5)
+
+
+def recover(run, salvaged=(), lost=()):
+    """Applies the plan of `huddle recover` for the servers that run. It must give up exactly these cells."""
+    running = {number: server for number, server in enumerate(run.cluster.servers) if server.is_running()}
+    seeds = ",".join(server.peer_address for server in running.values())
+    plan = recovering.recover(str(run.options.program), seeds, running, seconds=60)
+    is_expected = plan.losses() == (sorted(salvaged), sorted(lost))
+    run.expect("a recovery gives up only what is gone", is_expected, str(plan.fields["cells"]))
+    run.count("recoveries")
+    return plan
+
+
+def await_mend(run, plan):
+    def has_ended():
+        status = run.cluster.status()
+        return status["generation"] != plan.fields["generation"] and not status["recovery"]
+
+    run.expect("a recovery ends", wait_for(has_ended, 90), str(run.cluster.status()["recovery"]))

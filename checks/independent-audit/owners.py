@@ -15,7 +15,7 @@ from collections import defaultdict
 ROUNDS = 8
 KEYS_PER_REQUEST = 2000
 ANSWER_SECONDS = 2
-OLDEST_FORMAT, NEWEST_FORMAT = 5, 6
+OLDEST_FORMAT, NEWEST_FORMAT = 8, 8
 READ, PRESENT, REDIRECT = 1, 3, 5
 MOVE_ID_NUMBERS = 2
 
@@ -38,13 +38,27 @@ def skip_option(file, numbers):
 def greeting():
     """From a router, to the data port of whichever cluster and server it finds."""
     no_cluster, no_cluster_id, router, data_port, any_server, no_active_format, no_address = [0] * 7
+    no_generation = no_proof = 0
     fields = no_cluster, no_cluster_id, router, data_port, any_server, OLDEST_FORMAT, NEWEST_FORMAT
-    return b"huddle" + struct.pack("<HH", OLDEST_FORMAT, NEWEST_FORMAT) + bytes([*fields, no_active_format, no_address])
+    rest = no_active_format, no_address, no_generation, no_proof
+    return b"huddle" + struct.pack("<HH", OLDEST_FORMAT, NEWEST_FORMAT) + bytes([*fields, *rest])
 
 
-def read_request(cell, keys):
-    request_id, router, by_lease, no_values, no_summary, no_projections = 1, 0, 0, 0, 0, 0
-    head = map(varint, [READ, request_id, cell, router, by_lease, no_values, no_summary, no_projections])
+def history_in(welcome):
+    """What each request must name, to show that it is for the server's generation."""
+    file = io.BytesIO(welcome[len(b"huddle") + 4 :])
+    file.read(take_varint(file))  # the cluster's name
+    skip_option(file, 1)  # its id
+    _server, _oldest_format, _newest_format = (take_varint(file) for _ in range(3))
+    skip_option(file, 1)  # the active format
+    count, generation_id = take_varint(file), take_varint(file)
+    return (generation_id & 0xFFFF_FFFF) ^ int(f"{count:032b}"[::-1], 2)
+
+
+def read_request(cell, history, keys):
+    request_id, router, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
+    numbers = READ, request_id, cell, history, router, mode, no_values, no_summary, bytes_max, no_asks, no_repeat
+    head = map(varint, numbers)
     lookups = (struct.pack("<BI", 0, len(key)) + key.encode("latin-1") for key in keys)
     return b"".join([*head, struct.pack("<I", len(keys)), *lookups])
 
@@ -55,10 +69,10 @@ def answers_in(frame):
     if take_varint(file) != READ:
         return
     _request_id, _term = take_varint(file), take_varint(file)
-    skip_option(file, 1)  # a stamp
     skip_option(file, 1)  # the leader
     _load = take_varint(file)
     skip_option(file, 3)  # a grant of copies
+    _applied, _changed = take_varint(file), take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))
@@ -85,8 +99,8 @@ def owned_by(server, cell, keys):
     host, port = server.address.rsplit(":", 1)
     try:
         with socket.create_connection((host, int(port)), ANSWER_SECONDS) as link, link.makefile("rwb") as connection:
-            exchange(connection, greeting())
-            answers = list(answers_in(exchange(connection, read_request(cell, keys))))
+            history = history_in(exchange(connection, greeting()))
+            answers = list(answers_in(exchange(connection, read_request(cell, history, keys))))
     except OSError:
         return []
     return [key for key, kind in zip(keys, answers) if kind == PRESENT]

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import signal
 import subprocess
 import sys
 import threading
@@ -16,6 +17,7 @@ from cluster import COMEBACK_SECONDS, Cluster, wait_for
 from record import lines_of
 
 HERE = Path(__file__).parent
+DEADLINE_SECONDS = 3
 FIRST_GROUP = 50_000  # each process has a group id of its own, by which the firewall knows it
 
 
@@ -26,6 +28,7 @@ class Run:
         self.options, self.folder, self.record = options, folder, folder / "record"
         self.rng = random.Random(f"{options.seed} {folder.name}")
         self.cluster = self.load = None
+        self.sleeps = {}  # for a gateway's address, from when to when the scenario held it stopped
         self.verdicts, self.counts = {}, {"faults": 0}
         self.takes_census = True
         self.must_fail = []  # the beginnings of the promises that the scenario breaks on purpose
@@ -71,6 +74,21 @@ class Run:
 
     def expect(self, promise, kept, otherwise):
         self.verdicts.setdefault(promise, []).extend([] if kept else [otherwise])
+
+    def put_to_sleep(self, gateway):
+        """Stops it, perhaps for longer than its clients wait."""
+        gateway.send(signal.SIGSTOP)
+        self.sleeps[gateway.address] = time.monotonic(), float("inf")
+
+    def wake(self, gateway):
+        self.sleeps[gateway.address] = self.sleeps[gateway.address][0], time.monotonic()
+        gateway.send(signal.SIGCONT)
+
+    def excused(self, line):
+        """A client that gives up on a gateway that hasn't been awake for a deadline has only lost its connection."""
+        start, end = self.sleeps.get(line.get("gateway"), (0, 0))
+        is_excused = "broken" in line and line["start"] < end and start < line["end"] < end + DEADLINE_SECONDS
+        return line | {"broken": "asleep"} if is_excused else line
 
     def count(self, name, more=1):
         self.counts[name] = self.counts.get(name, 0) + more
@@ -125,7 +143,7 @@ def perform(scenario, options):
     run.expect("no process panics", not panics, str(panics))
     verdicts, counts = run.verdicts, dict(run.counts)
     if run.load:
-        audit = Audit(lines_of(run.record))
+        audit = Audit(map(run.excused, lines_of(run.record)))
         verdicts = audit.verdicts(run.takes_census) | verdicts
         counts = dict(audit.counts) | counts
     if run.must_fail:

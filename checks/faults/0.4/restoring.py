@@ -7,7 +7,7 @@
 import sys, time
 
 sys.dont_write_bytecode = True
-from known import passes, read, require, saves, within
+from known import passes, read, require, saves
 
 
 def two_old_disks_wait_for_the_third(cluster):

@@ -7,7 +7,7 @@ import time
 
 import faults
 from cluster import COMEBACK_SECONDS, wait_for
-from expectations import READ_LIMIT, check_pipelines, copies_in_use, is_failure
+from expectations import READ_LIMIT, check_pipelines, copies_in_use, is_failure, recover
 from load import ITEMS
 from observer import Observer
 from record import Client, keys_by_word, lines_of
@@ -60,7 +60,7 @@ def one_down(run):
 
 
 def two_down(run):
-    """With two servers of a cell down, exactly its keys fail, in time. Then the override."""
+    """With two servers of a cell down, exactly its keys fail, in time. Then a salvage."""
     run.start("--servers", 12, "--placement", "hash")
     run.start_load()
     cluster, client = run.cluster, Client(run.record, "prober")
@@ -84,14 +84,15 @@ def two_down(run):
         run.expect(promise, "reply" in line, str(line))
         line = client.call(gateways[0], "SET", min(lost), client.fresh(40))
         run.expect("one server alone acknowledges nothing (1)", "error" in line, str(line))
-        if number == 3:  # the override, as documented: trust the last leader's disk, empty the others
+        if number == 3:  # only the last leader's disk is left, so nothing may be lost
             for server in victims:
                 server.wipe()
             survivor.stop()
-            survivor.start("--trust-own-disk")
+            survivor.start()
         victims[0].start()
         if number == 3:
-            run.expect("the override serves again", wait_for(survivor.is_ready, COMEBACK_SECONDS), "no")
+            recover(run, salvaged=[3])
+            run.expect("a salvaged cell serves again", wait_for(survivor.is_ready, COMEBACK_SECONDS), "no")
         run.inflict(lambda *_: victims[1].start())
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import faults
 from catalogue import Catalogue
 from cluster import wait_for
+from expectations import recover
 from faults import live_flips
 from record import Client
 
@@ -151,7 +152,7 @@ def full_disks(run):
 
 
 def kept_disk(run):
-    """A cell's last disk has a damaged manifest or log. The override brings its data back, as the guide says."""
+    """A cell's last disk has a damaged manifest or log. A recovery brings its data back, as the guide says."""
     run.start("--servers", 12, "--placement", "hash", "--server-arg=--replace-after=0")
     cluster, catalogue = run.cluster, Catalogue(run, 600)
     catalogue.scatter(range(4))
@@ -173,11 +174,10 @@ def kept_disk(run):
         run.expect("a cell without a sound disk waits (6)", not any(server.is_ready() for server in cell), name)
         faults.restart([survivor], 0)
         time.sleep(1)
-        survivor.stop()
-        run.inflict(lambda *_: survivor.start("--trust-own-disk"))
-        catalogue.expect("the override recovers a kept disk")
+        run.inflict(lambda *_: recover(run, salvaged=[number]))
+        catalogue.expect("a recovery salvages a kept disk")
         run.inflict(faults.kill_everything)
-        catalogue.expect("the override recovers a kept disk")
+        catalogue.expect("a recovery salvages a kept disk")
 
 
 ALL = [empty_disks, live_damage, live_old_pages, strange_folders, single_files, full_disks, kept_disk]

@@ -11,7 +11,7 @@ import faults
 from beside import beside
 from catalogue import Catalogue
 from cluster import wait_for
-from expectations import admin
+from expectations import recover
 from structures import Session, is_error
 
 ONE_CLUSTER = "init never founds a second cluster beside a running one"
@@ -85,7 +85,7 @@ def init_again(run):
         faults.restart(hosts, 0, lambda: [host.wipe() for host in hosts])
         found = id_from(start_init(run, hosts, "--timeout", 10))
         run.expect(ONE_CLUSTER, found in (first, None), f"{found} beside {first}")
-        admin(run, "rebuild-coordinator")
+        recover(run)
 
     with beside(run, founder, founder):
         run.inflict_all()

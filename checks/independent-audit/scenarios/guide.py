@@ -7,11 +7,10 @@ from pathlib import Path
 import faults
 from catalogue import Catalogue
 from cluster import wait_for
-from expectations import admin, is_failure, refusal
+from expectations import admin, is_failure, recover, refusal
 from record import Connection, lines_of
 from scenarios.founding import id_from, start_init
 
-OVERRIDE = "--trust-own-disk"
 
 
 def zones(run):
@@ -52,38 +51,41 @@ def zones(run):
     run.verdicts["restarting a whole domain fails no request"] = failed
 
 
-def overrides(run):
-    """Two servers of a cell die at once. The third is trusted, and later one of them returns with its folder."""
+def salvages(run):
+    """Two servers of a cell die at once. The third is salvaged, and later one of them returns with its folder."""
     run.start("--servers", 12, "--server-arg=--replace-after=0")
     catalogue = Catalogue(run, 600)
     catalogue.scatter(range(4))
     run.start_load("--clients", "4", census=False)
 
-    def override(cluster, rng):
+    def salvage(cluster, rng):
         """Followers die first, so that the leader's disk has every acknowledged write, and nothing may be lost."""
         hosts = set(cluster.coordinators())
-        survivor, *others = rng.choice([cell for cell in cluster.cells().values() if len(hosts & set(cell)) <= 1])
+        number, (survivor, *others) = rng.choice([it for it in cluster.cells().items() if len(hosts & set(it[1])) <= 1])
         emptied, missing = sorted(others, key=lambda server: server in hosts)
         faults.stop_all(others)
         time.sleep(rng.choice([0, 1]))
         faults.restart([survivor, emptied], 0, emptied.wipe)
-        survivor.stop()
-        survivor.start(OVERRIDE)
+        recover(run, salvaged=[number])
         serves = wait_for(lambda: survivor.is_ready() and emptied.is_ready(), 60)
-        run.expect("the override serves again", serves, f"{survivor.name} at {time.time()}")
+        run.expect("a salvaged cell serves again", serves, f"{survivor.name} at {time.time()}")
         time.sleep(3)
         if rng.random() < 0.5:
             missing.wipe()
+        logged = len(missing.log.read_text())
         missing.start()
-        run.await_everyone("an override")
+        if wait_for(lambda: "NEEDS-EMPTY-FOLDER" in missing.log.read_text()[logged:], 5):
+            time.sleep(3)
+            faults.restart([missing], 0, missing.wipe)
+        run.await_everyone("a salvage")
         faults.restart([survivor], 0)
 
-    run.inflict_all([override, override, faults.kill_everything])
-    catalogue.expect("an override of a sound disk loses nothing")
+    run.inflict_all([salvage, salvage, faults.kill_everything])
+    catalogue.expect("a salvage of a sound disk loses nothing")
 
 
 def lost_identities(run):
-    """Every server loses its `identity` file. The override and `init` bring the data back, as the guide says."""
+    """Every server loses its `identity` file. A recovery brings the data back."""
     run.start("--servers", 12, "--server-arg=--replace-after=0")
     cluster, catalogue = run.cluster, Catalogue(run, 600)
     catalogue.scatter(range(4))
@@ -93,24 +95,19 @@ def lost_identities(run):
         server.stop(signal.SIGTERM)
         server.start()
         run.await_everyone("a restart")
-    host = run.rng.choice(cluster.coordinators())
-    trusted = [host if host in cell else run.rng.choice(cell) for cell in cluster.cells().values()]
     faults.restart(
         cluster.servers + cluster.gateways, 0, lambda: [Path(one.dir, "identity").unlink() for one in cluster.servers]
     )
     time.sleep(8)
     [reply] = catalogue.session.send(run.any_gateway(), 4, [["EXISTS", "fixed:1"]])
     run.expect("without identities, keys are unavailable, not absent", reply != 0, str(reply))
-    for server in trusted:
-        server.stop()
-        server.start(OVERRIDE)
-    run.inflict(lambda *_: id_from(start_init(run, cluster.servers, "--timeout", 40)))
-    catalogue.expect("the override recovers folders without identities")
+    run.inflict(lambda *_: recover(run, salvaged=range(4)))
+    catalogue.expect("a recovery salvages folders without identities")
     run.inflict(faults.kill_everything)
     admin(run, "resume")
     run.start_load("--clients", "4", census=False)
     run.inflict(faults.wipe_coordinator)
-    catalogue.expect("the override recovers folders without identities")
+    catalogue.expect("a recovery salvages folders without identities")
 
 
 def settings(run):
@@ -171,4 +168,4 @@ def gateway_options(run):
         run.expect("a transaction that spans keys runs whole or not at all", is_kept, f"{commands}: {result}")
 
 
-ALL = [zones, overrides, lost_identities, settings, gateway_options]
+ALL = [zones, salvages, lost_identities, settings, gateway_options]

@@ -1,13 +1,12 @@
 """Scenarios that follow the guide after a whole cell, or the coordinator, is lost."""
 
 import json
-import signal
 import time
 
 import faults
 from catalogue import DATABASES, Catalogue, entries_of
 from cluster import wait_for
-from expectations import admin
+from expectations import admin, await_mend, recover
 from load import CONTENDED, ITEMS, SHARED
 from structures import is_error
 
@@ -27,8 +26,9 @@ def lose_cell(run, catalogue, number, path, with_coordinator):
     cluster, session, owners = run.cluster, catalogue.session, catalogue.owners()
     lost, victims = {place for place, cell in owners.items() if cell == number}, cluster.cells()[number]
     hosts = [host for host in cluster.coordinators() if host not in victims] if with_coordinator else []
-    refused = run.huddle("admin", "--gateway", run.any_gateway(), "write-off", number, "--accept-data-loss")
-    run.expect("a running cell can't be written off", refused.returncode, refused.stdout)
+    shown = run.huddle("recover", "--json", "--seeds", ",".join(server.peer_address for server in cluster.servers))
+    verdicts = {cell["verdict"] for cell in json.loads(shown.stdout)["cells"]}
+    run.expect("a running cell isn't given up", verdicts == {"whole"}, shown.stdout)
     allow_loss(run)
     faults.stop_all(victims + hosts)
     for server in victims + hosts:
@@ -44,27 +44,24 @@ def lose_cell(run, catalogue, number, path, with_coordinator):
     run.expect(
         "a backup that can't read a cell fails", result.returncode and path.read_bytes() == before, result.stdout
     )
-    if with_coordinator:
-        admin(run, "rebuild-coordinator")
-    admin(run, "write-off", number, "--accept-data-loss")
+    plan = recover(run, lost=[number])
     for fault in run.rng.sample([faults.kill_leader, faults.stutter, faults.kill_coordinators, faults.kill_gateway], 2):
         fault(cluster, run.rng)
-    recovered = wait_for(lambda: not cluster.status()["recovery"] and number not in cluster.cells(), 90)
-    run.expect("a recovery ends", recovered, str(cluster.status()["recovery"]))
-    catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+    await_mend(run, plan)
+    catalogue.expect("a recovery loses exactly the items that the cell owned", without=lost)
     report = json.loads(run.huddle("backup", "--gateway", run.any_gateway(), "--to", path, "--json").stdout)
     kept = report["earlier_backup_kept_as"]
-    run.expect("a backup from before a write-off is kept", kept, str(report))
+    run.expect("a backup from before a recovery is kept", kept, str(report))
     catalogue.expect("a backup has every lasting item", dict(entries_of(path)), without=lost)
     for server in victims:
         server.start()
     admin(run, "add-cell")
-    run.await_everyone("a write-off")
+    run.await_everyone("a recovery")
     return kept
 
 
 def lost_cells(run, with_coordinator=False):
-    """A cell loses all three disks in the middle of moves. It is written off under faults, replaced and refilled."""
+    """A cell loses all three disks in the middle of moves. It is given up under faults, replaced and refilled."""
     run.start("--servers", 12, "--server-arg=--replace-after=0", "--placement", "hash")
     catalogue, path = Catalogue(run, 1200), run.folder / "shop.backup"
     catalogue.scatter(range(4))
@@ -92,7 +89,7 @@ def lost_cell_and_coordinator(run):
 
 
 def written_off_returns(run):
-    """A written-off cell's servers start again on their folders, just as a gateway wakes that has missed it all."""
+    """A given-up cell's servers start again on their folders, just as a gateway wakes that has missed it all."""
     run.start("--servers", 12, "--server-arg=--replace-after=0", "--placement", "hash")
     cluster, catalogue = run.cluster, Catalogue(run, 600)
     catalogue.scatter(range(4))
@@ -101,26 +98,25 @@ def written_off_returns(run):
     allow_loss(run)
     faults.stop_all(victims)
     time.sleep(9)
-    sleeper, gateway = cluster.gateways[1], cluster.gateways[0].address
-    sleeper.send(signal.SIGSTOP)
-    while run.huddle("admin", "--gateway", gateway, "write-off", 3, "--accept-data-loss").returncode:
-        time.sleep(0.2)
-    run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 60), "no")
-    run.inflict(lambda *_: (faults.restart(victims, 0), time.sleep(run.rng.random()), sleeper.send(signal.SIGCONT)))
+    sleeper = cluster.gateways[1]
+    run.put_to_sleep(sleeper)
+    plan = recover(run, lost=[3])
+    await_mend(run, plan)
+    run.inflict(lambda *_: (faults.restart(victims, 0), time.sleep(run.rng.random()), run.wake(sleeper)))
     for fault in faults.kill_everything, faults.kill_coordinators, faults.kill_gateway:
-        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        catalogue.expect("a recovery loses exactly the items that the cell owned", without=lost)
         run.inflict(fault)
 
 
 def old_coordinator_returns(run):
-    """The coordinator's hosts are stopped and it is rebuilt. They return with their disks, and cells come and go."""
+    """The coordinator's hosts are stopped and a recovery replaces it. They return with their disks, and cells come and go."""
     run.start("--servers", 12, "--server-arg=--replace-after=0")
     run.start_load("--clients", "4", "--write-once", "0.02", "--cells", "8")
 
     def rebuild(cluster, rng):
         hosts = cluster.coordinators()
         cluster.call("HUDDLE.ADMIN", "DRAIN", rng.choice(list(cluster.cells())))
-        faults.restart(hosts, 0, lambda: admin(run, "rebuild-coordinator"))
+        faults.restart(hosts, 0, lambda: recover(run))
 
     run.inflict(rebuild)
     run.inflict_all()
@@ -152,19 +148,19 @@ def lost_while_draining(run):
         faults.stop_all(victims)
         for server in victims:
             server.wipe()
-        admin(run, "write-off", number, "--accept-data-loss")
+        plan = recover(run, lost=[number])
         admin(run, "resume")
         run.count("faults")
-        run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 90), "no")
-        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        await_mend(run, plan)
+        catalogue.expect("a recovery loses exactly the items that the cell owned", without=lost)
         run.inflict(lambda *_: faults.restart(victims, 0))
         ended = wait_for(lambda: all(c["stage"] == "active" for c in cluster.status()["cells"] if c["servers"]), 150)
         run.expect("drains end", ended, str(cluster.status()["cells"]))
-        catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+        catalogue.expect("a recovery loses exactly the items that the cell owned", without=lost)
         admin(run, "add-cell")
         run.huddle("restore", "--gateway", run.any_gateway(), "--from", path, "--only-missing")
         catalogue.expect("--only-missing refills the lost items, and keeps newer values")
-        run.await_everyone("a write-off")
+        run.await_everyone("a recovery")
 
 
 ALL = [lost_while_draining, lost_cells, lost_cell_and_coordinator, written_off_returns, old_coordinator_returns]

@@ -14,7 +14,7 @@ import faults
 from beside import beside, write_all
 from catalogue import Catalogue
 from cluster import wait_for
-from expectations import admin
+from expectations import admin, recover
 from record import Client
 from scenarios.commands import structures
 from scenarios.founding import id_from, start_init
@@ -220,7 +220,7 @@ def power_after_changes(run):
 
 
 def power_after_orders(run):
-    """All power fails soon after a server is replaced, the coordinator is rebuilt, or a cell is written off."""
+    """All power fails soon after a server is replaced, or a recovery has replaced the coordinator or given up a cell."""
     run.start("--servers", 13, "--server-arg=--replace-after=0", "--placement", "hash")
     give_disks(run, LAZIER)
     cluster, rng, catalogue = run.cluster, run.rng, Catalogue(run, 600)
@@ -238,13 +238,13 @@ def power_after_orders(run):
 
     def rebuild(_cluster, _rng):
         faults.stop_all(cluster.coordinators())
-        admin(run, "rebuild-coordinator")
+        recover(run)
         cut_soon()
 
     def write_off(_cluster, _rng):
         faults.stop_all(victims)
         wipe_for_good(victims)
-        admin(run, "write-off", number, "--accept-data-loss")
+        recover(run, lost=[number])
         cut_soon()
 
     run.inflict_all([replace, replace, replace, rebuild])
@@ -257,7 +257,7 @@ def power_after_orders(run):
     run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 90), "no")
     admin(run, "add-cell")
     run.inflict(lambda *_: cut_soon())
-    catalogue.expect("a write-off loses exactly the items that the cell owned", without=lost)
+    catalogue.expect("a recovery loses exactly the items that the cell owned", without=lost)
 
 
 def power_after_relocation(run):

@@ -10,7 +10,7 @@ import faults
 from beside import beside, write_all
 from bounds import busiest_window
 from cluster import wait_for
-from expectations import admin
+from expectations import admin, await_mend, recover
 from record import Client, lines_of
 from scenarios.losses import allow_loss
 
@@ -93,7 +93,7 @@ def interrupted_copies(run):
 
 
 def written_off_boots_first(run):
-    """Two of five cells are written off. After a blackout they boot first, beside gateways that never heard of it."""
+    """Two of five cells are given up. After a blackout they boot first, beside gateways that never heard of it."""
     run.start("--servers", 15, "--server-arg=--replace-after=0", "--placement", "hash")
     run.start_load("--clients", "1", "--write-once", "0", "--cells", "5", census=False)
     cluster, client, keys = run.cluster, Client(run.record, "prober"), [f"still:{n}" for n in range(60)]
@@ -104,16 +104,13 @@ def written_off_boots_first(run):
     allow_loss(run)
     faults.stop_all(victims)
     time.sleep(9)
-    sleeper.send(signal.SIGSTOP)
-    for number in numbers:
-        while run.huddle("admin", "--gateway", fresh.address, "write-off", number, "--accept-data-loss").returncode:
-            time.sleep(0.2)
-    run.expect("a recovery ends", wait_for(lambda: not cluster.status()["recovery"], 60), "no")
+    run.put_to_sleep(sleeper)
+    await_mend(run, recover(run, lost=numbers))
     write_all(run, client, keys, 40)
     faults.stop_all(cluster.servers + [fresh])
     for process in victims + [fresh]:
         process.start()
-    sleeper.send(signal.SIGCONT)
+    run.wake(sleeper)
 
     def prod(client, gateway, rng):
         key = rng.choice(keys)
