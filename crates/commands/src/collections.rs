@@ -101,7 +101,7 @@ pub(crate) fn choose<T>(
             let entry_bytes = |&place: &usize| fields.name(place).len() + fields.value(place).len();
             let longest_bytes = places.iter().map(entry_bytes).max().unwrap_or(0);
             if count.saturating_mul(longest_bytes + REPEAT_COST_BYTES) > RESULTS_BYTES_MAX {
-                return Err("ERR value is out of range: the reply would be too large".into());
+                return Err(Limit::Repeats.into());
             }
             key.context.meter.spend(count * size_of::<usize>())?;
             let mut draw = key.context.draws();

@@ -75,6 +75,8 @@ pub enum Limit {
     Script,
     #[error("ERR a script's arguments may take at most {SCRIPT_ARGUMENTS_BYTES_MAX} bytes")]
     ScriptArguments,
+    #[error("ERR value is out of range: the reply would be too large")]
+    Repeats,
 }
 
 impl Step {
