@@ -44,6 +44,9 @@ These ran while it was being written, on several commits, and broke no promise. 
 | 0 | 400 | `--wide --recoveries` |
 | 20000000, 21000000, 25000000 | 5,000 | `--wide` |
 
+At `e1aedfca`, one of 1,500 seeds from 26000000 fails: 26001145, with keys unreachable at the end. A recovery commits 0.9 s before the last read, and one router still has the old generation then.
+Its query is refused. A router fails its unfinished operations when it learns of a generation, so we take that for the cause. Neither the router nor the check was changed.
+
 ## What it leaves out
 
 - Workloads other than strings: the checkers of hashes, scripts and transactions know no rollback.

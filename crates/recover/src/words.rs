@@ -100,6 +100,11 @@ impl Plan {
         if !self.passed_over.is_empty() {
             writeln!(
                 formatter,
+                "The verdicts are about the history that is kept. Any key that was written or deleted in \
+                 the other may return with an older value."
+            )?;
+            writeln!(
+                formatter,
                 "The disks of {} are of another history, and their writes are not used. To go on \
                  from that history instead, add --keep {}.",
                 servers(&self.passed_over),
@@ -154,8 +159,9 @@ fn write_loss(formatter: &mut Formatter<'_>, plan: &CellPlan) -> fmt::Result {
     let since = complete_at.map_or("that it lacks".into(), |it| format!("after {}", time(it)));
     write!(
         formatter,
-        "SALVAGED  cell {cell}: it goes on from the disk of server {from}, with {} items. Writes and \
-         deletes {since} may be lost, and so may items that moved into the cell later.",
+        "SALVAGED  cell {cell}: it goes on from the disk of server {from}. Writes and deletes {since} \
+         may be lost, and so may items that moved into the cell later. The disk had {} items at its last \
+         checkpoint; those in its log are kept too.",
         items.unwrap_or(0)
     )?;
     if sound_disks >= 2 {
