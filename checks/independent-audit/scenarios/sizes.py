@@ -86,6 +86,9 @@ def limits(run):
         ["MGET", *map(str, range(65_537))],
         ["APPEND", "k", "v"],
         ["HSET", "new", "a", "v" * 600_000, "b", "v" * 600_000],
+        ["MSETNX", "new", "v", "k" * 481, "v"],
+        ["WATCH", "new", "k" * 481],
+        ["WATCH", *map(str, range(65_537))],
     ):  # fmt: skip
         run.expect(promise, refusal(connection, *words), f"{str(words)[:60]} was obeyed")
     run.expect(promise, connection.call(["GET", "new"]) is None, "a refused command wrote a key")
