@@ -47,6 +47,8 @@ def greeting():
 def history_in(welcome):
     """What each request must name, to show that it is for the server's generation."""
     file = io.BytesIO(welcome[len(b"huddle") + 4 :])
+    if take_varint(file):
+        raise ConnectionError("refused")
     file.read(take_varint(file))  # the cluster's name
     skip_option(file, 1)  # its id
     _server, _oldest_format, _newest_format = (take_varint(file) for _ in range(3))
@@ -72,7 +74,7 @@ def answers_in(frame):
     skip_option(file, 1)  # the leader
     _load = take_varint(file)
     skip_option(file, 3)  # a grant of copies
-    _applied, _changed = take_varint(file), take_varint(file)
+    _applied, _changed, _joint = (take_varint(file) for _ in range(3))
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))
