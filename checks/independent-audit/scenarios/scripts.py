@@ -119,31 +119,33 @@ def refusals(run):
     """What a script or a transaction refuses leaves every key as it was."""
     start(run)
     address, big = run.cluster.gateways[1].address, "v" * 600_000
+    half = "v" * 8_400_000  # two of them pass the limit on a string
     a, b, multi, end = "{t}a", "{t}b", ["MULTI"], ["EXEC"]
 
     def script(text, *keys):
         return ["EVAL", f"redis.call('set', KEYS[1], 'new') {text}", len(keys) or 1, *(keys or [a])]
 
     cases = [
-        [["MSET", a, "new", b, big + big]],
+        [["MSET", a, "new", b, half + half]],
         [["MSET", "other", "new", a, "new", "k" * 481, "new"]],
-        [multi, ["SET", a, "new"], ["DEL", b], ["SETRANGE", "other", 2**20, "x"], end],
+        [multi, ["SET", a, "new"], ["DEL", b], ["SETRANGE", "other", 2**24, "x"], end],
         [multi, ["SET", a, "new"], script("redis.pcall('flushdb')", b), end],
         [multi, ["RENAME", a, "other"], script("pcall(string.rep, 'x', 2 ^ 27)", b), end],
         [multi, ["SET", a, "new"], ["FLUSHDB"], ["SET", b, "new"], end],
         [multi, ["DEL", a], ["HSET", a, "f", big, "g", big], end],
         [multi, ["DEL", a], ["SADD", a, big], ["SADD", a, big + "2"], end],
-        [multi, ["SET", a, big], ["APPEND", a, big], ["SET", a, "new"], end],
+        [multi, ["SET", a, half], ["APPEND", a, half], ["SET", a, "new"], end],
         [["WATCH", "k" * 481], multi, ["SET", a, "new"], end],
-        [script("redis.call('set', KEYS[2], 'new') redis.pcall('setrange', 'other', 2 ^ 20, 'x')", a, b)],
+        [script("redis.call('set', KEYS[2], 'new') redis.pcall('setrange', 'other', 2 ^ 24, 'x')", a, b)],
         [script("redis.pcall('mset', 'other', 'new', string.rep('k', 481), 'new')")],
         [script("redis.pcall('flushdb')")],
         [script("redis.call('lpush', KEYS[1], 1)")],
         [script("return cjson.new()")],
         [script("while true do pcall(function() while true do end end) end")],
         [script("pcall(string.rep, 'x', 2 ^ 27)")],
-        [script("return string.rep('x', 9 * 2 ^ 20)")],
-        [script("redis.pcall('append', KEYS[1], string.rep('x', 2 ^ 20))")],
+        [script("return string.rep('x', 17 * 2 ^ 20)")],
+        [script("return {string.rep('x', 9 * 2 ^ 20), string.rep('y', 9 * 2 ^ 20)}")],
+        [script("redis.pcall('append', KEYS[1], string.rep('x', 2 ^ 24))")],
         [["EVAL_RO", *script("")[1:]]],
         [["EVAL", "#!lua flags=no-writes\n" + script("")[1], 1, a]],
     ]

@@ -5,9 +5,10 @@ use huddle_commands::Reply;
 use huddle_router::{Options, Output, Resolution, Uncommitted};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::commit::{Commit, Version};
+use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, List};
-use huddle_wire::{CellId, ConnectionId, KeyHash};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
 use super::{is_decide, is_settle, on_all, replies, request_in, step};
 use crate::harness::Packet;
@@ -251,4 +252,20 @@ fn a_locked_item_does_not_expire() {
     shop.deliver_late(decide);
     assert_eq!(replies(shop.end(ticket))[0], Reply::Integer(1));
     assert_eq!(shop.values(&[key(item), other]), ["write 1", "a"]);
+}
+
+#[test]
+fn a_locked_item_does_not_move() {
+    let mut shop = Shop::open(6, 6);
+    let (item, other) = (shop.native_of(CellId(0)), shop.keys_of(1, 1).remove(0));
+    let ticket = shop.begin(on_all("append", &[key(item), other.clone()], &["a"]));
+    let decide = shop.intercept(is_decide);
+    let (leader, keys) = (shop.leader_of(CellId(0)).unwrap(), vec![key(item)]);
+    shop.tell(leader, Control::Move { id: RequestId(1), target: CellId(1), keys });
+    shop.run(seconds(2) / 5);
+    assert!(shop.node(leader).cell().unwrap().inspect(&key(item)).owned.is_some(), "it has moved");
+    shop.deliver_late(decide);
+    assert_eq!(replies(shop.end(ticket)), [Reply::Integer(8), Reply::Integer(1)]);
+    shop.run(seconds(5));
+    assert_eq!(shop.values(&[key(item), other]), ["write 1a", "a"]);
 }
