@@ -41,7 +41,7 @@ A folder of an earlier generation learns that from the first server that it meet
 **Stop servers that were given up while they run, beside a client that reaches only them.** Take a part of the cluster that hears nothing of the rest. Either the rest is down, and this part must serve its own keys. Or the rest has been recovered without it, and it must stop.
 It gets the same messages in both cases, so it does the same. A rule can only choose how large a part must be to go on, and then stops every smaller part that really is the last one left.
 
-We put that line in the router, which answers only while it hears from half of the cells, or from four of a larger cluster. A plan that gives up fewer cells is safe whatever they do. A plan that gives up that many asks for `--others-are-off`.
+We put that line in the router, which answers only while it hears from half of the cells, or from four of a larger cluster. A plan that gives up fewer cells, [by every map that a router may have](the-guard.md#a-router-counts-by-its-own-map), is safe whatever they do. A plan that gives up that many asks for `--others-are-off`.
 This is what is left of bugs [29](bugs/29-written-off-while-cut-off.md), [97](bugs/97-override-leaves-two-running.md) and [98](bugs/98-frozen-written-off-cell-serves.md), and it is [an assumption](../docs/promises.md#what-the-promises-assume).
 
 **Know what no answering disk ever saw.** A salvaged disk lacks a delete, or its map lacks a cell. Either that never happened, or only the silent disks know of it. The survey is the same in both cases.

@@ -26,12 +26,34 @@ Each request names its generation, and a server refuses any other. A router that
 
 A server that no coordinator answers, or that leads it, greets four servers of other cells each second. So those that were given up stop as soon as they reach a survivor.
 
+## A router counts by its own map
+
+At first the plan counted by the newest map. A test on real processes cut a gateway off, added a third cell to two, and gave up one. The plan didn't ask for `--others-are-off`,
+and the gateway, which had no guard, passed on 3,439 old reads and vanishing writes in 25 s. Two cells of five that had been four gave 18,396.
+
+| option | result |
+|---|---|
+| Replies say how many cells the server knows, and the guard takes the larger count | Not built. It covers growth, since an added cell stays new until two servers of every cell have its map. But a router can't ping cells that it doesn't know, and nothing makes sure that a removal has spread, so the plan would still need a rule of its own. |
+| Servers refuse a router whose map has other cells | Not built. It has the same gap, and every `add-cell` would cost every router a round of refusals. |
+| **The plan allows for every map** | Chosen. It is one function, `Map::could_fool_a_router`, costs queries nothing, and assumes nothing about who has heard what. |
+
+Let F be the founding cells that are neither draining nor removed. Every map of the generation counts them, even one that a coordinator out of reach has made since: it may have removed
+a draining cell, but an active survivor never gave its slots away. Let D be the cells that could go on by themselves, and every drained cell, whose servers may have missed its removal and still answer pings.
+Cells that an earlier recovery gave up are of another history, and are in neither.
+
+**The plan asks if a live cell could go on, and F has fewer than three cells, or D has as many as the guard of F and D together.** No map is worse than that one: a further survivor never lowers
+the guard, and a further cell of D raises it by one at most. Below three, some map has no guard, and even a cell that it calls new may be believed. The second rule, on which reads that trust clocks rest,
+takes half of the counted cells, which is never fewer than the first takes. So if the plan doesn't ask, those cells can meet neither rule, by any map, once the survivors' last answers are 8 s old.
+
+The cost is that a cluster which was founded with one or two cells, or has drained three, is asked at every loss of a cell, however large it is now. If the word is false, a router with an old map is fooled
+by fewer than half of the cells ([bug 29](bugs/29-written-off-while-cut-off.md)). The first option would narrow both for clusters that have only grown.
+
 ## What it costs
 
 - **Half of the cells, given up and booted again, serve a router that reaches no survivor.** 0.5 refused that, by the same wait that made it stop after a power cut: the two look alike.
   A power cut with a dead machine is ordinary. The other takes an operator who passed `--others-are-off` though they weren't, and a partition too.
 - A router must reach half of the cells. Before, it needed only those that had its keys.
-- It counts by its own map. One that has been frozen since the cluster was smaller guards against fewer cells, until it has a later map.
+- It counts by its own map, so the plan asks for the operator's word more often in a cluster that has grown or shrunk.
 - Its speed against 0.5 was not measured when it was built.
 
 ## Wrong guesses
@@ -39,11 +61,12 @@ A server that no coordinator answers, or that leads it, greets four servers of o
 - Checking the generation in the handshake left a race, since a server enters a generation while its connections are open.
 - Holding queries back until the second rule was met added a round trip to the first, and opened more connections. Only writes wait for it, so that a refused one has surely had no effect.
 - Counting every reply. Some replies to a commit come from a leader's memory, and nobody has vouched for them. Only reads, scans and pings count.
+- That an old map only weakens the guard, which we listed as a cost. It also made the plan's silence a false promise.
 - Asking the same cells until they answer kept choosing the silent ones.
 - That roll calls only gave passes. They also were the one way in which servers that were given up together with the coordinator heard of it.
 
 ## Tests
 
-`crates/router/tests/scenarios/guard.rs`, and `write_offs.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`. They catch the planted bugs `TrustOneCell`, `ServeWithoutHalf` and `AnswerAnyHistory`.
+`crates/router/tests/scenarios/guard.rs`, and `write_offs.rs`, `old_maps.rs` and `frozen_clocks.rs` in `crates/node/tests/cluster`. They catch the planted bugs `TrustOneCell`, `ServeWithoutHalf` and `AnswerAnyHistory`.
 The simulation's `--wide --recoveries --freezes` catches the first and the last within a few hundred seeds.
 `after_a_power_cut_one_machine_…` in `huddle/tests/cluster/recovery.rs` uses real processes.

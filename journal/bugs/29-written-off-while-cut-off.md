@@ -25,3 +25,5 @@ A leader now first asks only those that led last time (`in_a_large_cluster_a_lea
 A fourth review wrote off cells that were dead, paused and cut off, of three, five and seven, on real processes with moves under way. It did so with dead and cut-off cells beside real servers of 0.3, and cut-off ones beside 0.4. Every key was right.
 
 **In 0.6.** [The router's guard](../the-guard.md) has replaced passes. What is left is half of the cells or more, cut off or booted again, beside a router that reaches no survivor. `huddle recover` then asks for `--others-are-off`.
+
+The half is [by the router's own map](../the-guard.md#a-router-counts-by-its-own-map), so fewer cells fool one that has missed an `add-cell`. The plan asks then too. `one_cell_of_three_fools_no_router_that_knows_only_two`, in `old_maps.rs`, is expected to fail.

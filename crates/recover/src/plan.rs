@@ -9,7 +9,6 @@ use std::sync::Arc;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::control::survey::{CellDisk, Enrolment, PlanHash, Survey};
 use huddle_wire::generation::Generation;
-use huddle_wire::recovery::guard_cells;
 use huddle_wire::{CellId, CellStage, Group, Map, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -110,7 +109,7 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         silent: map.servers.iter().map(|it| it.id).filter(is_silent).collect(),
         given_up: BTreeSet::from_iter(given_up).into_iter().collect(),
         set_aside: unused_disks(surveys, &cells),
-        needs_others_off: may_serve_alone(&cells, surveys)
+        needs_others_off: may_serve_alone(&map, &cells, surveys)
             && !planted::is_on(Bug::NeverAskForOthersOff),
         needs_mend,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
@@ -149,9 +148,9 @@ fn unused_disks(surveys: &[Survey], cells: &[Judged]) -> Vec<(ServerId, CellId)>
     BTreeSet::from_iter(disks.filter(|it| !is_kept(it))).into_iter().collect()
 }
 
-/// Whether most servers are silent, or as many cells as a router needs could go on without the rest.
+/// Whether most servers are silent, or as many cells as any router needs could go on without the rest.
 /// A holder that answers without its disk may be a second machine, while the first still runs.
-fn may_serve_alone(cells: &[Judged], surveys: &[Survey]) -> bool {
+fn may_serve_alone(map: &Map, cells: &[Judged], surveys: &[Survey]) -> bool {
     let survey = |server: &ServerId| surveys.iter().find(|it| it.server.id == *server);
     let holders = cells.iter().flat_map(|it| it.seats.servers);
     let could_go_on = |judged: &&Judged| {
@@ -161,7 +160,7 @@ fn may_serve_alone(cells: &[Judged], surveys: &[Survey]) -> bool {
         judged.seats.servers.iter().filter(has_disk).count() < 2
     };
     2 * holders.filter(|it| survey(it).is_none()).count() > 3 * cells.len()
-        || cells.iter().filter(could_go_on).count() >= guard_cells(cells.len())
+        || map.could_fool_a_router(cells.iter().filter(could_go_on).map(|it| it.cell).collect())
 }
 
 fn hash(

@@ -1,6 +1,7 @@
 //! What the map says after a recovery: which cells were lost, and how far the *mend* has got, in which
 //! the other cells rebuild their directories.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,9 @@ pub const GUARD_SPAN: Duration = Duration::from_secs(8);
 /// other two never saw, and these must not outrank or pass for later ones if it returns. Derived: a
 /// group that held an election every second would need twelve days for so many.
 pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
+
+/// A router that counts fewer cells has no guard. Derived: of two, each must serve while the other is down.
+pub const GUARDED_CELLS_MIN: usize = 3;
 
 /// How many of `cell_count` cells must answer a router before it believes any. So fewer than that can
 /// be given up while they run, and serve nobody. Guessed: half of up to eight.
@@ -175,6 +179,33 @@ impl Map {
             0 => self.losses.serial(),
             count => generation.id as u32 ^ count.reverse_bits(),
         }
+    }
+
+    /// Whether the live cells in `strays`, running on by themselves, could pass the guard of a router that
+    /// has *any* map of this generation. The router counts by its own, which may be older or newer.
+    ///
+    /// Every such map counts the founding cells that aren't leaving. The worst one counts, beside those,
+    /// only cells that would answer: the strays, and drained cells, which may have missed their removal.
+    pub fn could_fool_a_router(&self, mut strays: BTreeSet<CellId>) -> bool {
+        if strays.is_empty() {
+            return false;
+        }
+        let mut always_counted = BTreeSet::new();
+        for (cell, entry) in (0..).map(CellId).zip(&self.cells) {
+            let is_founding = entry.founding_slots.is_some_and(|it| it.first <= it.last);
+            match entry.stage {
+                CellStage::New | CellStage::Active if is_founding => {
+                    always_counted.insert(cell);
+                }
+                // One that was written off answers only routers of an earlier history.
+                CellStage::Removed if !self.losses.cells.contains(&cell) => {
+                    strays.insert(cell);
+                }
+                _ => {}
+            }
+        }
+        always_counted.len() < GUARDED_CELLS_MIN
+            || strays.len() >= guard_cells(always_counted.union(&strays).count())
     }
 
     /// Whether two maps agree on all that a survey must not miss.

@@ -10,7 +10,8 @@
 //!
 //! Any query's visits count, and *pings*, which are reads without keys, make up the rest. A busy
 //! router thus sends few, and an idle one none. With two cells there is no guard, since each must serve
-//! while the other is down. `journal/the-guard.md` has the reasons.
+//! while the other is down. The cells are those of the router's own map, however old, and
+//! [`Map::could_fool_a_router`] must allow for every such count. `journal/the-guard.md` has the reasons.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe, shrunk};
 use huddle_wire::data::{Read, RequestBody};
-use huddle_wire::recovery::{GUARD_SPAN, guard_cells};
+use huddle_wire::recovery::{GUARD_SPAN, GUARDED_CELLS_MIN, guard_cells};
 use huddle_wire::{CellId, Map, RequestId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -79,7 +80,7 @@ impl Guard {
     pub fn follow_map(&mut self, map: &Map, random: &mut impl Rng) {
         let mut known = std::mem::take(&mut self.cells);
         let counted = Vec::from_iter(map.live_cells().filter(|(_, it)| !it.is_being_added()));
-        for &(cell, _) in counted.iter().filter(|_| counted.len() >= 3) {
+        for &(cell, _) in counted.iter().filter(|_| counted.len() >= GUARDED_CELLS_MIN) {
             let new = || Record { lot: random.random(), ..Record::default() };
             self.cells.insert(cell, known.remove(&cell).unwrap_or_else(new));
         }
