@@ -158,13 +158,15 @@ fn write_exceptions(output: &mut impl Write, status: &Status) -> io::Result<()> 
         writeln!(output, "{}server {id} at {address} is {state}", std::mem::take(&mut gap))?;
     }
     let cells = status.cells.iter().filter(|cell| cell.health == "down");
-    let cells = cells.map(|cell| (format!("cell {}", cell.id), cell.servers));
+    // A mend keeps cells down that need no server, and a plan may have left them one short.
+    let spared = usize::from(status.recovery.is_some());
+    let cells = cells.map(|cell| (format!("cell {}", cell.id), cell.servers, spared));
     let hosts =
-        (!status.coordinator.up).then(|| ("coordinator".into(), status.coordinator.servers));
-    for (group, members) in cells.chain(hosts) {
+        (!status.coordinator.up).then(|| ("coordinator".into(), status.coordinator.servers, 0));
+    for (group, members, spared) in cells.chain(hosts) {
         let down = status.servers.iter().filter(|it| !it.up && members.contains(&it.id));
         let down = Vec::from_iter(down.map(|it| format!("server {}", it.id)));
-        if !down.is_empty() {
+        if down.len() > spared {
             let wait = Need::Server.because(format!("it lacks {}", down.join(" and ")));
             writeln!(output, "{group}: {wait}")?;
         }

@@ -1,6 +1,7 @@
 //! Sockets around [`huddle_recover`], which makes the decisions of `huddle recover`.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use huddle_net::{Error, Hello, Port, Security};
@@ -15,6 +16,10 @@ use tokio::time::{sleep, timeout};
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one that has greeted may take to answer. Guessed: it may have to check a large table first.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same for a lock, during which all others are paused. A lock is tried three times. Guessed.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// After so long without an answer, the operator is told who is awaited. Guessed.
+const PATIENCE: Duration = Duration::from_secs(2);
 /// Servers that have just been stopped still count as heard for three seconds. So a survey that finds
 /// one is repeated this often, a second apart.
 const SURVEYS_MAX: u32 = 5;
@@ -110,7 +115,19 @@ async fn ask(
         connection.writer.send(question).await?;
         connection.reader.receive().await
     };
-    match timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?? {
+    let limit = match question {
+        Control::Recover(RecoverRequest::Lock { .. }) => LOCK_TIMEOUT,
+        _ => ANSWER_TIMEOUT,
+    };
+    let mut answer = pin!(timeout(limit, exchange));
+    let answer = match timeout(PATIENCE, &mut answer).await {
+        Ok(answer) => answer,
+        Err(_) => {
+            tracing::warn!("waiting up to {} s for the server at {address}", limit.as_secs());
+            answer.await
+        }
+    };
+    match answer.map_err(|_| Error::TimedOut)?? {
         Notice::Survey(survey) => Ok((welcome.cluster, *survey)),
         _ => Err(Malformed.into()),
     }
