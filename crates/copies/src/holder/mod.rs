@@ -30,6 +30,7 @@ use huddle_base::{Time, probe};
 use huddle_placement::{CopyChooser, Loudness, Workload};
 use huddle_wire::data::CopyStamp;
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
+use huddle_wire::recovery::Losses;
 use huddle_wire::snapshot::Origin;
 use huddle_wire::{CellId, KeyHash};
 
@@ -113,6 +114,15 @@ impl Copies {
     /// Gives up every copy.
     pub fn drop_all(&mut self) {
         let cells: Vec<_> = self.leases.keys().copied().collect();
+        cells.into_iter().for_each(|cell| self.flush(cell));
+    }
+
+    /// Drops the copies from histories that an override has ended. No write will revoke them.
+    pub fn drop_left_behind(&mut self, losses: &Losses) {
+        let is_left_behind = |(&cell, lease): (&CellId, &Lease)| {
+            losses.has_left_behind(cell, lease.stamp?.term).then_some(cell)
+        };
+        let cells: Vec<_> = self.leases.iter().filter_map(is_left_behind).collect();
         cells.into_iter().for_each(|cell| self.flush(cell));
     }
 

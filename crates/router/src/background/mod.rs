@@ -203,6 +203,7 @@ impl Background {
                 }
             }
         }
+        shared.common.copies().drop_left_behind(&map.losses);
         shared.common.latest.write().map = map;
         shared.catch_up();
         self.follow_map(now, shared);
