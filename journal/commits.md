@@ -86,6 +86,27 @@ A longer run of the last gave 76,000 a second against 101,000, with 1.85 times t
 Commits' keys are not shown to the ledger. It prices reads, and its rates also advise copies, which a written key shouldn't get. And an item that is written while it is on offer stays, so busy keys would spend permits in vain.
 Tags put such keys together from the start.
 
+## What an ended commit left behind
+
+With no fault, nine clients on ten keys got 1,002 plain `MULTI`s through in 4 s, but only 56 once half of them used `WATCH`, and 5 of those failed. Scripts had a p99 of 1.57 s.
+When one share met a conflict, the router aborted the others. A Settle waits for nothing, so it passed its own Prepare, which waited at the gate. That Prepare then locked its keys for nobody.
+It was older than every waiter, so nobody wounded it, and it stayed for its whole patience of 1.5 s. The simulation checks answers and the end of faults, and a stall with right answers passed it.
+
+| option | verdict |
+|---|---|
+| The abort removes its Prepare from the gate | A Prepare also waits for copies, in the backlog, or on another connection. |
+| The router holds the abort back until the Prepare is answered | The dead share still takes its turn, two entries, and may wound live ones. |
+| **The leader remembers its last 16,384 aborts,** and refuses their Prepares where they would be proposed | Chosen. It is one place for all ways of waiting. A new leader remembers nothing, and then the patience still ends it. |
+
+Scripts had the same kind of leak. A turn ended only when a share of the script's commit came to its cell. So it stayed for its time, 50 ms to 1 s, if the commit failed before its Decide, or left out a declared key.
+An attempt now ends with a lock for no time on whatever its commit didn't cover, and doesn't wait for the answer. The simulation's scripts don't send that.
+
+A waiter for a key in doubt kept younger commits from all its other keys, though their cells were well, and they failed. It is now refused once the deciding cell has left three questions open, and its router tries again after a pause.
+A reader of such a key still keeps commits across cells from its other keys, for up to a second at a time.
+
+A plain `MGET` asked again only after joint writes, so it could see one of two keys that had expired together. An expiry now counts as a joint write. What that costs under heavy expiry has not been measured.
+A writing commit has the same fault, which is [open](bugs/192-expiry-in-mid-commit.md).
+
 ## What went wrong
 
 - A Decide that waited at a healthy leader for half a second made the router take that leader for silent, and hold back further writes, as it must for a write that can't be repeated. That held back the cancellation too, so the commit ended as unknown.

@@ -106,7 +106,12 @@ impl Driver {
         let ((mut attempt, next), mut last_run) = (Attempt::begin(call.tasks.clone(), given), None);
         let result = self.go_on(call, &mut attempt, next, &mut last_run).await;
         last_run.into_iter().for_each(|ran| self.take_note(&call.tasks, ran));
-        (result, attempt.has_conflicted())
+        let has_conflicted = attempt.has_conflicted();
+        if let Some(unlock) = attempt.into_unlock() {
+            let client = call.client.clone();
+            tokio::spawn(async move { _ = client.lock(unlock).await });
+        }
+        (result, has_conflicted)
     }
 
     async fn go_on(

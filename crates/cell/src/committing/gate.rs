@@ -75,10 +75,12 @@ impl Wish {
         }
     }
 
-    /// Whether it is a copy of a request that has had its effect, and so needs no key.
+    /// Whether it is a request that has had its effect, or can have none, and so needs no key.
     fn is_repeated(&self, holders: &Holders, state: &State) -> bool {
         match self {
-            Self::Share(ShareWrite { role: Role::Prepare { id, .. }, .. }) => holders.has(*id),
+            Self::Share(ShareWrite { role: Role::Prepare { id, .. }, .. }) => {
+                holders.has(*id) || holders.is_aborted(*id)
+            }
             Self::Share(ShareWrite { role: Role::Decide { id, .. }, .. }) => {
                 state.outcomes.has_ended(*id)
             }
@@ -186,13 +188,17 @@ impl Gate {
         self.has_changed = true;
     }
 
-    /// Refuses those that have waited too long, and has younger holders give way. Says whether any
-    /// waiter may be able to go on.
+    /// Refuses those that have waited too long or would, since they keep others from their free keys.
+    /// Has younger holders give way. Says whether any waiter may be able to go on.
     pub fn review(&mut self, now: Time, context: &mut Context, holders: &mut Holders) -> bool {
         if let Some(&(oldest, _)) = self.waiters.keys().next().filter(|_| self.review_at <= now) {
             self.review_at = now + GRACE / 2;
             holders.wound(now, oldest, |key, rank| self.is_wanted(key, rank));
-            let overdue = self.waiters.iter().filter(|(_, it)| now - it.since >= WAIT_MAX);
+            let in_doubt = holders.keys_in_doubt();
+            let overdue = self.waiters.iter().filter(|(_, it)| {
+                now - it.since >= WAIT_MAX
+                    || !in_doubt.is_empty() && it.wish.any_key(|key| in_doubt.contains(key))
+            });
             for place in Vec::from_iter(overdue.map(|(&place, _)| place)) {
                 probe::hit("cell: a commit that waited for a locked key was refused");
                 context.refuse(self.remove(place).0, Refusal::Overloaded);

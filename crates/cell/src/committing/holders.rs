@@ -2,8 +2,11 @@
 //!
 //! A share holds its keys from the proposal of its Prepare to that of its Settle, so the next in line
 //! can follow that entry at once. A script's *turn* holds keys too, but only here: losing one costs a try.
+//!
+//! A Settle waits for nothing, so it may overtake its Prepare. Aborted shares are therefore remembered for
+//! a while, or that Prepare would hold its keys for nobody.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +27,10 @@ const ASK_AGAIN: (Duration, Duration) = (Duration::from_millis(50), Duration::fr
 /// A holder may keep an older one waiting for this long. Guessed: most have ended by then, and a
 /// deadlock lasts no longer.
 pub(super) const GRACE: Duration = Duration::from_millis(10);
+/// A share is in doubt once its deciding cell has left so many questions open. Guessed.
+const ASKS_UNTIL_DOUBT: u32 = 3;
+/// So many aborted shares are remembered. Derived: four times what can wait at the gate.
+const ABORTED_MAX: usize = 1 << 14;
 
 struct Holder {
     rank: Rank,
@@ -47,6 +54,9 @@ pub(crate) struct Holders {
     locks: Locks,
     turns: BTreeMap<Rank, Turn>,
     turn_keys: SeededMap<Bytes, Rank>,
+    /// The shares that were aborted last, and the same with the oldest first.
+    aborted: BTreeSet<ShareId>,
+    aborted_in_order: VecDeque<ShareId>,
     /// No share is to be asked about, and no turn ends, before this.
     due: Time,
     /// Whether any key has come free, since the gate cleared this.
@@ -65,6 +75,8 @@ impl Holders {
             locks: Locks::clone(state.shares.locks()),
             turns: BTreeMap::new(),
             turn_keys: SeededMap::default(),
+            aborted: BTreeSet::new(),
+            aborted_in_order: VecDeque::new(),
             due: ask_at,
             has_freed: false,
         }
@@ -110,6 +122,22 @@ impl Holders {
             self.locks.remove(key);
             self.has_freed = true;
         }
+    }
+
+    /// The share's attempt has failed, so a Prepare of it that is still on its way is of no use.
+    pub(super) fn note_aborted(&mut self, id: ShareId) {
+        if self.aborted.insert(id) {
+            self.aborted_in_order.push_back(id);
+        }
+        if self.aborted.len() > ABORTED_MAX
+            && let Some(oldest) = self.aborted_in_order.pop_front()
+        {
+            self.aborted.remove(&oldest);
+        }
+    }
+
+    pub fn is_aborted(&self, id: ShareId) -> bool {
+        self.aborted.contains(&id)
     }
 
     /// The entry at `index` has not prepared the share after all.
@@ -171,6 +199,12 @@ impl Holders {
             probe::hit("cell: a turn was in the way of an older commit");
             self.end_turn(rank);
         }
+    }
+
+    /// The keys that may stay locked for long, since their share's deciding cell is silent.
+    pub(super) fn keys_in_doubt(&self) -> BTreeSet<&Bytes> {
+        let in_doubt = self.shares.values().filter(|holder| holder.asks >= ASKS_UNTIL_DOUBT);
+        in_doubt.flat_map(|holder| &holder.keys).collect()
     }
 
     /// Ends the turns that have run out. Returns the shares to ask about now, each with the number

@@ -64,6 +64,10 @@ impl Committing {
         let command = Command::Commit(CommitCommand::Settle { id, verdict });
         context.propose(&command, Purpose::Commit(asker))?;
         self.holders.remove(id);
+        if verdict == Verdict::Abort {
+            self.holders.note_aborted(id);
+            self.gate.note_cancelled();
+        }
         Ok(())
     }
 

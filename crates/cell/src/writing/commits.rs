@@ -4,7 +4,7 @@
 //! had to wait there, it goes that way again. What only ends a commit waits for nothing, since it
 //! frees keys.
 
-use huddle_base::Time;
+use huddle_base::{Time, probe};
 use huddle_commands::is_blind;
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
@@ -77,6 +77,9 @@ impl Writing<'_> {
                     && keys.iter().all(|it| keyspace::is_within_limit(&it.0)) =>
             {
                 context.rank_clock = context.rank_clock.max(rank.clock);
+                if hold.is_zero() {
+                    committing.holders.end_turn(rank);
+                }
                 self.lock(now, requester, LockRequest { keys, rank, hold });
             }
             _ => return Err(Refusal::Invalid),
@@ -162,6 +165,10 @@ impl Writing<'_> {
                 Asker::Router(requester),
                 None,
             ),
+            Role::Prepare { id, .. } if committing.holders.is_aborted(id) => {
+                probe::hit("cell: a share was overtaken by its abort");
+                return reply(self.context, requester, Outcome::Cancelled);
+            }
             Role::Prepare { id, sharing, patience } => {
                 let holding = Some((id, (distinct_keys(&share.commit), rank, sharing), patience));
                 (

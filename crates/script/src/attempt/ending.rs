@@ -125,7 +125,7 @@ impl Attempt {
                     .into();
             return self.ran(Ending::Stopped(Stop { task: self.tasks.len() - 1, error }));
         }
-        self.keep_only(touched);
-        self.send(Sent::Ending(result, writers), commit, has_read_clock)
+        self.keep_only(touched.clone());
+        self.send(Sent::Ending { result, writers, touched }, commit, has_read_clock)
     }
 }

@@ -16,7 +16,7 @@ use huddle_wire::commit::{
     COMMIT_KEYS_MAX, Commit, Committed, HOLD_MAX, Lock, Rank, Seen, Version,
 };
 use huddle_wire::step::Limit;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use crate::work::{Stop, Task, Work};
 
@@ -72,6 +72,8 @@ pub struct Attempt {
     is_time_pinned: bool,
     new_times: u32,
     rank: Option<Rank>,
+    /// The keys that its locks may still hold.
+    locked: IndexSet<Bytes, Seeded>,
     conflicts: u32,
     sent: Sent,
 }
@@ -91,8 +93,13 @@ struct Held {
 enum Sent {
     Nothing,
     Anchors(Vec<Bytes>),
-    /// The first is its result, and the second the last task to touch each key that it writes.
-    Ending(Result<Vec<Bytes>, Stop>, Vec<usize>),
+    Ending {
+        result: Result<Vec<Bytes>, Stop>,
+        /// The last task to touch each key that it writes.
+        writers: Vec<usize>,
+        /// The keys whose locks it ends.
+        touched: Vec<Bytes>,
+    },
     /// Only the caller's watches, to tell whose conflict it was.
     Watches,
 }
@@ -102,7 +109,7 @@ impl Attempt {
     pub fn begin(tasks: Arc<[Task]>, given: Circumstances) -> (Self, Next) {
         let keys =
             tasks.iter().flat_map(Task::keys).map(|key| (key.clone(), Held::default())).collect();
-        let (is_time_pinned, new_times, rank, conflicts) = Default::default();
+        let (is_time_pinned, new_times, rank, locked, conflicts) = Default::default();
         let mut attempt = Self {
             tasks,
             given,
@@ -110,6 +117,7 @@ impl Attempt {
             is_time_pinned,
             new_times,
             rank,
+            locked,
             conflicts,
             sent: Sent::Nothing,
         };
@@ -135,12 +143,12 @@ impl Attempt {
 
     /// Whether the commit under way changes anything that a client could read.
     pub fn is_writing(&self) -> bool {
-        matches!(&self.sent, Sent::Ending(_, writers) if !writers.is_empty())
+        matches!(&self.sent, Sent::Ending { writers, .. } if !writers.is_empty())
     }
 
     /// The task to blame if the commit under way is refused for this step.
     pub fn task_of(&self, step: Option<usize>) -> usize {
-        let Sent::Ending(_, writers) = &self.sent else { return 0 };
+        let Sent::Ending { writers, .. } = &self.sent else { return 0 };
         step.and_then(|step| writers.get(step)).copied().unwrap_or(0)
     }
 
@@ -161,7 +169,10 @@ impl Attempt {
     /// The commit has taken effect.
     pub fn committed(&mut self, committed: Committed) -> Next {
         match std::mem::replace(&mut self.sent, Sent::Nothing) {
-            Sent::Ending(result, _) => return ended(result),
+            Sent::Ending { result, touched, .. } => {
+                touched.iter().for_each(|key| _ = self.locked.swap_remove(key));
+                return ended(result);
+            }
             Sent::Anchors(keys) => {
                 for (key, version) in keys.into_iter().zip(committed.versions) {
                     self.keys.entry(key).or_default().anchor = Some(version);
@@ -188,6 +199,12 @@ impl Attempt {
             Commit { expected: self.given.watched.clone(), ..Commit::default() },
             false,
         )
+    }
+
+    /// What frees the keys that it has left locked, however it has ended. Nobody need wait for that.
+    pub fn into_unlock(self) -> Option<Lock> {
+        let (keys, rank) = (Vec::from_iter(self.locked), self.rank);
+        (rank.is_some() && !keys.is_empty()).then_some(Lock { keys, rank, hold: Duration::ZERO })
     }
 
     /// Reads the keys that have no record, or else runs.
@@ -218,6 +235,7 @@ impl Attempt {
         if !self.has_conflicted() && !self.given.is_contended {
             return Next::Read(keys);
         }
+        self.locked.extend(keys.iter().cloned());
         Next::Lock(Lock {
             keys,
             rank: self.rank,

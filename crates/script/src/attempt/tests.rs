@@ -152,6 +152,21 @@ fn after_a_conflict_the_keys_are_locked_and_the_newer_value_is_moved() {
 }
 
 #[test]
+fn only_the_locks_that_its_commit_has_not_ended_are_freed_afterwards() {
+    for (keys, left) in [(&["a"][..], None), (&["a", "idle"], Some(vec![Bytes::from("idle")]))] {
+        let store = &mut Store::default();
+        let mut caller = Caller::script("return redis.call('INCR', 'a')", keys).pause(store);
+        store.set("a", "1");
+        caller.run_until(store, |_| false);
+        let rank = Some(Rank::default());
+        assert_eq!(
+            caller.0.into_unlock(),
+            left.map(|keys| Lock { keys, rank, hold: Duration::ZERO })
+        );
+    }
+}
+
+#[test]
 fn only_a_change_to_a_watched_key_ends_a_watched_transaction() {
     for (changed, is_ended) in [("a", false), ("watched", true)] {
         let store = &mut Store::default();

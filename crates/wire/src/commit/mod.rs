@@ -156,7 +156,7 @@ pub struct Lock {
     /// That of the caller's first lock, on any later one.
     pub rank: Option<Rank>,
     /// It ends after this long, at most [`HOLD_MAX`], or when a commit with its rank comes. With zero
-    /// it only reads.
+    /// it only reads, and ends the earlier locks of its rank in the cells of its keys.
     pub hold: Duration,
 }
 

@@ -256,6 +256,10 @@ impl Applier<'_> {
         } else {
             "cell: a placeholder expired"
         });
+        // Other keys may expire at the same instant, and no read may see only a part of that.
+        if item.exists {
+            self.state.changes.note_joint(self.index, key.hash);
+        }
         // Away from home, an item leaves a placeholder.
         let keeps_place = item.exists && !self.state.slots.is_home(key.hash.slot());
         let value = keeps_place.then(|| placeholder(wall_time.plus(PLACEHOLDER_MILLIS)));

@@ -8,9 +8,9 @@ use huddle_commands::Reply;
 use huddle_router::{Output, Ticket, Uncommitted};
 use huddle_wire::CellId;
 use huddle_wire::commit::shares::CommitRequest;
-use huddle_wire::commit::{Commit, Lock, Locked};
+use huddle_wire::commit::{Commit, Lock, Locked, Version};
 
-use super::{is_settle, on_all, replies, request_in};
+use super::{is_decide, is_settle, on_all, replies, request_in};
 use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::Shop;
@@ -106,4 +106,64 @@ fn a_lock_keeps_writers_waiting_until_its_commit_or_its_time() {
     shop.commit(on_all("del", &keys[..1], &[])).unwrap();
     let late = shop.commit(expecting(&keys, &locked, on_all("set", &keys, &["late"])));
     assert_eq!(late, Err(Uncommitted::Conflict));
+}
+
+/// A commit on all the keys whose condition fails in the first one's cell.
+fn conflicting(shop: &mut Shop, keys: &[Bytes]) -> Commit {
+    shop.commit(on_all("set", keys, &["0"])).unwrap();
+    shop.run(seconds(1) / 10);
+    Commit { expected: vec![(keys[0].clone(), Version::ABSENT)], ..on_all("incr", keys, &[]) }
+}
+
+#[test]
+fn a_share_that_waits_while_its_commit_fails_locks_nothing() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    let commit = conflicting(&mut shop, &keys);
+    lock(&mut shop, &keys[1..2], seconds(1) / 5);
+    assert_eq!(shop.commit(commit), Err(Uncommitted::Conflict));
+    let began = shop.now;
+    assert_eq!(replies(shop.commit(on_all("incr", &keys, &[]))), vec![Reply::Integer(1); 3]);
+    assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
+}
+
+#[test]
+fn a_share_that_comes_after_its_abort_locks_nothing() {
+    let mut shop = Shop::open(9, 9);
+    let keys = shop.spread_keys();
+    let commit = conflicting(&mut shop, &keys);
+    let ticket = shop.begin(commit);
+    let late = shop
+        .intercept(|it| matches!(request_in(it), Some((CellId(1), CommitRequest::Prepare { .. }))));
+    assert_eq!(shop.end(ticket), Err(Uncommitted::Conflict));
+    shop.run(seconds(1) / 10);
+    shop.deliver_late(late);
+    assert_eq!(shop.commit_counts().0, 0);
+}
+
+#[test]
+fn a_lock_for_no_time_ends_the_earlier_ones_of_its_rank() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    let rank = Some(lock(&mut shop, &keys, seconds(1)).rank);
+    let (began, rival) = (shop.now, shop.begin(on_all("incr", &keys, &[])));
+    shop.router().lock(began, Lock { keys, rank, hold: Duration::ZERO }, Time::NEVER).unwrap();
+    shop.end(rival).unwrap();
+    assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
+}
+
+#[test]
+fn whoever_waits_for_a_key_in_doubt_keeps_nobody_from_its_other_keys() {
+    let mut shop = Shop::open(9, 9);
+    let (keys, free) = (shop.spread_keys(), shop.keys_of(0, 2).remove(1));
+    let in_doubt = shop.begin(on_all("set", &[keys[0].clone(), keys[2].clone()], &["1"]));
+    shop.intercept(is_decide);
+    shop.kill_cell(2);
+    assert!(matches!(shop.end(in_doubt), Err(Uncommitted::Unknown { .. })));
+    let others = [free, keys[1].clone()];
+    shop.begin(on_all("incr", &[&keys[..1], &others].concat(), &[]));
+    shop.run(seconds(1) / 10);
+    let began = shop.now;
+    assert_eq!(replies(shop.commit(on_all("incr", &others, &[]))), vec![Reply::Integer(1); 2]);
+    assert!(shop.now - began < seconds(1) / 2, "it took {:?}", shop.now - began);
 }

@@ -2,6 +2,7 @@
 
 mod across_cells;
 mod contention;
+mod expiry;
 mod limits;
 mod once;
 mod snapshots;
