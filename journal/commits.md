@@ -69,7 +69,19 @@ A recovery's plan says that a transaction which had a key in such a cell may hav
 
 ## What it costs
 
-Only rough figures exist so far: development builds, nine servers on four cores of a crowded machine, against the old write path built the same way.
+These are `SET`s a second, of 100 bytes, by `redis-benchmark -t set -d 100` against `huddle up --servers 18` with default options: release builds on an idle machine of 32 cores, in three alternating runs.
+
+| clients, pipeline, keys | 0.5 | commits, still countersigned (`36568198`) | 0.5 again | with the router's guard (`5f73b10b`) |
+|---|---|---|---|---|
+| 1, none, a million | 703, 756, 732 | 654, 612, 664 | 755, 881, 623 | 377, 707, 698 |
+| 64, none, a million | 15,379, 16,681, 16,549 | 13,680, 13,899, 13,316 | 16,949, 16,353, 13,329 | 5,664, 16,090, 14,230 |
+| 1, 1,000, a million | 141k, 165k, 158k | 94k, 100k, 112k | 139k, 126k, 121k | 83k, 101k, 89k |
+| 8, 1,000, 5,000 | 381k, 391k, 370k | 232k, 242k, 245k | 509k, 424k, 398k | 284k, 290k, 240k |
+
+In the last two columns the host took the cores away for much of each first run, and the others are noisier too. Pipelines keep 57 to 71% of their rate, by the medians, where the aim was half.
+A lone `SET` was to be no slower. It was 11% slower in the quiet runs, and 8% in the noisy ones.
+
+The first figures were rough: development builds, nine servers on four cores of a crowded machine, against the old write path built the same way.
 Each is CPU time of all processes for one `SET`, in microseconds, in two runs.
 
 | `redis-benchmark -t set` | before | commits |

@@ -54,7 +54,8 @@ by fewer than half of the cells ([bug 29](bugs/29-written-off-while-cut-off.md))
   A power cut with a dead machine is ordinary. The other takes an operator who passed `--others-are-off` though they weren't, and a partition too.
 - A router must reach half of the cells. Before, it needed only those that had its keys.
 - It counts by its own map, so the plan asks for the operator's word more often in a cluster that has grown or shrunk.
-- Its speed against 0.5 was not measured when it was built.
+- Its speed was measured only together with commits and the new gateway, on a noisy host. On `builtin:tallow,scale=0.2,hours=3,seed=63`, with 18 servers and 32 waiting clients,
+  three alternating runs gave 1,552, 5,101 and 5,044 queries a second for 0.5, and 6,637, 5,035 and 6,246 for `5f73b10b`.
 
 ## Wrong guesses
 

@@ -83,7 +83,7 @@ impl Hello {
 pub enum Caller {
     /// A router or an operator. It sends `Request`s to a data port, or `Control`s to a peer port.
     Router,
-    /// A server. It sends `PeerMessage`s to a peer port. Since 0.4 it may get back a `Sender`, and
+    /// A server. It sends `PeerMessage`s to a peer port. It may get back a `Sender`, and
     /// then `PeerMessage`s.
     Server(ServerId),
 }
