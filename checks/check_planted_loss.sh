@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Shows that a lost write fails CI: runs one known bug's case through the queue, with a bug planted in the debug
-# build that makes a successor forget what its seat's former holder saved. Usage: checks/check_planted_loss.sh XTASK
+# build that lets an old disk vote at once. Usage: checks/check_planted_loss.sh XTASK
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 case=known-bugs/1-old_disk_beside_a_successor
-export CARGO_MANIFEST_DIR=xtask HUDDLE_PLANTED_BUG=ForgetFormerHolder
+export CARGO_MANIFEST_DIR=xtask HUDDLE_PLANTED_BUG=VoteFromOldDisk
 status=0
 output=$("$1" ci "$case" --program target/debug/huddle --logs target/ci/planted-loss 2>&1) || status=$?
 echo "$output"

@@ -31,8 +31,8 @@ It pins servers to cores that the queue can't reserve, so it stays `timed`.
 
 One hole is left. In `huge_writes_and_faults` a server that isn't back after 60 s is [bug 62](bugs/README.md)'s symptom, and looks the same as one that never comes back. Only the run before a release fails for that.
 
-`checks/check_planted_loss.sh` keeps the whole chain honest. It plants `ForgetFormerHolder`, runs one case through the real queue, and requires a red run that names the lost write.
-We tried five pairs of a case and a planted bug. Three lost a write, and this one takes 17 s.
+`checks/check_planted_loss.sh` keeps the whole chain honest. It plants `VoteFromOldDisk`, runs one case through the real queue, and requires a red run that names the lost write.
+We tried five pairs of a case and a planted bug. Three lost a write, and this one takes 17 s. It first planted `ForgetFormerHolder`, which stopped losing that write once a restarted pair had to wait.
 
 ## Where the time goes
 

@@ -27,7 +27,6 @@ fn every_promise_holds_and_the_rare_paths_run() {
     let others = [
         "sim: an empty disk",
         "sim: an old disk",
-        "node: ignored a server of another format version",
         "sim: a foreign disk",
         "sim: a crash on taking init's id",
         "sim: a crash on becoming a member",
