@@ -22,7 +22,7 @@ def noise(run, queries, gateways, *arguments):
     """`huddle bench` plays these lines of a trace over and over. Its opinion of the values is ignored."""
     path = run.folder / f"noise-{next(SERIALS)}.trace"
     path.write_text("".join(" ".join(keys) + "\n" for keys in queries))
-    command = [run.options.program, "bench", path, "--load", "none", "--warmup", "0", "--seconds", "3000", *arguments]
+    command = [run.options.program, "bench", path, "--replace", "--load", "none", "--warmup", "0", "--seconds", "3000", *arguments]
     command += [word for gateway in gateways for word in ("--gateway", gateway.address)]
     bench = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     try:
