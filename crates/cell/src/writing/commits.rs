@@ -4,6 +4,7 @@
 //! had to wait there, it goes that way again. What only ends a commit waits for nothing, since it
 //! frees keys.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_commands::is_blind;
 use huddle_placement::room_bytes;
@@ -44,6 +45,7 @@ impl Writing<'_> {
             {
                 return Err(Refusal::Invalid);
             }
+            CommitRequest::Decide { .. } if planted::is_on(Bug::RepeatUnknownWrite) => None,
             CommitRequest::Decide { id, .. } | CommitRequest::Cancel(id) => {
                 context.state.outcomes.outcome(context.replica.table(), *id)
             }

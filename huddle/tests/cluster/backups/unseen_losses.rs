@@ -93,6 +93,9 @@ fn so_is_one_from_between_two_recoveries_that_have_one_number() {
             fs::remove_dir_all(dir).unwrap();
             copy(&dir.with_extension("old"), dir);
         }
+        // Nor may the gateway, which never follows a generation that doesn't descend from its own.
+        cluster.kill(Process::Gateway(0));
+        cluster.restart(Process::Gateway(0)).unwrap();
         salvage_the_only_cell(&mut cluster);
         wait_until("it is saved", || cluster.redis().set::<_, _, ()>(round, "v").is_ok());
         let path = cluster.scratch.path().join("shop");

@@ -1,6 +1,7 @@
 //! One try at writing a batch: it asks for the keys' versions, and then sends the entries.
 
 use anyhow::{Context, anyhow, ensure};
+use huddle_net::clock;
 use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded, decode_versions, encode_versions};
 use huddle_wire::guard::Version;
 
@@ -104,7 +105,10 @@ fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) 
         }
     }
     if is_kept {
-        return Err(Some(Loaded::Kept));
+        // Nothing is written either way, so our own clock may judge this. Cells judge the rest.
+        let time = clock::wall_clock().at(clock::now());
+        let has_expired = entry.entry().item.expires_at.is_some_and(|at| at <= time);
+        return Err(Some(if has_expired { Loaded::Expired } else { Loaded::Kept }));
     }
     entry.version = Some(now);
     Ok((entry.races_lost < RACES_LOST_MAX).then_some(now))
