@@ -52,7 +52,10 @@ impl Client {
         let (map, to_all) = (self.map(), |request: BackupRequest| {
             cells.iter().map(move |&cell| (cell, request.clone()))
         });
-        self.ask_cells(id, to_all(BackupRequest::Still)).await?;
+        // All are awaited. An end that overtook one would leave that cell with this backup, which
+        // would fail the next try in the same way.
+        let stilled = self.spawn_all(id, to_all(BackupRequest::Still)).join_all().await;
+        stilled.into_iter().try_for_each(|reply| reply.map(drop))?;
         let mut resumes = Vec::new();
         for (cell, reply) in self.ask_cells(id, to_all(BackupRequest::Cut)).await? {
             let BackupReply::Cut { index, targets } = reply else {
