@@ -1,0 +1,64 @@
+# A review of the fault tests that changed on the way to 0.6
+
+This is a model's review, made on 2027-01-08. The model wrote none of the changes. It covers `8bbada82` to `d1af303f`.
+
+A fault test's limits, timing, workload and seed must not change, and a wrong or outdated test is replaced with one as strict.
+We compared the tests' diffs with that rule. Of the 1,660 names of Rust tests at `8bbada82`, 459 are gone, many of them by a rename.
+Most verdicts rest on reading. Where we ran something, the row says so.
+
+## Coverage that was lost
+
+| tests | commit | what is no longer tested |
+|---|---|---|
+| `replica`'s `second_starts::` (14) | `d33222f3` | **This hides a lost write.** A cell can't start twice any more, but a folder of formats 5 to 7 may still hold the log of an abandoned start ([bug 163](../bugs/163-a-new-cell-begins-twice.md)), and the rules that emptied it are gone. We restored a log of eight terms and no command on one server, beside two sound ones that ran. After 5 writes, both took its table and every key was lost. After 20, the group stopped. `abandoned_starts::` has both, as expected failures. The log was made by today's replica, and we didn't try real folders. |
+| `phpredis::a_failed_transaction_in_a_pipeline_raises` | `b6cabdb1` | It was an expected failure of bug 184, and that part still happens: release 5 of phpredis gives `[]` for a failed `EXEC` inside a pipeline. [The gateway's page](../../docs/gateway.md) says so, but the known issues don't, and `phpredis.php` accepts any empty result. |
+| `forked_maps::`, `forgotten_cells::`, `stray_rebuilds::`, `left_behind::`, `leftover_overrides::`, `old_hosts::` (about 60) | `720b48df` | Most tested the merging of histories, which is gone. `generations::` and `new_coordinators::` play their main faults with a stricter judge, but not each variant. No script has a plan whose map lacks a finished drain, or an old host that takes a seat while a peer is emptied. |
+| `left_behind_moves::`, bug 31's disk from when there was one cell, and a cell whose three seats changed unheard | `720b48df` | These had no port. `old_generations::` now plays them, and passes. |
+| `a_locked_item_neither_expires_nor_moves` | `a440bf42` | Its assertion about moves was dropped. `a_locked_item_does_not_move` puts it back, and passes. |
+| the audit's `refusals` | `818d3dad` | Six cases no longer passed any limit once a string could take 16 MiB. CI doesn't run this scenario. They have larger sizes now, and it passes. |
+| the simulation's `--wide` | `36568198` | It no longer reaches a fork, so only the scripts of `forks::` and `revivals::` do. |
+| 26 pinned seeds | `4a97926e` | The seeds were matched with scripts by reading, and no fix was reverted to show that a script catches it. The script for two seeds of bug 132 has since gone with format 6. |
+
+## Tests that became weaker
+
+| tests | commit | how |
+|---|---|---|
+| `heavy_writes::nor_do_changes_to_the_expiry_of_many_large_items` | `a440bf42` | **Its timing changed.** It now waits for its set-up's shares to settle. We ran it without that wait, and it fails: 26 entries wait in the log, and its limit is 16. So the log's bound doesn't hold just after a large commit. |
+| `outages::a_write_with_little_time_left_…` | `66caca38` | **Its limit changed,** from 100 ms left to none. We ran it with 100 ms, and it fails: the write is now sent, and ends as unknown where it was certainly not applied. That is no wrong answer. |
+| cells that were given up and boot first, in `write_offs::`, `recovery::` and `checks/faults` | `3b94aeef`, `95a8b094` | One cell of two, two of three and two of four served nothing in 0.5. They now fool a new router that reaches no survivor. This was decided, and has expected failures under bug 29. Several other tests moved from two cells to three for it. |
+| `a_server_whose_map_lacks_the_cell_that_is_left_…` | `3b94aeef` | It was deleted as a part of that corner. It was also the only script in which the given-up side had a map with too few cells. A tester then found a wrong answer of that kind. Since `fa76422a` the plan asks for the operator's word there, and `old_maps::` plays it. |
+| bug 3's two expected failures | `acad0cbc` | They became passing tests of less: 10 power cuts in place of 40, and a stop on meeting the successors in place of no old answer. Bug 31's deleted key may now return too, as its plan says. |
+| `rebuild_forgets_a_confirmed_budget` | `95a8b094` | It accepts the budget that the plan printed, and any budget if the plan printed `auto`. |
+| `override_reuses_numbers_of_moves`, `rebuild_passes_the_budget`, and their twins in `salvages::` | `720b48df`, `95a8b094` | The third cell is up for the recovery, since it would be lost otherwise. So a recovery never meets a cell that missed it with an open move or with permits. |
+| `read_checks::a_replica_that_has_known_no_leader_…` | `2b999952` | Its set-up is a plain power cut, so no disk lacks a write. `exclusion::a_replaced_survivor_does_not_pair_…` needed the same set-up, and is gone. |
+| `the_cell_goes_on_when_the_pair_wakes_…` | `720b48df` | It was changed after it failed, to accept either machine under the shared id. It kills the old machines before the judge reads. |
+| `a_recovery_goes_back_to_a_kept_disk_…` | `720b48df` | It was changed after it failed. The default plan goes on from the forked history, and only `--keep` saves the writes. The plan must name the kept disk, and every key is read back. |
+| `setbacks::nothing_that_was_already_sent_overtakes_…` | `b6cabdb1` | A write that is sent after the error had to pass at once, and may now wait. The rule about order is as strict. |
+| `hanging_up::nor_does_a_transaction_on_many_large_items` | `b6cabdb1` | It accepts any `UNKNOWN` or `UNAVAILABLE`, in place of one reason. |
+| `a_transaction_whose_replies_are_too_large_…` | `b6cabdb1` | The case that must succeed was changed to read 5 MB in place of 10, and the one that must fail reads 300 MB. No test is near the limit. |
+| the cell's model, "one owner" | `958f8281` to `684d0da0` | It was loosened after it failed, and narrowly. A key may have no record while the cell that keeps its directory holds its locked share. Two owners still fail it. |
+| the gateway's unit tests of turns and of memory | `b6cabdb1` | They went with their mechanisms. `budget::` has two tests in their place. |
+| the simulation's `--death` | `d33222f3` | It excuses the wait of a restarted pair, which is the withdrawn promise. |
+
+## Tests that are as strict
+
+| tests | commit | why |
+|---|---|---|
+| floods, memory and overload on real processes | `b6cabdb1`, `818d3dad` | Their bounds and loads are the same. The new constants keep 1 MiB for values and 16 MiB for frames. `one_that_runs_for_long` needs two connections, since one now runs its scripts in order. No flood uses strings of 16 MiB, except in `long_strings::`. |
+| the import of all that fits, in `.ci/stock` | `818d3dad` | Its bound on traffic grew by 16 MiB, as its data did. It still shows that the hash of 80 MiB isn't read. |
+| `outages::crowd_beside_a_slow_cell` | `fd30adc9` | Its sizes were changed twice, because a query's limit is now known from its start. Its assertions are the same, and it has one more for its set-up. |
+| the replacements for promise P33 | `d33222f3`, `acad0cbc` | They are stricter about answers. The pair must wait, for up to 120 s, and no write may be lost when the third returns or is given up. Bug 9's expected failure passes. |
+| `replica`'s tests of upgrades and of old programs | `d33222f3` | Those that we read need a running upgrade, or have a twin in format 8. The simulation's deleted judges only excused. |
+| the judges of recoveries, in the node's tests, in Python and in the simulation | `720b48df`, `36568198`, `95a8b094` | Each demands no loss beyond the plan and no older value afterwards. Most tests also fix which cells the plan may give up, and a refusal no longer passes. The simulation allows routers that trust clocks 8 s more. |
+| `frozen_clocks::` | `3b94aeef`, `440d0e6d` | They keep their freezes and counts of cells, and freeze the router too. They judge what a router passes on, and a planted bug shows that they can fail. The same two are expected to fail. |
+| wrong clocks in `items::` | `440d0e6d` | The followers' clocks are off in opposite directions. Two clocks that are wrong alike now overrule the leader's, as the promises say. |
+| the audit's excuse for a sleeping gateway | `95a8b094` | It covers only a broken connection at a gateway that the scenario itself had stopped. |
+| the tests of fences and swaps | `66caca38`, `b7645a85`, `684d0da0`, `6524ea6c` | `commits::` plays late copies, lost requests and versions that return, across moves and deaths. No test has 100,000 keys in doubt any more. |
+| the workload of transactions | `a9601b9f` | Half of its queries are judged by the weaker rule that a plain `MGET` now has. No promise of 0.5 is lost. |
+| planted bugs | all | Three are gone with their mechanisms. Each of the 13 that `seeds.rs` newly skips is planted by another test. |
+| `bugs.txt` and its runner | `4a97926e` | They are stricter: a hang fails, and so does any complaint but the symptom. Bug 75's case left CI, and bug 62's symptom is wider. |
+
+## What we didn't read
+
+We judged most deleted tests of `old_programs::`, `stopped_pairs::`, `untold_eras::`, `forked_maps::`, `stray_rebuilds::`, `left_behind::` and of the gateway's units by their names.
+We didn't read the deletions of `51688259`, `10b21847`, `818980c2` and `c32c4ad9`, the checks of upgrades, the fixtures, or the tests of backups and imports. We didn't run the planted bugs.
