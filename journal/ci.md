@@ -110,3 +110,8 @@ We didn't revert those fixes again. Names without a crate are in `crates/node/te
 | 9, 116, 127, 132, 165, 183, 191 | 9088021, 2034606, 9042256, 9054793, 4039994, 7201074, 7215189, 9098725, 11002823, 11005568, 11073804 | none is needed: each begins on an earlier release, or rolls to a later one |
 
 `checks/fault-sim/tests/seeds.rs` pins no seed. It runs ranges, and searches them for each planted bug, so it is as good after a rewrite.
+
+## The first whole run
+
+It took over 20 minutes on 32 cores, beside other builds and tests, so it doesn't show whether the aim of 15 is met. Nine of its 1,773 jobs failed.
+Two showed faults of the product, in a backup's retries and a restore's count of expired items, and one a deleted rule of the router. The other six were checks that the rewrites had outdated.

@@ -43,3 +43,7 @@ The three answer just as they do if the commands were confirmed, and the later l
 **What failed.** We first emptied every such disk that rejoined beside peers with data, which also dealt with a log that seemed to match. But it emptied sound disks too, and beside one empty disk their cells then waited for good (seeds 7200300 and 7203551 with `--wide`).
 
 **Not chosen.** Giving the second start higher terms would order the logs, but the first start's exclusions would still count.
+
+**Open again, for folders of formats 5 to 7.** Seeding keeps a cell from starting twice, so the rules that emptied a blank disk were deleted. But an earlier release may have left such a disk.
+A review restored one, with eight terms and no command, beside two sound servers that ran. After 5 writes every key was lost, and after 20 the group stopped. In 0.5 it took more faults than that, so this is a step back.
+The expected failures are `abandoned_starts::` in the replica's tests. Untried: set aside a disk of an earlier format that holds no command, when its folder is upgraded, so that it counts as empty.

@@ -49,3 +49,5 @@ By its source, and untested, the negative cursors that a scan may give among col
 **What remains is that client's own.** Release 5 reads any error of `EXEC` as a count, Redis's too. Alone, it then waits for its read to time out, and raises. In a pipeline it gives `[]`.
 
 **Cost.** `redis-cli` and other plain clients lose their connection, and the error's text, when a lone scan fails.
+
+**What is left.** Release 5 reads any error of a pipelined `EXEC` as a count, Redis's own too. Only closing the connection would make it raise, which loses other clients their state. `a_failed_transaction_in_a_pipeline_raises` is the expected failure.

@@ -168,7 +168,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [160](160-outdated-coordinator-keeps-a-rebuild-refused.md) | An outdated coordinator keeps the rebuild refused that it asks for | fixed |
 | [161](161-slow-follower-starves-writers.md) | One slow follower makes large writes fail, though the other two servers are sound | **open** |
 | [162](162-import-repeats-a-key.md) | An import writes a key twice if Redis's `SCAN` repeats it | fixed |
-| [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | fixed |
+| [163](163-a-new-cell-begins-twice.md) | A new cell begins twice, and a disk of the first start overrules the data | **open** for folders of earlier releases |
 | [164](164-spare-with-a-stray-disk.md) | A spare with the disk of a cell that a stray rebuild added takes the true cell down | fixed |
 | [165](165-a-stopped-old-pair-stays-joined.md) | Two old disks join although they have heard the third | fixed |
 | [166](166-dashboard-on-a-refused-port.md) | `huddle up` can put a dashboard on a port that browsers refuse | fixed |
@@ -189,7 +189,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
 | [182](182-kept-disk-is-readmitted-over-and-over.md) | A server that keeps its disk is excluded and readmitted over and over | fixed |
 | [183](183-restarted-pair-stops-as-the-upgrade-ends.md) | Two sound disks that restarted after a seat had moved stop as the upgrade ends | fixed |
-| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | fixed |
+| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |
 | [185](185-move-after-a-pause.md) | A leader that has missed a confirmed `pause` begins moves | fixed |
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
