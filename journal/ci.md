@@ -113,5 +113,5 @@ We didn't revert those fixes again. Names without a crate are in `crates/node/te
 
 ## The first whole run
 
-It took over 20 minutes on 32 cores, beside other builds and tests, so it doesn't show whether the aim of 15 is met. Nine of its 1,773 jobs failed.
+It took 21 minutes on 32 cores, beside other builds and tests, so it doesn't show whether the aim of 15 is met. Nine of its 1,773 jobs failed.
 Two showed faults of the product, in a backup's retries and a restore's count of expired items, and one a deleted rule of the router. The other six were checks that the rewrites had outdated.
