@@ -155,8 +155,14 @@ impl Client {
                 Ok(Notice::Backup { reply, .. }) if reply != BackupReply::NotYet => {
                     return Ok(reply);
                 }
+                // A removed cell never answers again, and its part went with it.
+                _ if self.is_removed(cell) => return Err(BackupError::Refused(cell, Lapse::Ended)),
                 _ => return Err(BackupError::Unavailable(cell)),
             }
         }
+    }
+
+    fn is_removed(&self, cell: CellId) -> bool {
+        self.map().cell(cell).is_some_and(|it| it.stage == CellStage::Removed)
     }
 }
