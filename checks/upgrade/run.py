@@ -152,8 +152,8 @@ def stragglers(upgrade: Upgrade) -> None:
     for server in range(4):
         upgrade.logs(f"server-{server}", "upgrading the folder")
     cluster.send([4, 5], signal.SIGCONT)
-    upgrade.shows("server 4: it runs an earlier release")
-    upgrade.shows("server 5: it runs an earlier release")
+    upgrade.shows("server 4: NEEDS-SERVER: it runs an earlier release")
+    upgrade.shows("server 5: NEEDS-SERVER: it runs an earlier release")
     time.sleep(SILENCE_SECONDS)
     upgrade.swap(4, upgrade.new)
     upgrade.swap(5, upgrade.new)
