@@ -115,3 +115,9 @@ We didn't revert those fixes again. Names without a crate are in `crates/node/te
 
 It took 21 minutes on 32 cores, beside other builds and tests, so it doesn't show whether the aim of 15 is met. Nine of its 1,773 jobs failed.
 Two showed faults of the product, in a backup's retries and a restore's count of expired items, and one a deleted rule of the router. The other six were checks that the rewrites had outdated.
+
+## A test that called a gateway before it listened
+
+One whole run failed on `after_a_power_cut_one_machine_that_never_returns_stops_only_its_own_cell`, after 2 s. The report showed only the last 40 lines, which were servers' logs, so it now shows the panic too.
+On a busy machine the test failed 18 times in 60, always with "connection refused": it restarted the gateway, and asked for the status before the new process had opened its port.
+No program can listen before it runs, so the test was wrong. The tests' `restart` now waits until a gateway listens, which covers the 13 other places that restart one. It then passed 30 times in 30.

@@ -91,6 +91,17 @@ impl TestCluster {
         Self { cluster: Cluster::prepare(&options).unwrap(), scratch, _turn }
     }
 
+    /// Starts a process again. Only once a gateway has opened its ports can a test call it, so this
+    /// waits for that, though not until it is ready.
+    pub fn restart(&mut self, process: Process) -> anyhow::Result<()> {
+        self.cluster.restart(process)?;
+        if let Process::Gateway(index) = process {
+            let http = &self.manifest.gateways[index].http;
+            wait_until("the gateway listens", || std::net::TcpStream::connect(http).is_ok());
+        }
+        Ok(())
+    }
+
     pub fn address(&self) -> &str {
         &self.manifest.gateways[0].address
     }

@@ -9,6 +9,8 @@ use anyhow::ensure;
 use super::job::{Outcome, Report};
 
 const LOG_LINES_SHOWN: usize = 40;
+/// A test's panic comes before its cluster's logs, which would hide it.
+const PANIC_LINES_SHOWN: usize = 6;
 const LINE_CHARACTERS_SHOWN: usize = 400;
 
 /// Shows every check as it ends, and every case that didn't pass, with the end of a failure's log.
@@ -21,7 +23,9 @@ pub fn print_progress(report: &Report) {
         let log = std::fs::read(&report.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let lines = Vec::from_iter(log.lines().filter(|line| !line.starts_with("case {")));
-        for line in &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..] {
+        let (earlier, end) = lines.split_at(lines.len().saturating_sub(LOG_LINES_SHOWN));
+        let panic = earlier.iter().skip_while(|line| !line.contains("panicked at"));
+        for line in panic.take(PANIC_LINES_SHOWN).chain(end) {
             println!("    | {line:.LINE_CHARACTERS_SHOWN$}");
         }
     }
