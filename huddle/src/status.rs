@@ -32,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         write_summary(&mut output, &status)?;
         write_price(&mut output, &status)?;
         write_savings(&mut output, &status)?;
+        write_keyless(&mut output, &status)?;
         write_held_back(&mut output, &status)?;
         write_cells(&mut output, &status)?;
         write_exceptions(&mut output, &status)?;
@@ -112,6 +113,12 @@ fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
         output,
         "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves"
     )
+}
+
+fn write_keyless(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let sum = |count: fn(&Server) -> u64| status.servers.iter().map(count).sum::<u64>();
+    let (pings, checks) = (sum(|it| it.pings), sum(|it| it.check_messages));
+    writeln!(output, "keyless      {pings} pings and {checks} messages of checks so far")
 }
 
 fn write_held_back(output: &mut impl Write, status: &Status) -> io::Result<()> {

@@ -242,6 +242,12 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
 }
 
 #[test]
+fn nor_do_their_reading_threads() {
+    let tally = run(200, Options { reading_threads: true, freezes: true, ..Options::default() });
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+}
+
+#[test]
 fn no_commit_takes_effect_twice_or_once_it_is_resolved_while_connections_stall() {
     let tally = run(300, Options { stalls: true, ..Options::default() });
     assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
@@ -304,6 +310,8 @@ fn every_planted_bug_is_caught() {
         let freezes = matches!(
             bug,
             Bug::ReadWithoutCheck
+                | Bug::ConfirmDeposedLead
+                | Bug::VouchWithoutPending
                 | Bug::AnswerAnyHistory
                 | Bug::RenewWithoutCheck
                 | Bug::UseUnconfirmedCopy
@@ -313,6 +321,8 @@ fn every_planted_bug_is_caught() {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
             Bug::ReadOnExpiredLease
             | Bug::ReadWithoutCheck
+            | Bug::ConfirmDeposedLead
+            | Bug::VouchWithoutPending
             | Bug::RenewWithoutCheck
             | Bug::UseUnconfirmedCopy
             | Bug::MirrorUsesUnconfirmedCopy
@@ -340,6 +350,7 @@ fn every_planted_bug_is_caught() {
             Bug::IgnoreClusterId | Bug::InitWithoutListening => &[Promise::OneCluster],
             // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
             Bug::MixOwnersAnswers
+            | Bug::JudgeByLaterNews
             | Bug::MixCopies
             | Bug::MixMirrorsCopies
             | Bug::ForgetDelete
@@ -360,6 +371,9 @@ fn every_planted_bug_is_caught() {
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             Bug::AnswerAnyHistory => &[Promise::Latest],
+            // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first,
+            // and `frozen_clocks::` in the node's the second.
+            Bug::ShareEarlierCheck | Bug::PingWithoutCheck => continue,
             // Few runs have enough cells. `guard::` in the router's tests catches it.
             Bug::ServeWithoutHalf => continue,
             // The simulation has no real files. The store's crash test catches this one.

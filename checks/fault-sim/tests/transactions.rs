@@ -52,6 +52,7 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
     const SEEDS: u64 = 400;
     for bug in [
         Bug::MixOwnersAnswers,
+        Bug::JudgeByLaterNews,
         Bug::MixCopies,
         Bug::MixMirrorsCopies,
         Bug::ForgetDelete,
@@ -61,7 +62,8 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         Bug::AbortWithoutCancelling,
     ] {
         let mirrors = bug == Bug::MixMirrorsCopies;
-        let options = Options { bug: Some(bug), mirrors, stop_at_first: true, ..usual() };
+        let freezes = bug == Bug::JudgeByLaterNews;
+        let options = Options { bug: Some(bug), mirrors, freezes, stop_at_first: true, ..usual() };
         let found = run_all(0..SEEDS, threads(), options).violations;
         assert!(found.values().any(|it| it.promise == Promise::Serializable), "{bug:?}: {found:?}");
     }

@@ -21,6 +21,12 @@ pub enum Bug {
     ReadOnExpiredLease,
     /// A replica answers on its lease, although the router doesn't trust clocks.
     ReadWithoutCheck,
+    /// A read counts on a check that was sent before it came.
+    ShareEarlierCheck,
+    /// A leader takes its lead for confirmed by a peer that is in a later term.
+    ConfirmDeposedLead,
+    /// After a check, a replica serves the keys of entries that only the other two have synced.
+    VouchWithoutPending,
     /// A leader renews a lease on copies without making sure that it still leads.
     RenewWithoutCheck,
     /// A router that doesn't trust clocks uses a copy on its lease alone.
@@ -119,12 +125,16 @@ pub enum Bug {
     RestartedPairGoesOn,
     /// A router passes a result on although only its own cell has answered since it began.
     TrustOneCell,
+    /// A router's guard counts a server's word, for which no peer has vouched.
+    PingWithoutCheck,
     /// A router serves although fewer than half of the cells have answered lately.
     ServeWithoutHalf,
     /// A server answers routers of any generation.
     AnswerAnyHistory,
     /// A router takes cells' answers to go together, however new they are.
     MixOwnersAnswers,
+    /// A query judges its answers by what was heard before its latest round, as if that were its first.
+    JudgeByLaterNews,
     /// A router takes its own copies to be no newer than the query.
     MixCopies,
     /// It takes a mirror's copies to be.
@@ -149,9 +159,10 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 68] = [
+    pub const ALL: [Self; 73] = [
         Self::CutBesideShares,
         Self::MixOwnersAnswers,
+        Self::JudgeByLaterNews,
         Self::MixCopies,
         Self::MixMirrorsCopies,
         Self::ForgetDelete,
@@ -163,6 +174,9 @@ impl Bug {
         Self::VouchForShorterLog,
         Self::ReadOnExpiredLease,
         Self::ReadWithoutCheck,
+        Self::ShareEarlierCheck,
+        Self::ConfirmDeposedLead,
+        Self::VouchWithoutPending,
         Self::RenewWithoutCheck,
         Self::UseUnconfirmedCopy,
         Self::MirrorUsesUnconfirmedCopy,
@@ -212,6 +226,7 @@ impl Bug {
         Self::ScanPastLock,
         Self::RestartedPairGoesOn,
         Self::TrustOneCell,
+        Self::PingWithoutCheck,
         Self::ServeWithoutHalf,
         Self::AnswerAnyHistory,
         Self::WholeFromOneDisk,

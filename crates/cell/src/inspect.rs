@@ -68,6 +68,8 @@ impl Cell {
             moved: totals.permits.moved_total,
             open_moves: open_moves as u32,
             items_served: self.traffic.evidence.items_served,
+            pings: self.traffic.pings,
+            check_messages: replica.check_messages(),
         }
     }
 

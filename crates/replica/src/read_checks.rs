@@ -78,7 +78,10 @@ impl ReadChecks {
     /// The check that a read arriving now must wait for.
     pub fn request(&mut self) -> ReadCheck {
         self.is_next_wanted = true;
-        ReadCheck(self.sent.0 + 1)
+        ReadCheck(
+            self.sent.0
+                + u64::from(!planted::is_on(Bug::ShareEarlierCheck) || self.passed == self.sent),
+        )
     }
 
     pub fn are_failing(&self, now: Time) -> bool {

@@ -175,6 +175,12 @@ impl Figures {
         ]);
         self.counters.extend([
             ("items_served", "Items that it has served", cell.items_served),
+            ("pings", "Routers' questions without keys that it has answered", cell.pings),
+            (
+                "check_messages",
+                "Messages that it has sent to vouch for reads, or to ask for that",
+                cell.check_messages,
+            ),
             ("items_moved", "Items that have left its cell", cell.moved),
         ]);
     }

@@ -28,3 +28,15 @@ fn only_its_own_keys_are_overwritten_unless_it_is_told_otherwise() {
         succeeds(bench(options));
     }
 }
+
+#[test]
+fn it_reports_the_checks_that_its_queries_waited_for() {
+    let cluster = TestCluster::start(3);
+    let path = cluster.scratch.path().join("trace");
+    std::fs::write(&path, "one two\n").unwrap();
+    let words = format!("bench {} --clients 1 --warmup 0 --seconds 1 --json", path.display());
+    let report: serde_json::Value =
+        serde_json::from_str(&succeeds(cluster.command(&words))).unwrap();
+    assert!(report["keyless_messages_per_query"].is_f64(), "{report}");
+    assert!(cluster.servers().iter().any(|it| it["check_messages"].as_u64() > Some(0)));
+}

@@ -28,15 +28,23 @@ pub struct Usage {
     pub moves: u64,
     /// Items served, by each server that answered.
     pub items_served: BTreeMap<u32, u64>,
+    /// Likewise, pings, their answers, and the messages of checks.
+    pub keyless_messages: BTreeMap<u32, u64>,
 }
 
 impl Usage {
     /// A server that has restarted counts from its restart.
     pub(crate) fn since(&self, before: &Self) -> Self {
-        let served = self.items_served.iter().filter_map(|(&server, &now)| {
-            Some((server, now.checked_sub(*before.items_served.get(&server)?).unwrap_or(now)))
-        });
-        Self { moves: self.moves.saturating_sub(before.moves), items_served: served.collect() }
+        let rise = |now: &BTreeMap<u32, u64>, before: &BTreeMap<u32, u64>| {
+            BTreeMap::from_iter(now.iter().filter_map(|(&server, &now)| {
+                Some((server, now.checked_sub(*before.get(&server)?).unwrap_or(now)))
+            }))
+        };
+        Self {
+            moves: self.moves.saturating_sub(before.moves),
+            items_served: rise(&self.items_served, &before.items_served),
+            keyless_messages: rise(&self.keyless_messages, &before.keyless_messages),
+        }
     }
 }
 
@@ -63,6 +71,8 @@ pub struct ServerStatus {
     pub cell: Option<u16>,
     pub up: bool,
     pub items_served: Option<u64>,
+    pub pings: Option<u64>,
+    pub check_messages: Option<u64>,
 }
 
 impl Endpoint {
@@ -93,8 +103,9 @@ impl Endpoint {
     pub fn usage(&self) -> anyhow::Result<Usage> {
         let Status { moves, servers } = self.status()?;
         let up = servers.iter().filter(|server| server.up && server.cell.is_some());
+        let keyless = up.clone().filter_map(|it| Some((it.id, 2 * it.pings? + it.check_messages?)));
         let served = up.filter_map(|server| Some((server.id, server.items_served?)));
-        Ok(Usage { moves, items_served: served.collect() })
+        Ok(Usage { moves, items_served: served.collect(), keyless_messages: keyless.collect() })
     }
 
     pub(crate) fn set_move_budget(&self, items_per_minute: u64) -> anyhow::Result<()> {

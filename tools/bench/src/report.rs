@@ -41,6 +41,8 @@ pub struct Report {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub fanout: f64,
+    /// Pings and checks, with their answers. Queries wait for them, and they are no fan-out.
+    pub keyless_messages_per_query: Option<f64>,
     pub keys_per_query: f64,
     pub moves_per_query: Option<f64>,
     /// Items a second.
@@ -119,6 +121,7 @@ impl Report {
         let usage = before.usage.as_ref().zip(after.usage.as_ref());
         let usage = usage.map(|(before, after)| after.since(before));
         let served = usage.as_ref().map(|usage| &usage.items_served).filter(|map| !map.is_empty());
+        let keyless = usage.as_ref().map(|it| &it.keyless_messages).filter(|map| !map.is_empty());
         let started =
             (SystemTime::now() - cue.start.elapsed()).duration_since(SystemTime::UNIX_EPOCH);
         Self {
@@ -131,6 +134,8 @@ impl Report {
             p999_ms: queries.quantile_ms(0.999),
             max_ms: queries.quantile_ms(1.0),
             fanout: tally.measured.mean_fanout(),
+            keyless_messages_per_query: keyless
+                .map(|it| it.values().sum::<u64>() as f64 / answered),
             keys_per_query: *keys as f64 / answered,
             moves_per_query: usage.as_ref().map(|usage| usage.moves as f64 / answered),
             busiest_server_reads: served
@@ -161,6 +166,9 @@ impl fmt::Display for Report {
         writeln!(output, "queries   {queries_per_second:.0} a second for {seconds:.1} s")?;
         writeln!(output, "wait      p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, most {max_ms:.2} ms")?;
         writeln!(output, "fan-out   {fanout:.2} servers for {:.0} keys", self.keys_per_query)?;
+        if let Some(messages) = self.keyless_messages_per_query {
+            writeln!(output, "keyless   {messages:.2} messages a query, of pings and checks")?;
+        }
         if let Some(moves) = self.moves_per_query {
             writeln!(output, "moves     {moves:.3} a query")?;
         }

@@ -180,6 +180,7 @@ impl Reading<'_> {
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
             Question::List(..) | Question::CountKeys(_) => self.answer_after_shares(now, question),
             Question::RenewCopies { connection, router, asked_at } => {
+                self.traffic.pings += 1;
                 let times = (now, self.wall_clock.at(now));
                 self.copies.renew(times, self.context, connection, router, asked_at);
             }

@@ -79,6 +79,8 @@ pub(crate) struct Traffic {
     pub meter: Meter,
     pub recent: RecentItems,
     pub evidence: Evidence,
+    /// Routers' questions without keys that it has answered.
+    pub pings: u64,
     advised: Advised,
 }
 
@@ -88,6 +90,7 @@ impl Traffic {
             meter: Meter::default(),
             recent: RecentItems::new(now),
             evidence: Evidence::default(),
+            pings: 0,
             advised: Advised::default(),
         }
     }
@@ -247,6 +250,7 @@ impl Reading<'_> {
             value_bytes(&answers),
             self.leader.is_some(),
         );
+        self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
         self.context.reply(requester, ReplyBody::Read { answers, grant, dates });
         self.traffic.note_recent(now, &self.context.state, &served);

@@ -67,8 +67,9 @@ pub struct Served {
     items: Vec<KeyHash>,
     /// Items of other reads, which count as load but aren't shown to the ledger.
     more_items: u64,
-    /// These two include those other reads.
+    /// These include those other reads.
     visits: u64,
+    pings: u64,
     value_bytes: u64,
 }
 
@@ -110,7 +111,8 @@ impl Cell {
 
     /// Takes note of a read that a reader has answered.
     pub fn handle_served(&mut self, now: Time, served: Served) {
-        let Served { summary, items, more_items, visits, value_bytes } = served;
+        let Served { summary, items, more_items, visits, pings, value_bytes } = served;
+        self.traffic.pings += pings;
         let items_served = items.len() as u64 + more_items;
         self.traffic.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
@@ -181,7 +183,9 @@ impl Reader {
         self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
-        let served = Served { summary, items: served, more_items: 0, visits: 1, value_bytes };
+        let pings = answers.is_empty().into();
+        let served =
+            Served { summary, items: served, more_items: 0, visits: 1, pings, value_bytes };
         Some((self.reply(id, ReplyBody::Read { answers, grant: None, dates }), served))
     }
 
@@ -214,6 +218,7 @@ impl Served {
     pub fn count_also(&mut self, other: &Self) {
         self.more_items += other.items.len() as u64 + other.more_items;
         self.visits += other.visits;
+        self.pings += other.pings;
         self.value_bytes += other.value_bytes;
     }
 }

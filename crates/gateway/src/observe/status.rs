@@ -118,6 +118,10 @@ pub struct Server {
     pub applied: u64,
     pub items: u64,
     pub items_served: u64,
+    /// Routers' questions without keys that it has answered. Queries wait for them, and they are no fan-out.
+    pub pings: u64,
+    /// Likewise, the questions and answers by which it and its peers vouch for each other's reads.
+    pub check_messages: u64,
     pub staged_bytes: u64,
     pub open_moves: u32,
     /// How far its time of day is ahead of the one on which its cell agrees.
@@ -223,6 +227,8 @@ impl Server {
             applied: replica.applied,
             items: replica.items,
             items_served: replica.items_served,
+            pings: replica.pings,
+            check_messages: replica.check_messages,
             staged_bytes: replica.staged_bytes,
             open_moves: replica.open_moves,
             clock_skew_ms: replica.clock_skew_millis,

@@ -1,6 +1,7 @@
 //! Making and answering the checks that let a replica read without a clock. The rules, and why they
 //! are safe, are in [`crate::read_checks`].
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
 
@@ -29,8 +30,13 @@ impl Replica {
         self.leads() && self.read_checks.has_confirmed_lead(check)
     }
 
+    /// The questions and answers of checks that this process has sent.
+    pub fn check_messages(&self) -> u64 {
+        self.check_messages
+    }
+
     pub(super) fn handle_log_end(&mut self, term: u64, check: ReadCheck, last: Position) {
-        if self.leads() && term <= self.state.term {
+        if self.leads() && (term <= self.state.term || planted::is_on(Bug::ConfirmDeposedLead)) {
             self.read_checks.confirm_lead(self.now, check);
         } else {
             self.read_checks.note_answer(check, last);
@@ -39,6 +45,7 @@ impl Replica {
 
     pub(super) fn answer_read_check(&mut self, peer: Seat, check: u64) {
         if self.has_known_leader {
+            self.check_messages += 1;
             self.send(peer, Body::LogEnd { check, last: self.log().last() });
         }
     }
@@ -48,9 +55,12 @@ impl Replica {
         if self.has_known_leader && self.read_checks.pass(self.now, self.log().last()) {
             probe::hit("replica: a peer vouches for a read without a lease");
             // The other two may have committed entries that this one has not acknowledged.
-            self.vouched_index = self.vouched_index.max(self.last_index());
+            if !planted::is_on(Bug::VouchWithoutPending) {
+                self.vouched_index = self.vouched_index.max(self.last_index());
+            }
         }
         let Some(ReadCheck(check)) = self.read_checks.take_due(self.now) else { return };
+        self.check_messages += 2;
         self.peers().into_iter().for_each(|peer| self.send(peer, Body::AskLogEnd { check }));
     }
 }

@@ -1,6 +1,7 @@
 //! Reads without a lease. The checker looks at every check that passes: the replica must then hold
 //! all that had been applied anywhere when the read arrived.
 
+use huddle_base::planted::{self, Bug};
 use huddle_replica::READ_CHECK_TIMEOUT;
 use huddle_wire::replica::{Body, ReplicaMessage};
 
@@ -94,6 +95,37 @@ fn a_late_answer_to_an_earlier_check_passes_no_later_one() {
     early_answers.into_iter().for_each(|packet| group.deliver(packet));
     group.run(1);
     assert!(!can_read(&mut group, 2));
+}
+
+/// The server is paused with the answers in its sockets.
+#[test]
+fn a_check_that_is_under_way_passes_no_read_that_came_later() {
+    let mut group = Group::started();
+    group.cuts.extend([(0, 2), (1, 2)]);
+    group.run(1000);
+    group.begin_read(2);
+    group.run(10);
+    let is_answer = |it: &ReplicaMessage| {
+        matches!(it, ReplicaMessage::Linked { body: Body::LogEnd { .. }, .. })
+    };
+    let answers = group.take_swallowed((1, 2), is_answer);
+    assert!(!answers.is_empty());
+    group.servers[2].paused = true;
+    group.write(3);
+
+    group.servers[2].paused = false;
+    let check = group.begin_read(2).unwrap();
+    answers.into_iter().for_each(|packet| group.deliver(packet));
+    group.run(1);
+    assert!(!group.replica(2).has_passed(check));
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "passed too soon")]
+fn a_replica_that_lets_it_is_caught() {
+    planted::plant(Some(Bug::ShareEarlierCheck));
+    a_check_that_is_under_way_passes_no_read_that_came_later();
 }
 
 #[test]

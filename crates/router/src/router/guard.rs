@@ -277,7 +277,10 @@ impl Pinging<'_> {
         }
         let slow = last.filter(|(_, sent)| sent.late).map(|(_, sent)| sent.server);
         let Some(server) = self.cluster.pick(now, cell, Need::Follower, slow) else { return };
-        let body = RequestBody::Read(self.read.clone());
+        let body = RequestBody::Read(match planted::is_on(Bug::PingWithoutCheck) {
+            true => Read::sign_of_life(self.read.router),
+            false => self.read.clone(),
+        });
         let id = self.in_flight.send(now, self.cluster, (cell, server), Purpose::Ping, body);
         record.ping = Some(id);
         record.next_ping_at = now + ((now - since) / PAUSE_DIVISOR).clamp(PAUSE_MIN, PAUSE_MAX);

@@ -191,6 +191,10 @@ pub struct CellStatus {
     pub open_moves: u32,
     /// Items that this process has served.
     pub items_served: u64,
+    /// Routers' questions without keys that it has answered.
+    pub pings: u64,
+    /// The questions and answers of checks that it has sent.
+    pub check_messages: u64,
     /// How far this server's time of day is ahead of the one on which its cell agrees.
     pub clock_skew_millis: i64,
 }

@@ -100,7 +100,7 @@ impl Target {
             Self::Redis { servers, .. } => {
                 let hits = servers.iter().map(Endpoint::redis_hits);
                 let served = (0..).zip(hits).filter_map(|(id, hits)| Some((id, hits.ok()?)));
-                Some(Usage { moves: 0, items_served: served.collect() })
+                Some(Usage { items_served: served.collect(), ..Usage::default() })
             }
             Self::BareSocket => Some(Usage::default()),
         }

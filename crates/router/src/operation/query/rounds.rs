@@ -188,6 +188,9 @@ impl Rounds {
     /// Begins the next round, for these keys. Its requests come after `last_request`.
     pub fn begin_next(&mut self, positions: &[usize], heard: Heard, last_request: RequestId) {
         self.borders.push(last_request);
+        if planted::is_on(Bug::JudgeByLaterNews) {
+            self.at_first = heard.clone();
+        }
         self.at_latest = heard;
         let round = self.latest();
         positions.iter().for_each(|&position| self.per_key[position].wanted_from = round);
