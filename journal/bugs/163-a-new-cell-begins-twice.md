@@ -1,7 +1,7 @@
 # 163. A new cell begins twice, and a disk of the first start overrules the data
 
 **Fixed.** Found by the simulation: seed 7101054 with `--wide`, at `08aba5d`. No replica of a cell now runs [until the map calls it active](../seeds.md#new-cells), so there is no second start.
-The tests are `new_cells::` in `crates/node/tests/cluster`. The rest of this file is the record of 0.5's partial fix.
+The tests are `new_cells::` in `crates/node/tests/cluster`. First comes the record of 0.5's partial fix, and then [what is done about the folders that it left](#folders-of-formats-5-to-7).
 
 **How it showed.** The judge reported that two replicas differ at the second entry of their log. A script then showed the harm. A server of the first start got a seat again, and won an election with a log that had no command.
 The cell stopped. One emptied disk later it served again, and all its keys read as absent. A backup from the first start did the same.
@@ -44,6 +44,26 @@ The three answer just as they do if the commands were confirmed, and the later l
 
 **Not chosen.** Giving the second start higher terms would order the logs, but the first start's exclusions would still count.
 
-**Open again, for folders of formats 5 to 7.** Seeding keeps a cell from starting twice, so the rules that emptied a blank disk were deleted. But an earlier release may have left such a disk.
-A review restored one, with eight terms and no command, beside two sound servers that ran. After 5 writes every key was lost, and after 20 the group stopped. In 0.5 it took more faults than that, so this is a step back.
-The expected failures are `abandoned_starts::` in the replica's tests. Untried: set aside a disk of an earlier format that holds no command, when its folder is upgraded, so that it counts as empty.
+## Folders of formats 5 to 7
+
+Seeding keeps a cell from starting twice, so the rules that emptied a blank disk were deleted. But an earlier release may have left such a disk.
+A review restored one, with eight terms and no command, beside two sound servers that ran. After 5 writes every key was lost, and after 20 the group stopped.
+
+**Fix.** A replica that opens a blank disk of an earlier format *clears* it (`crates/replica/src/log/blank_disks.rs`). It drops the log, the table's position, the exclusions and the lives.
+It keeps the term, the seats, the eras that it knew of, and whether it is trusted. The disk is then what every disk is at its cell's start, so it is at worst an ordinary old one. No peer takes part, and no message changed.
+
+**Why a sound disk may be cleared too.** It has acknowledged no command, so its answer, that it helped to save none, stays true. A confirmed command is on two disks, neither of which is cleared, and the latest log of those has them all.
+The empty entries could only overrule a command that was never confirmed, and that one may take effect at any later time. Forgetting an exclusion makes the disk wait for more answers, not fewer. Lives fence processes of the earlier release, which can't be heard anyway.
+
+| option | why not |
+|---|---|
+| Set the disk aside, so that it counts as empty | A sound cell that has had no command, or whose first is on one disk, would have two empty disks, and wait for a recovery. |
+| Delete it, and seed a new one | A power cut between the two steps leaves empty disks again. |
+| Bring 0.5's rules back | They were four, with a field in every answer, and left two losses and a wait. Clearing closes all three. |
+| Clear the table first, with no mark | After a crash the log would seem to have a gap, and the disk would lose its trust. |
+
+**Cost.** Three syncs, once. A successor that had learnt its floor in a cell without any command, and had yet to catch up when the cluster stopped, needs its former holder or a recovery. That follows from the code, and has no test.
+
+**Test.** `abandoned_starts::` in the replica's tests, which also cuts the power at each millisecond of the clearing.
+On real processes, 0.5 began a cell that was cut off, restarted it seven times, and began it again on empty disks. We upgraded, and restored one folder of the first start, before the others started or while they ran.
+Without the fix the cell stopped in both runs. With it, all 200 keys were right, also after a second server was emptied and the third was killed.

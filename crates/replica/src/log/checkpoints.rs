@@ -51,6 +51,10 @@ impl Checkpoints {
         self.durable_index
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
     /// How long the running checkpoint has taken.
     pub fn delay(&self, now: Time) -> Duration {
         self.running.as_ref().map_or(Duration::ZERO, |running| now - running.began)

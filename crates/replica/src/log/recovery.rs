@@ -12,6 +12,7 @@ use huddle_wire::seeding::{Condition, DiskSurvey, SEED_TERM_GAP};
 use huddle_wire::{Seats, ServerId};
 use serde::{Deserialize, Serialize};
 
+use super::blank_disks;
 use super::memory_log::{MemoryLog, NUMBER_MAX, is_possible, position_of};
 use crate::consensus::Vote;
 use crate::exclusion::Records;
@@ -69,6 +70,9 @@ pub(crate) struct HardState {
     /// See [`crate::completeness`].
     #[serde(skip)]
     pub complete_at: Option<UnixMillis>,
+    /// The mark of [`blank_disks`].
+    #[serde(skip)]
+    pub is_clearing: bool,
 }
 
 impl HardState {
@@ -88,6 +92,7 @@ impl HardState {
             is_disputed: false,
             start: None,
             complete_at: None,
+            is_clearing: false,
         }
     }
 
@@ -150,20 +155,22 @@ impl SavedState {
         let past = (hard.lineage, hard.written_era, false, hard.is_forked);
         let succession = (hard.floor, hard.is_new_holder, hard.standing);
         let of_format_7 = (past, succession, [false; 3], [hard.is_disputed; 3], false);
-        postcard::to_stdvec(&(self, hard.contested_by, of_format_7, hard.start, hard.complete_at))
+        let of_format_8 = (hard.start, hard.complete_at, hard.is_clearing);
+        postcard::to_stdvec(&(self, hard.contested_by, of_format_7, of_format_8))
             .expect("numbers always encode")
             .into()
     }
 
-    /// Each format has added to the end of the record, and so a record may end early.
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    /// Each format has added to the end of the record, and so a record may end early. It also says
+    /// whether the record is from before format 8.
+    fn decode(bytes: &[u8]) -> Option<(Self, bool)> {
         let (mut state, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         let hard = &mut state.hard;
         if !rest.is_empty() {
             (hard.contested_by, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if rest.is_empty() {
-            return Some(state);
+            return Some((state, true));
         }
         let (may_have_forked, suspects): (bool, [bool; 3]);
         ((hard.lineage, hard.written_era, may_have_forked, hard.is_forked), rest) =
@@ -175,12 +182,12 @@ impl SavedState {
         (_, rest) = postcard::take_from_bytes::<bool>(rest).unwrap_or_default();
         hard.is_disputed = suspects.contains(&true);
         if !rest.is_empty() {
-            (hard.start, hard.complete_at) = postcard::from_bytes(rest).ok()?;
+            (hard.start, hard.complete_at, hard.is_clearing) = postcard::from_bytes(rest).ok()?;
         } else if hard.lineage.lives == [0; 3] && !may_have_forked {
             // Below format 7 no peer was told of its eras, so any of them could pass for a fork.
             (hard.lineage.eras, hard.written_era) = Default::default();
         }
-        Some(state)
+        Some((state, rest.is_empty()))
     }
 }
 
@@ -213,22 +220,33 @@ pub(crate) struct Stored {
     pub applied: Position,
     /// Whether entries are missing between the table and the log. The log is then dropped.
     pub has_gap: bool,
+    /// Whether all this is what [`blank_disks`] has yet to make of it.
+    pub is_clearing: bool,
 }
 
 pub(crate) fn read(disk: &mut Disk) -> Stored {
     let contents = disk.log.recover();
     let state = contents.state.and_then(|bytes| SavedState::decode(&bytes));
     let applied = applied_position(&*disk.table);
-    Stored {
-        state: state.filter(|state| state.hard.term < NUMBER_MAX),
+    // A disk that has lost its record may be of any format.
+    let is_doubted =
+        state.map_or(applied.index > 0, |(it, is_earlier)| is_earlier || it.hard.is_clearing);
+    let must_clear = is_doubted && blank_disks::is_blank(&*disk.table, contents.entries.iter());
+    let mut stored = Stored {
+        state: state.map(|(state, _)| state).filter(|state| state.hard.term < NUMBER_MAX),
+        is_clearing: false,
         has_gap: contents.entries.first().is_some_and(|first| first.index > applied.index + 1),
         log: continue_from(applied, contents.entries),
         applied,
+    };
+    if must_clear {
+        blank_disks::begin_clearing(&mut stored);
     }
+    stored
 }
 
 pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
-    let Stored { state: saved_state, log, applied, has_gap } = read(disk);
+    let Stored { state: saved_state, log, applied, has_gap, is_clearing } = read(disk);
 
     let mut state = saved_state.map_or(HardState::empty(config.seats), |state| state.hard);
     let exclusions = saved_state.map(|state| state.exclusions).unwrap_or_default();
@@ -246,8 +264,9 @@ pub(crate) fn recover(disk: &mut Disk, config: &Config) -> Recovered {
     }
     state.is_new_holder |= config.is_new_holder && !state.trusted;
     state.term = state.term.max(log.last().term);
+    state.is_clearing = is_clearing;
     Recovered {
-        state_on_disk: saved_state,
+        state_on_disk: saved_state.filter(|_| !is_clearing),
         state: SavedState { hard: state, exclusions },
         log,
         applied,
@@ -288,8 +307,9 @@ mod tests {
         let past = (lineage, ERA, may_have_forked, false);
         let succession = (None::<Position>, true, None::<Standing>);
         let bytes = postcard::to_stdvec(&(first, past, succession, [true; 3], suspects, false));
-        let state = SavedState::decode(&bytes.unwrap()).unwrap();
-        assert_eq!(SavedState::decode(&state.encode()), Some(state));
+        let (state, is_earlier) = SavedState::decode(&bytes.unwrap()).unwrap();
+        assert!(is_earlier);
+        assert_eq!(SavedState::decode(&state.encode()), Some((state, false)));
         assert_eq!(
             (state.hard.term, state.hard.trusted, state.hard.is_new_holder),
             (3, true, true)

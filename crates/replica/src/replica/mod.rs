@@ -46,6 +46,7 @@ use crate::election_timer::ElectionTimer;
 use crate::exclusion::Exclusions;
 use crate::fencing::Fencing;
 use crate::leases::{FollowerLeases, LeaderLeases};
+use crate::log::blank_disks;
 use crate::log::checkpoints::Checkpoints;
 use crate::log::memory_log::MemoryLog;
 use crate::log::recovery::{self, HardState, SavedState};
@@ -237,6 +238,9 @@ impl Replica {
     /// log since the last call shares one write.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        if self.state.is_clearing {
+            self.advance_clearing();
+        }
         if self.is_silent() {
             return self.advance_halted();
         }
@@ -337,6 +341,12 @@ impl Replica {
     /// checkpoint covers it.
     pub fn note_work(&mut self, bytes: usize) {
         self.checkpoints.note_work(bytes);
+    }
+
+    fn advance_clearing(&mut self) {
+        self.write_log();
+        self.state.is_clearing = !(self.writer.is_synced()
+            && blank_disks::clear_table(self.now, &mut self.checkpoints, &mut *self.table));
     }
 
     /// Acts on whatever the last call into Raft produced. Only a leader's appends are sent at once:
@@ -443,7 +453,7 @@ impl Replica {
     }
 
     fn is_silent(&self) -> bool {
-        self.is_halted() || self.state.is_disputed
+        self.is_halted() || self.state.is_disputed || self.state.is_clearing
     }
 
     /// Whether it has won an election. It may not [serve](Replica::leads) yet.

@@ -8,7 +8,7 @@ use huddle_wire::{Seats, ServerId};
 
 use super::Replica;
 use crate::catch_up::rejoin::Phase;
-use crate::log::recovery::FIRST_CALLER_KEY;
+use crate::log::blank_disks;
 
 impl Replica {
     /// Whether a lease covers a read at `now`. A follower must still not answer for a key that
@@ -79,12 +79,7 @@ impl Replica {
 
     /// Whether it holds no command, applied or not. It may have leaders' empty first entries.
     pub fn is_blank(&self) -> bool {
-        let mut is_empty = true;
-        self.table.scan(FIRST_CALLER_KEY, &mut |_, _| {
-            is_empty = false;
-            false
-        });
-        is_empty && self.unapplied(0).all(|entry| entry.command.is_empty())
+        blank_disks::is_blank(&*self.table, self.unapplied(0))
     }
 
     /// Whether the group could rely on this replica if it lost another: it has joined, holds what

@@ -82,6 +82,7 @@ impl Replica {
     pub fn is_at_rest(&self) -> bool {
         self.writer.is_synced()
             && !self.has_unwritten()
+            && !self.state.is_clearing
             && !self.receiver.is_swapping_table()
             && self.checkpoints.durable_index() >= self.log().trimmed().index
     }
@@ -100,6 +101,7 @@ impl Replica {
             trusted: true,
             start: Some(Start { floor: seed.floor, absent: absent.map(|it| it as u8) }),
             complete_at: self.state.complete_at,
+            is_clearing: self.state.is_clearing,
             ..HardState::empty(seed.seats)
         };
         self.state.lineage.taken_up = seed.seats.generation;

@@ -19,6 +19,8 @@ pub struct Server {
     pub paused: bool,
     /// Whether it is known to have another history than the checker's.
     pub is_unchecked: bool,
+    /// Whether a leader's empty entry leaves the table as it is, as it does in a cell.
+    pub skips_empty_entries: bool,
     pub sync_millis: u64,
     pub table_stalled: bool,
     /// The most messages that it takes in a millisecond.
@@ -46,6 +48,7 @@ impl Server {
             reads: Vec::new(),
             paused: false,
             is_unchecked: false,
+            skips_empty_entries: false,
             sync_millis: 2,
             table_stalled: false,
             reads_max: usize::MAX,
@@ -128,7 +131,9 @@ impl Server {
             if !self.is_unchecked {
                 checker.note_applied(&entry);
             }
-            apply(replica.table_mut(), &entry);
+            if !(self.skips_empty_entries && entry.command.is_empty()) {
+                apply(replica.table_mut(), &entry);
+            }
         }
         self.has_backlog = replica.applied() == limit_index;
         replica.advance(now);
