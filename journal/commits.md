@@ -117,7 +117,7 @@ A waiter for a key in doubt kept younger commits from all its other keys, though
 A reader of such a key still keeps commits across cells from its other keys, for up to a second at a time.
 
 A plain `MGET` asked again only after joint writes, so it could see one of two keys that had expired together. An expiry now counts as a joint write. What that costs under heavy expiry has not been measured.
-A writing commit has the same fault, which is [open](bugs/192-expiry-in-mid-commit.md).
+A writing commit has the same fault, which [has its own page](one-time-for-a-commit.md).
 
 ## What went wrong
 

@@ -197,4 +197,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |
-| [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | **open** |
+| [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | fixed |

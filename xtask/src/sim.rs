@@ -5,8 +5,13 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 4] =
-    ["--workload strings", "--workload commands", "--workload scripts", "--workload transactions"];
+const WORKLOADS: [&str; 5] = [
+    "--workload strings",
+    "--workload commands",
+    "--workload scripts",
+    "--workload transactions",
+    "--workload expiries",
+];
 const MODES: [&str; 7] = [
     "",
     " --reading-threads",

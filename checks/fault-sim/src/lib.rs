@@ -102,6 +102,8 @@ pub enum Workload {
     Scripts,
     /// They commit on keys of any cells, and each query must be a snapshot.
     Transactions,
+    /// Each transaction also has short-lived keys, and cells' clocks differ.
+    Expiries,
 }
 
 /// How to run seeds.

@@ -165,8 +165,8 @@ impl World {
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
-        let transactions =
-            (workload == Workload::Transactions).then(|| Transactions::plan(&mut scenario));
+        let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
+            .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries));
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)

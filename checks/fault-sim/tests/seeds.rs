@@ -351,6 +351,8 @@ fn every_planted_bug_is_caught() {
             // `transactions.rs` catches these, and `snapshots::` in the node's tests the last.
             Bug::MixOwnersAnswers
             | Bug::JudgeByLaterNews
+            | Bug::ExpireInMidCommit
+            | Bug::LiveFromOwnShare
             | Bug::MixCopies
             | Bug::MixMirrorsCopies
             | Bug::ForgetDelete

@@ -68,3 +68,29 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         assert!(found.values().any(|it| it.promise == Promise::Serializable), "{bug:?}: {found:?}");
     }
 }
+
+#[test]
+fn a_transaction_has_one_time_of_day() {
+    let probes = [
+        "sim: a transaction found the twins gone",
+        "sim: a transaction found the twins alive",
+        "cell: a commit's last share came too late",
+        "cell: a share was run again as of a later time",
+    ];
+    check(100, Options { workload: Workload::Expiries, ..usual() }, &probes);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn planted_bugs_in_the_time_of_a_commit_are_caught() {
+    for bug in [Bug::ExpireInMidCommit, Bug::LiveFromOwnShare] {
+        let options = Options {
+            workload: Workload::Expiries,
+            bug: Some(bug),
+            stop_at_first: true,
+            ..usual()
+        };
+        let found = run_all(0..100, threads(), options).violations;
+        assert!(found.values().any(|it| it.detail.contains("twins differ")), "{bug:?}: {found:?}");
+    }
+}

@@ -155,11 +155,17 @@ pub enum Bug {
     NeverAskForOthersOff,
     /// A cell cuts a backup while it has prepared shares or staged items.
     CutBesideShares,
+    /// A share doesn't say when the keys that it relied on expire.
+    ExpireInMidCommit,
+    /// A time to live runs from its own share's time, and not from the commit's.
+    LiveFromOwnShare,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 73] = [
+    pub const ALL: [Self; 75] = [
+        Self::ExpireInMidCommit,
+        Self::LiveFromOwnShare,
         Self::CutBesideShares,
         Self::MixOwnersAnswers,
         Self::JudgeByLaterNews,

@@ -118,7 +118,12 @@ fn expire(key: &mut Key<'_>, words: &[Bytes], unit: Unit, name: &str) -> Replied
 
 pub(crate) fn expire_if(key: &mut Key<'_>, deadline: Deadline, only_if: ExpireIf) -> Reply {
     let (old, new) = (key.item.expires_at, key.context.time_of(deadline));
-    key.context.has_compared_time |= old.is_some() && (only_if.is_later || only_if.is_earlier);
+    if let Some(old) = old.filter(|_| only_if.is_later || only_if.is_earlier) {
+        key.context.has_compared_time = true;
+        if key.item.is_expiry_relative != matches!(deadline, Deadline::AfterMillis(_)) {
+            key.context.hold_only_for(old.0.abs_diff(new.0).saturating_sub(1));
+        }
+    }
     let holds = key.item.exists()
         && (!only_if.has_none || old.is_none())
         && (!only_if.has_one || old.is_some())
@@ -149,7 +154,13 @@ fn show(key: &mut Key<'_>, unit: Unit) -> Replied {
     let start = if unit.is_relative() { key.context.time.0 } else { 0 };
     let (millis, unit_millis) =
         (expires_at.0.saturating_sub(start).max(0) as u64, unit.millis() as u64);
-    Ok(Reply::Integer(((millis + unit_millis / 2) / unit_millis) as i64))
+    let rounded = millis + unit_millis / 2;
+    match (unit.is_relative(), key.item.is_expiry_relative) {
+        (true, false) => key.context.hold_only_for(rounded % unit_millis),
+        (false, true) => key.context.hold_only_for(unit_millis - 1 - rounded % unit_millis),
+        _ => {}
+    }
+    Ok(Reply::Integer((rounded / unit_millis) as i64))
 }
 
 fn invalid_time(name: &str) -> Error {

@@ -22,6 +22,8 @@ pub(crate) struct Context {
     pub meter: Meter,
     /// Whether a command has compared the time with one that was given or stored.
     pub has_compared_time: bool,
+    /// The commands would have done the same at any time through this, on the same items.
+    pub holds_until: UnixMillis,
 }
 
 /// One key, while a command runs on it.
@@ -41,7 +43,14 @@ pub(crate) enum Deadline {
 
 impl Context {
     pub fn new(time: UnixMillis, seed: u64) -> Self {
-        Self { time, seed, meter: Meter::default(), has_compared_time: false }
+        let (meter, holds_until) = (Meter::default(), UnixMillis::NEVER);
+        Self { time, seed, meter, has_compared_time: false, holds_until }
+    }
+
+    /// A command might do something else if it ran more than so much later.
+    pub fn hold_only_for(&mut self, millis: u64) {
+        let until = UnixMillis(self.time.0.saturating_add_unsigned(millis));
+        self.holds_until = self.holds_until.min(until);
     }
 
     /// One command's random numbers, each below the bound that it is given. Every replica must draw the
@@ -86,6 +95,15 @@ impl Key<'_> {
             self.item.delete();
         } else if self.item.exists() && expires_at != self.item.expires_at {
             (self.item.expires_at, self.item.is_changed) = (expires_at, true);
+        }
+        match deadline.filter(|_| self.item.exists()) {
+            Some(Deadline::At(at)) => {
+                self.context.hold_only_for(at.0.abs_diff(self.context.time.0) - 1);
+            }
+            Some(Deadline::AfterMillis(_)) if !self.item.is_changed => {
+                self.context.hold_only_for(0)
+            }
+            _ => {}
         }
     }
 }

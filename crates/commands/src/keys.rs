@@ -122,6 +122,16 @@ impl Keys {
         })
     }
 
+    /// The last time at which the commands would have done the same, on the same items.
+    pub fn holds_until(&self) -> UnixMillis {
+        self.context.holds_until
+    }
+
+    /// For each key, in the order of loading, whether it has been given an expiry as a time from now.
+    pub fn relative_expiries(&self) -> impl Iterator<Item = bool> {
+        self.drafts.values().map(|draft| draft.is_expiry_relative && draft.expires_at.is_some())
+    }
+
     /// Decides what the times to live that a script has set run from.
     ///
     /// One runs from the commit, so the delay until then never cuts it short. But if the script has seen

@@ -104,6 +104,7 @@ fn put(key: &mut Key<'_>, stored: &Bytes, lifetime_millis: Option<i64>) -> Repli
     key.put(stored)?;
     if let Some(millis) = lifetime_millis.filter(|_| key.item.exists()) {
         key.item.expires_at = Some(key.context.time.plus(millis));
+        key.item.is_expiry_relative = true;
     }
     Ok(Reply::OK)
 }

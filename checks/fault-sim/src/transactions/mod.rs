@@ -7,9 +7,10 @@
 //! | seats | takes one, and deletes the others | exactly one exists |
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
-//! All are strings, so that copies and mirrors answer too.
+//! All are strings, so that copies and mirrors answer too. The workload of expiries adds `twins`.
 
 mod cycles;
+mod twins;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,6 +26,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use self::cycles::Call;
+pub(crate) use self::twins::wall_clock;
 use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, World};
@@ -37,6 +39,7 @@ const OPEN_COMMITS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Transactions {
+    pub has_twins: bool,
     calls: Vec<Call>,
     /// Each with its calls, and the keys that it reads. One that needn't be a snapshot has a call for
     /// each list.
@@ -60,11 +63,12 @@ struct OpenCommit {
 
 impl Transactions {
     /// Operations come often, so that many overlap.
-    pub fn plan(scenario: &mut Scenario) -> Self {
-        (scenario.keys, scenario.operation_gap) = (LISTS.end, scenario.operation_gap / 4);
+    pub fn plan(scenario: &mut Scenario, has_twins: bool) -> Self {
+        scenario.keys = LISTS.end + if has_twins { twins::COUNT } else { 0 };
+        scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
         scenario.write_odds /= 2.0;
-        Self::default()
+        Self { has_twins, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -151,9 +155,9 @@ fn numbers_in(list: &[u8]) -> Vec<usize> {
     list.as_chunks().0.iter().map(|&number| u16::from_le_bytes(number).into()).collect()
 }
 
-fn step(name: &str, key: &Bytes, word: Option<Vec<u8>>) -> Step {
+fn step(name: &str, key: &Bytes, words: impl IntoIterator<Item = Vec<u8>>) -> Step {
     let row = huddle_commands::find(name.as_bytes()).expect("it is a command");
-    let words = [key.clone()].into_iter().chain(word.map(Bytes::from)).collect();
+    let words = [key.clone()].into_iter().chain(words.into_iter().map(Bytes::from)).collect();
     Command::new(row, Database::default(), words)
         .expect("it is well formed")
         .into_steps()
@@ -211,6 +215,7 @@ impl World {
         let Some(number) = u16::try_from(number).ok().filter(|_| open < OPEN_COMMITS_MAX) else {
             return Ok(());
         };
+        let has_twins = self.transactions().has_twins;
         let (keys, random) = (&self.clients.keys, &mut self.random);
         let mut some_lists = |counts: &[usize]| {
             let count = pick(random, counts);
@@ -234,6 +239,9 @@ impl World {
             };
             let accounts = ACCOUNTS.choose_multiple(random, 2);
             steps.extend(accounts.into_iter().zip([amount, -amount]).map(add));
+        }
+        if has_twins {
+            steps.extend(twins::steps(random, &keys[LISTS.end..]));
         }
         let commit = Commit::of(steps);
         if let Some(Ok(ticket)) =
@@ -262,6 +270,11 @@ impl World {
                 self.transactions().answered((router, ticket), &answered).map_err(not_atomic)?;
             }
             Output::Committed(ticket, ended) => {
+                if let Some(committed) =
+                    ended.as_ref().ok().filter(|_| self.transactions().has_twins)
+                {
+                    twins::judge(&committed.replies).map_err(not_atomic)?;
+                }
                 self.transactions().committed((router, ticket), ended)
             }
             Output::Resolved(ticket, resolution) => {

@@ -88,7 +88,8 @@ impl Work {
             stored.max(prepared.unwrap_or(0))
         };
         let mut item_bytes = if is_known { 0 } else { UNKNOWN_ITEMS_BYTES };
-        let (mut heaviest, mut growth) = ((0, items[0]), Vec::new());
+        let (mut heaviest, mut growth) =
+            ((0, items.first().copied().unwrap_or(KeyHash(0))), Vec::new());
         for (step, &item) in commit.steps.iter().zip(items) {
             let (added, passes) = (growth_bytes_max(step), passes(step));
             let mut bytes = 0;

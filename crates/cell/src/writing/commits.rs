@@ -110,9 +110,9 @@ impl Writing<'_> {
         requester: Requester,
         write: ShareWrite,
     ) -> Result<(), Refusal> {
-        let Share { commit, proofs } = &write.share;
+        let Share { commit, proofs, times } = &write.share;
         let is_one_key = || commit.keys().all(|key| key == commit.key(0));
-        if commit.is_empty()
+        if commit.is_empty() && times.is_none()
             || !commit.keys().all(|key| keyspace::is_within_limit(key))
             || commit.len().max(proofs.len()) > SHARE_KEYS_MAX && !is_one_key()
         {

@@ -4,6 +4,7 @@
 //! each other in order to carry it out. Neither knows any command: a step and its reply are bytes.
 
 pub mod shares;
+mod times;
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
+pub use self::times::Times;
 pub use crate::guard::Version;
 use crate::limits::{FRAME_BYTES_MAX, VALUE_BYTES_MAX};
 use crate::step::{Limit, Step};

@@ -10,9 +10,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use super::{Commit, Committed, Rank, Seen};
+use super::{Commit, Committed, Rank, Seen, Times};
 use crate::step::Limit;
 use crate::{CellId, MoveId, Redirect, RouterId};
 
@@ -78,6 +79,8 @@ pub struct Share {
     pub commit: Commit,
     /// From redirects: these moves released the keys at these positions to the cell now asked.
     pub proofs: Vec<(u32, MoveId)>,
+    /// Those of the shares that are prepared. It runs as of no earlier time, and decides at no later one.
+    pub times: Option<Times>,
 }
 
 /// What becomes of a prepared share.
@@ -89,6 +92,8 @@ pub enum Verdict {
         prepared_at: u64,
         /// The entry of the deciding cell's log.
         decided_at: u64,
+        /// The commit's time of day.
+        time: UnixMillis,
     },
     /// They are dropped.
     Abort,
@@ -101,7 +106,7 @@ pub enum CommitRequest {
     /// Only wants the numbers in a [`CommitReply`].
     Mark,
     /// Runs a share, and keeps its changes under a lock. If it isn't settled within `patience`, the
-    /// cell asks the deciding cell.
+    /// cell asks the deciding cell. One that is prepared is run again only if its [`Times`] have passed.
     Prepare { id: ShareId, share: Share, patience: Duration },
     /// Runs the last share, all the others being `prepared`, and records the outcome.
     Decide { id: CommitId, share: Share, prepared: Vec<Prepared> },
@@ -129,8 +134,9 @@ pub struct CommitReply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Outcome {
-    /// The share was run by the entry at `index`, and writes records of `changed_bytes`.
-    Done { yielded: Committed, index: u64, changed_bytes: u64 },
+    /// The share was run by the entry at `index`, and writes records of `changed_bytes`. If it has
+    /// decided, the first of `times` is the commit's.
+    Done { yielded: Committed, index: u64, changed_bytes: u64, times: Times },
     /// An expected version didn't hold.
     Conflict,
     /// The step at this position passed a limit.
@@ -151,6 +157,8 @@ pub enum Outcome {
     Noted,
     /// The answer to a `Lock`, for as many of its first keys as fit in a reply.
     Seen(Vec<Result<Seen, Redirect>>),
+    /// The last share has no time in common with the others.
+    Late,
 }
 
 impl Outcome {

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::probe;
+use huddle_base::{UnixMillis, probe};
 use huddle_store::Table;
 use huddle_wire::commit::shares::{
     CommitId, Lane, Outcome, Prepared, SMALL_OUTCOME_BYTES_MAX, Share, ShareId, Verdict,
@@ -38,6 +38,8 @@ struct Latest {
     id: CommitId,
     /// The entry that decided it.
     index: u64,
+    /// Its time of day, if it took effect.
+    time: UnixMillis,
     /// Zero for a small outcome.
     large_bytes: usize,
     /// If it took effect: its shares that may not have been settled.
@@ -117,7 +119,8 @@ impl Outcomes {
 impl Latest {
     fn verdicts(&self) -> impl Iterator<Item = (Prepared, ShareId, Verdict)> {
         self.unsettled.iter().map(|&share| {
-            let verdict = Verdict::Commit { prepared_at: share.index, decided_at: self.index };
+            let (prepared_at, decided_at, time) = (share.index, self.index, self.time);
+            let verdict = Verdict::Commit { prepared_at, decided_at, time };
             (share, ShareId { commit: self.id, number: share.number }, verdict)
         })
     }
@@ -185,10 +188,15 @@ impl Applier<'_> {
         setting: Setting,
     ) -> Result<Outcome, Outcome> {
         let run = self.run_share(id, share, Sharing::Nobody, setting)?;
+        let times = share.times.map_or(run.times, |others| others.and(run.times));
+        if times.is_empty() {
+            probe::hit("cell: a commit's last share came too late");
+            return Err(Outcome::Late);
+        }
         let growth = |key: &RunKey<'_>| key.new_bytes() as i64 - key.old_bytes() as i64;
         self.check_room(&run, setting.room_bytes, growth)?;
         let changed_bytes = run.changed_bytes();
-        let done = Outcome::Done { yielded: run.yielded, index: self.index, changed_bytes };
+        let done = Outcome::Done { yielded: run.yielded, index: self.index, changed_bytes, times };
         if !self.has_room_for(id, &done) {
             probe::hit("cell: an outcome was too large to record");
             return Err(Outcome::Busy);
@@ -204,7 +212,12 @@ impl Applier<'_> {
     }
 
     fn record(&mut self, id: CommitId, outcome: &Outcome, unsettled: Vec<Prepared>) {
-        let latest = Latest { id, index: self.index, large_bytes: large_bytes(outcome), unsettled };
+        let time = match outcome {
+            Outcome::Done { times, .. } => times.from,
+            _ => UnixMillis::default(),
+        };
+        let latest =
+            Latest { id, index: self.index, time, large_bytes: large_bytes(outcome), unsettled };
         layout::save(self.table, Section::Outcomes, id.lane, &(&latest, outcome));
         let outcomes = &mut self.state.outcomes;
         outcomes.large_bytes += latest.large_bytes;

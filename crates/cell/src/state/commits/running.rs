@@ -8,10 +8,10 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, probe};
-use huddle_commands::{Keys, Limit, needs_value, placeholder, watched_placeholder};
+use huddle_commands::{Keys, Limit, is_blind, needs_value, placeholder, watched_placeholder};
 use huddle_store::HEADS_ONLY;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share};
-use huddle_wire::commit::{Commit, Committed, Version};
+use huddle_wire::commit::{Commit, Committed, Times, Version};
 use huddle_wire::limits::{LONGEST_REPLY_BYTES, REPLY_BYTES_MAX};
 use huddle_wire::policy::PlacementTag;
 use huddle_wire::{MoveId, Redirect};
@@ -37,6 +37,7 @@ pub(super) struct Run<'s> {
     /// Each key once.
     pub keys: Vec<RunKey<'s>>,
     pub yielded: Committed,
+    pub times: Times,
 }
 
 pub(super) struct RunKey<'s> {
@@ -49,6 +50,8 @@ pub(super) struct RunKey<'s> {
     pub new: Option<Option<Bytes>>,
     /// The version that it is to have, if not that of the entry which writes it.
     pub version: Option<u64>,
+    /// Whether its new expiry was given as a time from now.
+    pub is_expiry_relative: bool,
     needs_value: bool,
 }
 
@@ -94,6 +97,16 @@ fn group(commit: &Commit) -> (Vec<u32>, Vec<u32>) {
     (firsts, places)
 }
 
+/// The earliest expiry of the items that a share relies on.
+fn first_expiry(commit: &Commit, keys: &[RunKey<'_>], places: &[u32]) -> UnixMillis {
+    let expiry = |(position, &place): (usize, &u32)| {
+        let expires_at = keys[place as usize].old.filter(|item| item.exists)?.expires_at?;
+        (!commit.steps.get(position).is_some_and(is_blind)).then_some(expires_at)
+    };
+    let first = places.iter().enumerate().filter_map(expiry).min();
+    first.filter(|_| !planted::is_on(Bug::ExpireInMidCommit)).unwrap_or(UnixMillis::NEVER)
+}
+
 /// Each key of a commit, once.
 pub(crate) fn distinct_keys(commit: &Commit) -> Vec<Bytes> {
     group(commit).0.into_iter().map(|first| commit.key(first as usize).clone()).collect()
@@ -123,10 +136,15 @@ impl Applier<'_> {
                 return Err(Outcome::Conflict);
             }
         }
-        let replies = self.run_steps(id, commit, &mut keys, step_places, wall_time)?;
+        let from = match share.times {
+            Some(others) if commit.is_empty() => others.from,
+            others => others.map_or(wall_time, |it| it.from.max(wall_time)),
+        };
+        let (replies, holds_until) = self.run_steps(id, commit, &mut keys, step_places, from)?;
+        let times = Times { from, until: holds_until.min(first_expiry(commit, &keys, &places)) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
-        Ok(Run { keys, yielded: Committed { replies, versions } })
+        Ok(Run { keys, yielded: Committed { replies, versions }, times })
     }
 
     fn find_keys<'s>(
@@ -142,8 +160,17 @@ impl Applier<'_> {
             let key = ItemKey::new(name);
             match self.find_for_change(key, proof, wall_time) {
                 Ok(old) => {
-                    let (new, version, needs_value) = Default::default();
-                    keys.push(RunKey { name, key, position, old, new, version, needs_value });
+                    let (new, version, is_expiry_relative, needs_value) = Default::default();
+                    keys.push(RunKey {
+                        name,
+                        key,
+                        position,
+                        old,
+                        new,
+                        version,
+                        is_expiry_relative,
+                        needs_value,
+                    });
                 }
                 Err(redirect) => redirects.push((position, redirect)),
             }
@@ -151,6 +178,7 @@ impl Applier<'_> {
         if redirects.is_empty() { Ok(keys) } else { Err(Outcome::Elsewhere(redirects)) }
     }
 
+    /// Returns the replies, and the last time at which the steps would do the same.
     fn run_steps(
         &mut self,
         id: CommitId,
@@ -158,7 +186,7 @@ impl Applier<'_> {
         keys: &mut [RunKey<'_>],
         places: &[u32],
         wall_time: UnixMillis,
-    ) -> Result<Vec<Bytes>, Outcome> {
+    ) -> Result<(Vec<Bytes>, UnixMillis), Outcome> {
         let steps = || commit.steps.iter().zip(places.iter().map(|&place| place as usize));
         steps().for_each(|(step, place)| keys[place].needs_value |= needs_value(step));
         let seed = (id.lane.0.0.0 ^ id.number).rotate_left(32) ^ self.index;
@@ -181,13 +209,17 @@ impl Applier<'_> {
         };
         let replies: Result<_, _> = (0..).zip(steps()).map(&mut run).collect();
         self.state.work_bytes += overlay.work_bytes();
-        let (replies, mut keys) = (replies?, keys.iter_mut());
+        let (replies, holds_until) = (replies?, overlay.holds_until());
+        for (key, is_relative) in keys.iter_mut().zip(overlay.relative_expiries()) {
+            key.is_expiry_relative = is_relative;
+        }
+        let mut keys = keys.iter_mut();
         for (name, value) in overlay.into_changes() {
             let key = keys.find(|key| *key.name == name).expect("they are in the order of loading");
             // A watch must notice a key that came and went, so even a placeholder is deleted.
             key.new = (value.is_some() || key.has_value()).then(|| value.map(Bytes::from));
         }
-        Ok(replies)
+        Ok((replies, holds_until))
     }
 
     /// Its record, or only the head of that if no step needs more. So overwriting and deleting never

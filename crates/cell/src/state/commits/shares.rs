@@ -1,7 +1,8 @@
 //! Preparing and settling the shares of commits that another entry decides.
 //!
 //! Invariant: a prepared share can always be committed. Its keys are locked and stay in this cell,
-//! and what it may add is counted toward capacity already. It ends only by a Settle.
+//! and what it may add is counted toward capacity already. It ends only by a Settle, or by being run
+//! again for a router that has found it too old to commit.
 //!
 //! Invariant: of shares that hold a key together, the one that was decided last writes it last, in
 //! whatever order they are settled.
@@ -12,9 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, UnixMillis, probe};
+use huddle_commands::Stored;
 use huddle_store::Table;
 use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
-use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank};
+use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank, Times};
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 use huddle_wire::{CellId, KeyHash, SlotRange};
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,7 @@ pub(crate) struct PreparedShare {
     /// The entry that prepared it.
     pub index: u64,
     pub sharing: Sharing,
-    wall_time: UnixMillis,
+    times: Times,
     /// What it counts toward capacity.
     reserved_bytes: u64,
     changed_bytes: u64,
@@ -50,6 +52,20 @@ struct Change {
     version: Option<u64>,
     /// Whether it relies on the record that the key had.
     replaces: bool,
+    /// Whether its expiry is to run from the commit's time.
+    is_expiry_relative: bool,
+}
+
+impl Change {
+    /// What is stored, if the commit's time is so much after its share's.
+    fn into_value(self, delay_millis: i64) -> Option<Bytes> {
+        if !self.is_expiry_relative || delay_millis == 0 || planted::is_on(Bug::LiveFromOwnShare) {
+            return self.value;
+        }
+        let stored = Stored::parse(self.value.as_deref()?);
+        let expires_at = stored.expires_at.map(|at| at.plus(delay_millis));
+        Some(Stored { expires_at, ..stored }.encode().into())
+    }
 }
 
 /// The keys that a share has written while others still held them.
@@ -76,8 +92,8 @@ impl PreparedShare {
     }
 
     pub fn outcome(&self) -> Outcome {
-        let &Self { index, changed_bytes, .. } = self;
-        Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes }
+        let &Self { index, changed_bytes, times, .. } = self;
+        Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes, times }
     }
 
     fn memory_bytes(&self) -> usize {
@@ -138,11 +154,17 @@ impl Applier<'_> {
         &mut self,
         id: ShareId,
         share: &Share,
-        sharing: Sharing,
-        setting: Setting,
+        mut sharing: Sharing,
+        mut setting: Setting,
     ) -> Outcome {
         if let Some(prepared) = self.state.shares.prepared.get(&id) {
-            return prepared.outcome();
+            let Some(others) = share.times.filter(|it| it.from > prepared.times.until) else {
+                return prepared.outcome();
+            };
+            probe::hit("cell: a share was run again as of a later time");
+            // Its keys have been locked since before then, so they are as they were at that time.
+            (sharing, setting.wall_time) = (prepared.sharing, setting.wall_time.min(others.from));
+            self.settle_share(id, Verdict::Abort);
         }
         let share = match self.work_out(id, share, sharing, setting) {
             Ok(share) => share,
@@ -183,14 +205,16 @@ impl Applier<'_> {
             fits => fits?,
         }
         let change = |key: RunKey<'_>| {
-            let (version, replaces) = (key.version, replaces(&key));
-            (key.name.clone(), key.new.map(|value| Change { value, version, replaces }))
+            let replaces = replaces(&key);
+            let RunKey { name, new, version, is_expiry_relative, .. } = key;
+            let change = |value| Change { value, version, replaces, is_expiry_relative };
+            (name.clone(), new.map(change))
         };
         Ok(PreparedShare {
             rank: share.commit.rank.unwrap_or_default(),
             index: self.index,
             sharing,
-            wall_time: setting.wall_time,
+            times: run.times,
             reserved_bytes: run.keys.iter().map(growth).sum(),
             changed_bytes: run.changed_bytes(),
             keys: run.keys.into_iter().map(change).collect(),
@@ -208,22 +232,22 @@ impl Applier<'_> {
         layout::remove(self.table, Section::Shares, id);
         layout::remove(self.table, Section::Yields, id);
         self.unreserve(share.reserved_bytes);
-        if let Verdict::Commit { prepared_at, decided_at } = verdict
+        if let Verdict::Commit { prepared_at, decided_at, time } = verdict
             && (prepared_at == share.index || planted::is_on(Bug::SettleLateCopy))
         {
             let decider = id.commit.decider;
-            self.make_changes(share, Overwrite { decider, decided_at, keys: still_held });
+            self.make_changes(share, time, Overwrite { decider, decided_at, keys: still_held });
         }
         self.forget_overwrites();
     }
 
-    fn make_changes(&mut self, share: PreparedShare, own: Overwrite) {
+    fn make_changes(&mut self, share: PreparedShare, time: UnixMillis, own: Overwrite) {
         let overwrites = self.state.shares.overwrites.range(share.index..).map(|it| it.1);
         let later =
             overwrites.filter(|it| it.decider == own.decider && it.decided_at > own.decided_at);
         let outdone: SeededSet<Bytes> = later.flat_map(|it| &it.keys).cloned().collect();
         for (name, change) in share.keys {
-            let Some(Change { value, version, replaces }) = change else { continue };
+            let Some(change @ Change { version, replaces, .. }) = change else { continue };
             if outdone.contains(&name) && !planted::is_on(Bug::SettleInAnyOrder) {
                 probe::hit("cell: a share's key had been written by a later one");
                 continue;
@@ -237,6 +261,7 @@ impl Applier<'_> {
                 _ => continue,
             };
             self.state.changes.note_joint(self.index, key.hash);
+            let value = change.into_value(time.0.saturating_sub(share.times.from.0));
             self.store(key, old, value.as_deref(), version);
         }
         if !own.keys.is_empty() {
@@ -269,7 +294,7 @@ impl Applier<'_> {
         let mut locked = Vec::new();
         for share in self.state.shares.prepared.values() {
             let inside = share.keys().filter(|key| slots.contains(KeyHash::of(key).slot()));
-            locked.extend(inside.map(|key| (key.clone(), share.wall_time)));
+            locked.extend(inside.map(|key| (key.clone(), share.times.from)));
         }
         locked.iter().all(|(name, wall_time)| {
             let key = ItemKey::new(name);

@@ -83,7 +83,7 @@ impl Bounds {
         };
         Share {
             commit: Commit::of(steps_of(&Bytes::from_static(KEY), &operation)),
-            proofs: Vec::new(),
+            ..Share::default()
         }
     }
 

@@ -146,7 +146,7 @@ impl Cluster {
         self.is_decided = true;
         self.latest = if is_committed { Some(SHARED_VALUE) } else { self.latest };
         let verdict = if is_committed {
-            Verdict::Commit { prepared_at, decided_at: 1 }
+            Verdict::Commit { prepared_at, decided_at: 1, time: SETTING.wall_time }
         } else {
             Verdict::Abort
         };
@@ -457,7 +457,7 @@ const fn commit_id(decider: CellId, lane: u8) -> CommitId {
 
 fn share_of(operation: &Operation, proof: Option<MoveId>) -> Share {
     let proofs = Vec::from_iter(proof.map(|proof| (0, proof)));
-    Share { commit: Commit::of(steps_of(&KEY.into(), operation)), proofs }
+    Share { commit: Commit::of(steps_of(&KEY.into(), operation)), proofs, times: None }
 }
 
 fn write(operation: &Operation, proof: Option<MoveId>) -> Command {
@@ -472,7 +472,7 @@ pub(super) fn appending(keys: impl IntoIterator<Item = Bytes>, bytes: &[u8]) -> 
     let commit = Commit::of(keys.into_iter().flat_map(|key| steps_of(&key, &append)).collect());
     let id = CommitId { number: NUMBERS.fetch_add(1, Relaxed), ..commit_id(CELLS[0], 0) };
     let (share, setting) =
-        (Share { commit, proofs: Vec::new() }, Setting { room_bytes: u64::MAX, ..SETTING });
+        (Share { commit, ..Share::default() }, Setting { room_bytes: u64::MAX, ..SETTING });
     Command::Commit(CommitCommand::Decide { id, share, prepared: Vec::new(), setting })
 }
 

@@ -241,17 +241,21 @@ fn an_order_finds_the_keys_of_a_commit_that_is_only_just_confirmed() {
 }
 
 #[test]
-fn a_locked_item_does_not_expire() {
-    let mut shop = Shop::open(6, 6);
-    let (item, other) = (shop.native_of(CellId(0)), shop.keys_of(1, 1).remove(0));
-    shop.commit(on_all("pexpire", &[key(item)], &["300"])).unwrap();
-    let steps = vec![step("persist", &key(item), &[]), step("set", &other, &["a"])];
-    let ticket = shop.begin(Commit::of(steps));
-    let decide = shop.intercept(is_decide);
-    shop.run(seconds(2) / 5);
-    shop.deliver_late(decide);
-    assert_eq!(replies(shop.end(ticket))[0], Reply::Integer(1));
-    assert_eq!(shop.values(&[key(item), other]), ["write 1", "a"]);
+fn a_locked_item_expires_only_if_its_commit_is_decided_too_late() {
+    for (is_held_up, reply, value) in
+        [(is_settle as fn(&Packet) -> bool, 1, "write 1"), (is_decide, 0, "-")]
+    {
+        let mut shop = Shop::open(6, 6);
+        let (item, other) = (shop.native_of(CellId(0)), shop.keys_of(1, 1).remove(0));
+        shop.commit(on_all("pexpire", &[key(item)], &["300"])).unwrap();
+        let steps = vec![step("persist", &key(item), &[]), step("set", &other, &["a"])];
+        let ticket = shop.begin(Commit::of(steps));
+        let request = shop.intercept(is_held_up);
+        shop.run(seconds(2) / 5);
+        shop.deliver_late(request);
+        assert_eq!(replies(shop.end(ticket))[0], Reply::Integer(reply));
+        assert_eq!(shop.values(&[key(item), other]), [value, "a"]);
+    }
 }
 
 #[test]

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use huddle_base::{Time, probe};
-use huddle_wire::commit::Committed;
-use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, ShareId};
+use huddle_base::{Time, UnixMillis, probe};
+use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, Share, ShareId};
+use huddle_wire::commit::{Committed, Times};
 use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
@@ -27,10 +27,18 @@ const BYTES_PER_SECOND: f64 = 16e6;
 
 pub(super) enum Progress {
     Open,
-    /// It was run by this entry.
-    Done(u64, Committed),
+    Done(Run),
     /// It was not run.
     Refused,
+}
+
+/// What a cell has said of a share that it ran.
+pub(super) struct Run {
+    /// The entry that ran it.
+    pub index: u64,
+    pub yielded: Committed,
+    pub changed_bytes: u64,
+    pub times: Times,
 }
 
 pub(super) struct ShareCall {
@@ -47,8 +55,9 @@ pub(super) struct Attempt {
     patience: Duration,
     /// When its first share was prepared.
     locked_at: Option<Time>,
-    /// What the records of its prepared shares take.
-    pub changed_bytes: u64,
+    /// The latest time as of which a share has run. It never falls, since a cell drops a run that
+    /// doesn't hold until then.
+    time: Option<UnixMillis>,
     /// Whether its recorded outcome is large.
     pub is_large: bool,
 }
@@ -67,7 +76,7 @@ impl Attempt {
             cancel: Call::new(decider, PROMPT),
             patience: PATIENCE_MIN + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
-            changed_bytes: 0,
+            time: None,
             is_large: false,
         }
     }
@@ -81,10 +90,21 @@ impl Attempt {
         matches!(self.last().progress, Progress::Open) && self.last().call.open_copies() > 0
     }
 
+    /// Whether all shares but the last have run.
+    fn is_prepared(&self) -> bool {
+        self.runs().count() >= self.shares.len() - 1
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.shares.iter().filter_map(|share| match &share.progress {
+            Progress::Done(run) => Some(run),
+            _ => None,
+        })
+    }
+
     /// The shares that it waits for now, with their numbers.
     fn awaited(&self) -> impl Iterator<Item = (usize, &ShareCall)> {
-        let (last, others) = (self.shares.len() - 1, &self.shares[..self.shares.len() - 1]);
-        let is_prepared = others.iter().all(|share| matches!(share.progress, Progress::Done(..)));
+        let (last, is_prepared) = (self.shares.len() - 1, self.is_prepared());
         let open =
             self.shares.iter().enumerate().filter(|(_, it)| matches!(it.progress, Progress::Open));
         open.filter(move |&(number, _)| number < last || is_prepared)
@@ -105,11 +125,7 @@ impl Attempt {
 
     /// What the replies of its prepared shares take.
     pub fn reply_bytes(&self) -> usize {
-        let bytes = |share: &ShareCall| match &share.progress {
-            Progress::Done(_, yielded) => yielded.reply_bytes(),
-            _ => 0,
-        };
-        self.shares.iter().map(bytes).sum()
+        self.runs().map(|run| run.yielded.reply_bytes()).sum()
     }
 
     /// Sends the shares that are due.
@@ -139,7 +155,13 @@ impl Attempt {
     }
 
     fn request(&self, number: usize, cutter: &Cutter, search: &Search) -> CommitRequest {
-        let share = |bytes_max| cutter.share(&self.shares[number].cut, &search.per_key, bytes_max);
+        let times = self.time.map(|from| {
+            self.runs()
+                .map(|run| run.times)
+                .fold(Times { from, until: UnixMillis::NEVER }, Times::and)
+        });
+        let cut = &self.shares[number].cut;
+        let share = |bytes_max| Share { times, ..cutter.share(cut, &search.per_key, bytes_max) };
         if number < self.shares.len() - 1 {
             let id = ShareId { commit: self.id, number: number as u32 };
             let share = share(cutter.commit.reply_bytes_max);
@@ -164,9 +186,20 @@ impl Attempt {
         }
     }
 
-    pub fn note_prepared(&mut self, now: Time, changed_bytes: u64) {
+    /// Once all are prepared, it opens those again that don't hold until the latest one's time.
+    pub fn note_prepared(&mut self, now: Time, times: Times) {
         self.locked_at.get_or_insert(now);
-        self.changed_bytes = self.changed_bytes.saturating_add(changed_bytes);
+        self.time = self.time.max(Some(times.from));
+        let Some(time) = self.time.filter(|_| self.is_prepared()) else { return };
+        for share in &mut self.shares {
+            if let Progress::Done(Run { times, .. }) = share.progress
+                && times.until < time
+            {
+                // Without any times, it waits for its cell's clock to reach an expiry.
+                share.call.repeat(if times.is_empty() { now + PROMPT } else { now });
+                share.progress = Progress::Open;
+            }
+        }
     }
 
     pub fn handle_failure(
@@ -187,7 +220,7 @@ impl Attempt {
     fn open_shares(&self) -> impl Iterator<Item = OpenShare> {
         (0..).zip(&self.shares[..self.shares.len() - 1]).filter_map(|(number, share)| {
             let index = match share.progress {
-                Progress::Done(index, _) => Some(index),
+                Progress::Done(Run { index, .. }) => Some(index),
                 Progress::Open if share.call.open_copies() > 0 => None,
                 Progress::Open | Progress::Refused => return None,
             };
@@ -203,7 +236,7 @@ impl Attempt {
             false => shared.closings.add(self.id, ending, shares, self.is_large),
         }
         let yielded = |share: ShareCall| match share.progress {
-            Progress::Done(_, yielded) => Some((share.cut, yielded)),
+            Progress::Done(run) => Some((share.cut, run.yielded)),
             _ => None,
         };
         self.shares.into_iter().filter_map(yielded).collect()

@@ -86,6 +86,11 @@ impl Call {
         id
     }
 
+    /// It has been answered, and is to be sent again at this time.
+    pub fn repeat(&mut self, at: Time) {
+        (self.awaited, self.failures, self.next_at) = (None, 0, at);
+    }
+
     pub fn handle_failure(
         &mut self,
         now: Time,

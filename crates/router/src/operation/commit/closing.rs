@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::commit::shares::{CommitId, CommitRequest, Outcome, ShareId, Verdict};
 use huddle_wire::{CellId, CellStage, RequestId};
 
@@ -25,8 +25,8 @@ const CLOSINGS_MAX: usize = 1 << 16;
 /// How an attempt has ended.
 #[derive(Clone, Copy)]
 pub(super) enum Ending {
-    /// It took effect, by this entry of its deciding cell.
-    Decided(u64),
+    /// It took effect, by this entry of its deciding cell, and at this time of day.
+    Decided(u64, UnixMillis),
     Aborted,
     /// The caller with this ticket is owed a [`Resolution`].
     Unknown(Ticket),
@@ -151,8 +151,8 @@ impl Closings {
         self.touched.push(number);
         match (part, outcome) {
             (Part::Share(number), _) => closing.shares.retain(|(share, _)| share.number != number),
-            (_, &Outcome::Done { index, .. }) => {
-                closing.resolve(Resolution::Committed, Ending::Decided(index), cluster);
+            (_, &Outcome::Done { index, times, .. }) => {
+                closing.resolve(Resolution::Committed, Ending::Decided(index, times.from), cluster);
             }
             // If it took effect, its shares were settled before that was forgotten.
             (_, Outcome::TooOld) => {
@@ -180,8 +180,8 @@ impl Closing {
         }
         self.shares.retain(|(share, _)| !is_gone(share.cell, cluster));
         let (commit, attempt) = (self.id, self.id.number);
-        let decided_at = match self.ending {
-            Ending::Decided(index) => Some(index),
+        let decision = match self.ending {
+            Ending::Decided(index, time) => Some((index, time)),
             Ending::Aborted => None,
             Ending::Unknown(_)
                 if planted::is_on(Bug::AbortUnknownCommit) && !self.shares.is_empty() =>
@@ -199,8 +199,12 @@ impl Closing {
         };
         for &mut (OpenShare { number, index, .. }, ref mut call) in &mut self.shares {
             let Some(server) = call.due(now, cluster) else { continue };
-            let commit_at = |(prepared_at, decided_at)| Verdict::Commit { prepared_at, decided_at };
-            let verdict = index.zip(decided_at).map_or(Verdict::Abort, commit_at);
+            let commit_at = |(prepared_at, (decided_at, time))| Verdict::Commit {
+                prepared_at,
+                decided_at,
+                time,
+            };
+            let verdict = index.zip(decision).map_or(Verdict::Abort, commit_at);
             let request = CommitRequest::Settle { id: ShareId { commit, number }, verdict };
             let purpose = Purpose::Closing { attempt, part: Part::Share(number) };
             call.send(now, (Ticket(0), purpose), (server, request), (cluster, in_flight));

@@ -27,6 +27,8 @@ pub(super) struct Cutter {
     loads: Vec<Load>,
     pub key_count: usize,
     pub bytes: usize,
+    /// Whether all its keys are to be prepared, so that the last share has none.
+    pub prepares_all: bool,
 }
 
 /// The plan of one share.
@@ -60,7 +62,7 @@ impl Cutter {
         match (key_count > COMMIT_KEYS_MAX, bytes > COMMIT_BYTES_MAX) {
             (true, _) => Err(Rejected::TooManyKeys),
             (_, true) => Err(Rejected::CommitTooLarge),
-            _ => Ok(Self { commit, loads, key_count, bytes }),
+            _ => Ok(Self { commit, loads, key_count, bytes, prepares_all: false }),
         }
     }
 
@@ -93,6 +95,9 @@ impl Cutter {
         for (position, load) in (0..).zip(&self.loads) {
             cuts[places[load.first as usize]].positions.push(position);
         }
+        if let Some(&Cut { cell, .. }) = cuts.last().filter(|_| self.prepares_all) {
+            cuts.push(Cut { cell, positions: Vec::new(), bytes: 0 });
+        }
         cuts
     }
 
@@ -119,7 +124,7 @@ impl Cutter {
             }
             proofs.extend(per_key[position as usize].proof.map(|proof| (place, proof)));
         }
-        Share { commit, proofs }
+        Share { commit, proofs, times: None }
     }
 
     /// Whether it has as many replies and versions as the share must yield.

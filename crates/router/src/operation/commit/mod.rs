@@ -31,7 +31,7 @@ use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::step::Limit;
 use huddle_wire::{CellId, RequestId};
 
-use self::attempt::{Attempt, Progress};
+use self::attempt::{Attempt, Progress, Run};
 pub(crate) use self::closing::Closings;
 use self::closing::Ending;
 use self::cutting::Cutter;
@@ -199,21 +199,21 @@ impl Committing {
         let step_at = |position: u32| cut.positions[position as usize] as usize;
         share.progress = Progress::Refused;
         let refusal = match outcome {
-            Outcome::Done { yielded, index, changed_bytes } => {
+            Outcome::Done { yielded, index, changed_bytes, times } => {
                 for &position in &cut.positions {
                     let key_search = &mut self.search.per_key[position as usize];
                     if !matches!(key_search.stage, Stage::DuplicateOf(_)) {
                         key_search.note_answer(cut.cell, shared);
                     }
                 }
-                share.progress = Progress::Done(index, yielded);
+                share.progress = Progress::Done(Run { index, yielded, changed_bytes, times });
                 if is_last {
-                    let shares =
-                        self.attempt.take().map(|it| it.close(Ending::Decided(index), shared));
+                    let ending = Ending::Decided(index, times.from);
+                    let shares = self.attempt.take().map(|it| it.close(ending, shared));
                     self.result = shares.map(|shares| Ok(self.cutter.join(shares)));
                     return;
                 }
-                attempt.note_prepared(now, changed_bytes);
+                attempt.note_prepared(now, times);
                 excess(attempt, self.cutter.commit.reply_bytes_max)
             }
             Outcome::Conflict => Some(Uncommitted::Conflict),
@@ -233,6 +233,10 @@ impl Committing {
                     let first = self.cutter.first(cut.positions[position as usize]);
                     self.search.per_key[first].follow(now, redirect, shared);
                 }
+                None
+            }
+            Outcome::Late => {
+                self.cutter.prepares_all = true;
                 None
             }
             Outcome::Heavy { keys } => {
@@ -331,13 +335,14 @@ impl Committing {
 
 /// The limit that an attempt's prepared shares have passed together.
 fn excess(attempt: &Attempt, reply_bytes_max: usize) -> Option<Uncommitted> {
-    if attempt.changed_bytes > CHANGED_BYTES_MAX {
+    if attempt.runs().map(|run| run.changed_bytes).fold(0, u64::saturating_add) > CHANGED_BYTES_MAX
+    {
         return Some(Uncommitted::TooLarge);
     }
     let bytes = attempt.reply_bytes();
     (bytes > reply_bytes_max).then(|| {
         let last_steps = attempt.shares.iter().filter_map(|share| match &share.progress {
-            Progress::Done(_, yielded) => share.cut.positions[..yielded.replies.len()].last(),
+            Progress::Done(run) => share.cut.positions[..run.yielded.replies.len()].last(),
             _ => None,
         });
         let step = last_steps.max().map_or(0, |&position| position as usize);

@@ -2,8 +2,8 @@
 
 use huddle_base::UnixMillis;
 use huddle_commands::{Keys, Stored};
-use huddle_wire::commit::Committed;
 use huddle_wire::commit::shares::{CommitId, CommitRequest, Outcome, Share, ShareId, Verdict};
+use huddle_wire::commit::{Committed, Times};
 
 use super::*;
 
@@ -60,7 +60,11 @@ impl FakeCluster {
         }
         let replies = commit.steps.iter().map(|step| keys.run(step).unwrap()).collect();
         let yielded = Committed { replies, versions: Vec::new() };
-        (Outcome::Done { yielded, index: 1, changed_bytes: 0 }, keys.into_changes().collect())
+        let times = Times { from: UnixMillis(1000), until: UnixMillis::NEVER };
+        (
+            Outcome::Done { yielded, index: 1, changed_bytes: 0, times },
+            keys.into_changes().collect(),
+        )
     }
 
     fn store(&mut self, cell: CellId, changes: Changes) {

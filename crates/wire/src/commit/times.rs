@@ -1,0 +1,37 @@
+//! The one time of day at which a commit takes effect, though its shares run at different times, on
+//! clocks that differ.
+//!
+//! Each share says for which [`Times`] its run holds. The commit's time is the latest at which any share
+//! ran, and must be among the times of all. By then every key is locked, so none can expire meanwhile.
+//! A time to live that a share has set is made to run from the commit's time, when the share is settled.
+//!
+//! A prepared share that doesn't hold until then is run again as of that time, and keeps its lock. If it
+//! is the last share that comes too late, the next attempt prepares that one too, and its Decide has no
+//! keys. The time then stands still, so a commit gets through however fast its keys expire.
+//!
+//! No key expires before its own cell's clock says so. A commit whose time is ahead of that waits for it.
+
+use huddle_base::UnixMillis;
+use serde::{Deserialize, Serialize};
+
+/// The times of day at which some shares would do just what they did. There may be none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Times {
+    /// The first: the time as of which they ran.
+    pub from: UnixMillis,
+    /// The last. After it a key that they relied on has expired, or a time that they told is wrong.
+    pub until: UnixMillis,
+}
+
+impl Times {
+    /// The times that both have.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self { from: self.from.max(other.from), until: self.until.min(other.until) }
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(self) -> bool {
+        self.until < self.from
+    }
+}
