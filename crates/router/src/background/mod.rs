@@ -91,13 +91,13 @@ impl Background {
         self.ask_for_hints(now, shared);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
-        let subscriptions = &self.subscriptions;
         cluster.map_is_old |= errands.map_is_old;
         for (cell, report) in errands.reports {
             if !cluster.is_starved(now) {
-                subscriptions.send(cell, report, cluster);
+                self.subscriptions.complain(now, cell, report, cluster);
             }
         }
+        let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
         (copies.is_in_crowd, copies.is_suspended) =
             (cluster.is_in_crowd(), cluster.is_starved(now));

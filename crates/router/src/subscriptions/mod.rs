@@ -14,7 +14,7 @@ use huddle_wire::{CellId, ServerId};
 use rand::Rng;
 
 use crate::cluster::Cluster;
-use subscription::{Phase, SEARCH_PAUSE, Subscription, live_leader};
+use subscription::{Phase, SEARCH_PAUSE, Subscription};
 
 /// A leader that has sent nothing for this long is asked whether it still leads. Guessed.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -60,6 +60,7 @@ impl Subscriptions {
                 asked_at: Time::ZERO,
                 misses: 0,
                 timeouts: 0,
+                missed: None,
                 subscribed: false,
                 has_turn: false,
                 feed_seen_through: None,
@@ -107,6 +108,14 @@ impl Subscriptions {
         open.inspect(|subscription| subscription.send(cluster, control)).is_some()
     }
 
+    /// Tells `cell` that its leader is out of reach. That needs a connection to another of its servers.
+    pub fn complain(&mut self, now: Time, cell: CellId, complaint: Control, cluster: &mut Cluster) {
+        if !self.is_paced {
+            self.change(cell, |subscription| subscription.note_complaint(now, cell, cluster));
+        }
+        self.send(cell, complaint, cluster);
+    }
+
     /// Any cell to which there is a connection.
     pub fn any_open(&self, cluster: &mut Cluster) -> Option<CellId> {
         let count = self.subscriptions.len();
@@ -132,12 +141,14 @@ impl Subscriptions {
 
     pub fn handle_closed(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
         self.change(cell, |subscription| {
-            if matches!(subscription.phase, Phase::Opening | Phase::Asking) {
-                cluster.server(subscription.server).stall(now);
-            }
+            let was_awaited = matches!(subscription.phase, Phase::Opening | Phase::Asking);
             (subscription.misses, subscription.timeouts) =
                 (subscription.misses.saturating_add(1), 0);
             subscription.closed(now);
+            if was_awaited {
+                cluster.server(subscription.server).stall(now);
+                subscription.note_missed();
+            }
         });
     }
 
@@ -150,7 +161,8 @@ impl Subscriptions {
         cluster: &mut Cluster,
     ) {
         self.change(cell, |subscription| {
-            if live_leader(now, cell, cluster)
+            if subscription
+                .live_leader(now, cell, cluster)
                 .is_none_or(|believed| believed == subscription.server)
             {
                 cluster.set_leader(now, cell, leader);
@@ -171,6 +183,7 @@ impl Subscriptions {
         let (status, silence_max) = (status.filter(|status| status.id == cell), self.silence_max());
         self.change(cell, |subscription| {
             (subscription.timeouts, subscription.has_turn) = (0, false);
+            subscription.missed.take_if(|(missed, _)| *missed == subscription.server);
             if let Some(status) = status.filter(|status| status.leads) {
                 cluster.learn_leader(
                     now,
@@ -192,8 +205,9 @@ impl Subscriptions {
                 }
             }
             subscription.misses = subscription.misses.saturating_add(1);
-            let elsewhere =
-                live_leader(now, cell, cluster).is_some_and(|id| id != subscription.server);
+            let elsewhere = subscription
+                .live_leader(now, cell, cluster)
+                .is_some_and(|id| id != subscription.server);
             if elsewhere || subscription.misses % MISSES_PER_SEAT == 0 {
                 subscription.close(now, cluster);
             } else {

@@ -22,6 +22,9 @@ pub(super) const SEARCH_PAUSE: Duration = Duration::from_millis(100);
 const EAGER_MISSES: u32 = 20;
 /// The longest of those pauses. Guessed.
 const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A missed server is passed over for this long after the next attempt is due, or the last complaint of
+/// it. Derived: longer than a silence may pause.
+const PASSED_OVER_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -46,6 +49,9 @@ pub(super) struct Subscription {
     /// The misses in a row in which a server was too slow. Each doubles the wait for a first
     /// answer.
     pub timeouts: u32,
+    /// The last server that it failed to reach, and until when it prefers another. Only through another
+    /// can the router complain of a leader, or hear of the next.
+    pub missed: Option<(ServerId, Time)>,
     pub subscribed: bool,
     /// Whether it is due at its turn among paced steps.
     pub has_turn: bool,
@@ -79,8 +85,8 @@ impl Subscription {
         let Some(seats) = cluster.seats(cell) else { return self.due = Time::NEVER };
         let seat = seats.iter().position(|&server| server == self.server).unwrap_or(0);
         let [next, last] = [1, 2].map(|step| seats[(seat + step) % seats.len()]);
-        let other = if cluster.server(next).is_stalled(now) { last } else { next };
-        self.server = live_leader(now, cell, cluster).unwrap_or(other);
+        let other = if self.passes_over(now, next, cluster) { last } else { next };
+        self.server = self.live_leader(now, cell, cluster).unwrap_or(other);
         if cluster.relay == Some(self.server) {
             cluster.close_relay();
         }
@@ -118,12 +124,35 @@ impl Subscription {
                 self.misses = self.misses.saturating_add(1);
                 self.timeouts = self.timeouts.saturating_add(1);
                 self.close(now, cluster);
+                self.note_missed();
             }
             Phase::Following | Phase::Leading => self.ask(now, ANSWER_TIMEOUT, cluster),
         }
     }
-}
 
-pub(super) fn live_leader(now: Time, cell: CellId, cluster: &mut Cluster) -> Option<ServerId> {
-    cluster.leader(cell).filter(|&leader| !cluster.server(leader).is_stalled(now))
+    /// Call it once it has closed, if its server didn't answer.
+    pub fn note_missed(&mut self) {
+        self.missed = Some((self.server, self.due + PASSED_OVER_FOR));
+    }
+
+    /// The router complains of the leader. If this connection has missed that one too, it turns to a
+    /// follower at once, and stays there for as long as the complaints go on.
+    pub fn note_complaint(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        let leader = cluster.leader(cell);
+        let Some((missed, until)) = self.missed.filter(|it| Some(it.0) == leader) else { return };
+        self.missed = Some((missed, until.max(now + PASSED_OVER_FOR)));
+        if self.server == missed || self.phase == Phase::Closed {
+            self.close(now, cluster);
+            self.due = now;
+        }
+    }
+
+    pub fn live_leader(&self, now: Time, cell: CellId, cluster: &mut Cluster) -> Option<ServerId> {
+        cluster.leader(cell).filter(|&leader| !self.passes_over(now, leader, cluster))
+    }
+
+    fn passes_over(&self, now: Time, server: ServerId, cluster: &mut Cluster) -> bool {
+        cluster.server(server).is_stalled(now)
+            || self.missed.is_some_and(|(missed, until)| missed == server && now < until)
+    }
 }
