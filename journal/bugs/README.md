@@ -198,3 +198,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |
 | [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | fixed |
+| [193](193-router-never-complains.md) | A gateway that has lost its link to a leader never writes to that cell again | fixed |
+| [195](195-one-broken-link-costs-seats.md) | One broken link between two zones makes sound servers lose their seats | fixed |

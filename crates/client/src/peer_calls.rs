@@ -175,6 +175,8 @@ impl AdminConnections {
         let mut next = lock(&self.leaders).get(&group).copied();
         loop {
             let mut untried = seats.servers.to_vec();
+            // Each server that doesn't lead, with the one that it follows.
+            let mut followers = BTreeMap::new();
             while !untried.is_empty() {
                 let id =
                     untried.remove(untried.iter().position(|&id| Some(id) == next).unwrap_or(0));
@@ -183,7 +185,10 @@ impl AdminConnections {
                     continue;
                 }
                 match self.ask(server, control, wait_max).await {
-                    Ok(Notice::NotLeader { leader, .. }) => next = leader,
+                    Ok(Notice::NotLeader { leader, .. }) => {
+                        followers.insert(id, leader);
+                        next = leader;
+                    }
                     Ok(notice) => {
                         lock(&self.leaders).insert(group, id);
                         return Ok(notice);
@@ -192,10 +197,36 @@ impl AdminConnections {
                     Err(_) => {}
                 }
             }
+            let is_out_of_reach = |leader: ServerId| !followers.contains_key(&leader);
+            let host =
+                followers.iter().find(|(_, it)| coordinates && it.is_some_and(is_out_of_reach));
+            if let Some(host) = host.and_then(|(&id, _)| map.server(id)) {
+                match self.ask_through(host, control, wait_max).await {
+                    Ok(Notice::NotLeader { .. }) | Err(Unanswered::NotAsked) => {}
+                    answer => return answer,
+                }
+            }
             if Instant::now() + SEARCH_PAUSE >= deadline {
                 return Err(Unanswered::NotAsked);
             }
             sleep(SEARCH_PAUSE).await;
+        }
+    }
+
+    /// Asks the coordinator's leader by way of another `host`. It gets an order only once its overview has
+    /// shown that it runs.
+    async fn ask_through(
+        &self,
+        host: &ServerEntry,
+        control: &Control,
+        wait_max: Duration,
+    ) -> Result<Notice, Unanswered> {
+        let forward = |order| Control::Forward { id: REQUEST_ID, order };
+        match (self.ask(host, &forward(None), ANSWER_TIMEOUT).await, control) {
+            (Ok(Notice::Overview { .. }), Control::Order { order, .. }) => {
+                self.ask(host, &forward(Some(order.clone())), wait_max).await
+            }
+            (answer, _) => answer.or(Err(Unanswered::NotAsked)),
         }
     }
 }

@@ -69,6 +69,8 @@ pub(crate) struct Membership {
     /// time heartbeats go to every host, or the real leader might take this server for dead.
     leader_doubted_until: Time,
     awaiting_reply: bool,
+    /// Whether no reply has come since one was missed. A leader that it hears may still not hear it.
+    is_unanswered: bool,
     /// Whether every heartbeat should ask for one.
     wants_reply: bool,
     replied_at: Time,
@@ -103,6 +105,7 @@ impl Membership {
             leader: None,
             leader_doubted_until: Time::ZERO,
             awaiting_reply: false,
+            is_unanswered: false,
             wants_reply: false,
             replied_at: now,
             confirmed_version: None,
@@ -311,12 +314,16 @@ impl Membership {
         self.leader
     }
 
-    /// Where heartbeats and reports go: to the leader, or failing that to every host.
+    /// Where heartbeats and reports go: to the leader, and unless that answers, to every host.
     pub fn coordinators(&self) -> Vec<ServerId> {
-        self.leader.map_or_else(|| self.hosts().servers.to_vec(), |leader| vec![leader])
+        let asks_all = self.leader.is_none() || self.is_unanswered;
+        let others =
+            self.hosts().servers.into_iter().filter(|&it| asks_all && Some(it) != self.leader);
+        self.leader.into_iter().chain(others).collect()
     }
 
     pub fn handle_new_leader(&mut self, leader: ServerId) {
+        self.is_unanswered |= self.awaiting_reply;
         (self.leader, self.awaiting_reply, self.replied_at) = (Some(leader), false, Time::ZERO);
         self.schedule_heartbeat_soon();
     }
@@ -328,13 +335,22 @@ impl Membership {
         from: ServerId,
         reply: &HeartbeatReply,
     ) -> bool {
-        if reply.incarnation != self.incarnation || (reply.map_version == 0 && self.map.is_some()) {
+        if !self.note_reply(reply) {
             return false;
         }
         if self.leader.is_some_and(|leader| leader != from) {
             self.leader_doubted_until = now + REPLY_INTERVAL;
         }
         (self.leader, self.awaiting_reply, self.replied_at) = (Some(from), false, now);
+        self.is_unanswered = false;
+        true
+    }
+
+    /// The same for a reply that may have come by way of another host, and so shows no link to the leader.
+    pub fn note_reply(&mut self, reply: &HeartbeatReply) -> bool {
+        if reply.incarnation != self.incarnation || (reply.map_version == 0 && self.map.is_some()) {
+            return false;
+        }
         if reply.map_version > 0 {
             self.confirmed_version.get_or_insert(reply.map_version);
         }
@@ -367,6 +383,7 @@ impl Membership {
         if now < self.next_heartbeat {
             return false;
         }
+        self.is_unanswered |= self.awaiting_reply;
         if self.awaiting_reply || now < self.leader_doubted_until {
             self.leader = None;
         }

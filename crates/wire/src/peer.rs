@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Notice;
 use crate::control::survey::Charter;
-use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Report};
+use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Order, Report};
 use crate::data::Reply;
 use crate::feed::FeedMessage;
+use crate::founding::Sender;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
 use crate::replica::ReplicaMessage;
-use crate::{CellId, ConnectionId, Map, ServerEntry, ServerId};
+use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +59,26 @@ pub enum PeerMessage {
     /// To a server that has moved: the new peer addresses of the coordinator's hosts, as far as the sender has
     /// heard them.
     HostAddresses(Vec<(ServerId, String)>),
+    /// To or from the coordinator's leader, by way of another host.
+    Forwarded(Box<Forwarded>),
+}
+
+/// What a host of the coordinator passes on for those who have no link to its leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Forwarded {
+    /// To the leader.
+    Heartbeat(Sender, Heartbeat),
+    /// To the leader.
+    Report(Sender, Report),
+    /// From the leader, for the server `to`.
+    HeartbeatReply { to: ServerId, reply: HeartbeatReply },
+    /// From the leader, for the replica of `cell` on the server `to`.
+    Directive { to: ServerId, cell: CellId, message: CellMessage },
+    /// To the leader: an operator's order, or without one, a request for the overview.
+    Question { nonce: u64, id: RequestId, order: Option<Order> },
+    /// From the leader: the answer to the question with that `nonce`.
+    Answer { nonce: u64, notice: Notice },
 }
 
 /// A server's time of day, in microseconds since 1970 began.

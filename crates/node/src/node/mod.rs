@@ -2,10 +2,11 @@
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
 //! `mirroring` and `relaying` connect the mirror and the relay, and `status` and `waits` only look.
-//! `generations` has the server's part in a recovery.
+//! `generations` has the server's part in a recovery, and `forwarding` a way round a broken link.
 //! A message that the server addresses to itself never leaves it.
 
 mod confirming;
+mod forwarding;
 mod generations;
 mod mirroring;
 mod peers;
@@ -29,6 +30,7 @@ use huddle_wire::{CellId, Group, Map, RouterId, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::forwarding::Forwarding;
 use self::generations::Generations;
 use self::mirroring::Holders;
 use crate::agreed_time::AgreedTime;
@@ -56,6 +58,7 @@ pub struct Node {
     /// Those that it asks before it invites two empty hosts.
     inviting: Witnesses,
     generations: Generations,
+    forwarding: Forwarding,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
     mirror: Mirror,
@@ -101,6 +104,7 @@ impl Node {
             witnesses: Witnesses::default(),
             inviting: Witnesses::default(),
             generations: Generations::default(),
+            forwarding: Forwarding::default(),
             refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -341,7 +345,11 @@ impl Node {
 
     fn collect_outputs(&mut self) {
         while let Some(output) = self.replicas.poll_output() {
+            if let Some((host, answer)) = self.forwarding.answer(self.advanced_at, &output) {
+                self.forward(host, answer);
+            }
             match self.holders.redirect(output) {
+                Some(Output::Notice(to, _)) if forwarding::is_nonce(to) => {}
                 Some(Output::Peer(
                     _,
                     PeerMessage::Cell {

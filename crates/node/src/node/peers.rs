@@ -8,7 +8,7 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::coordination::HeartbeatReply;
 use huddle_wire::founding::{ClusterId, Sender};
-use huddle_wire::peer::{CellMessage, PeerMessage};
+use huddle_wire::peer::{CellMessage, Forwarded, PeerMessage};
 use huddle_wire::replica::ReplicaMessage;
 use huddle_wire::{CellId, Group, ServerEntry, ServerId};
 
@@ -110,13 +110,17 @@ impl Node {
                 }
             }
             PeerMessage::Report(report) => {
-                if let Some(coordinator) = &mut self.replicas.coordinator {
+                if let Some(leader) = self.followed_host() {
+                    self.forward(leader, Forwarded::Report(sender, report));
+                } else if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_report(now, from, report);
                 }
             }
             PeerMessage::Heartbeat(heartbeat) if heartbeat.server.id == from => {
                 self.compare_maps(&heartbeat.server, heartbeat.map_version);
-                if let Some(coordinator) = &mut self.replicas.coordinator {
+                if let Some(leader) = self.followed_host() {
+                    self.forward(leader, Forwarded::Heartbeat(sender, heartbeat));
+                } else if let Some(coordinator) = &mut self.replicas.coordinator {
                     coordinator.handle_heartbeat(now, heartbeat);
                 }
             }
@@ -138,7 +142,12 @@ impl Node {
             | PeerMessage::Greeting { .. }
             | PeerMessage::AskMapVersion { .. }
             | PeerMessage::Invitation { .. } => {}
-            PeerMessage::HeartbeatReply(reply) => self.handle_heartbeat_reply(now, from, reply),
+            PeerMessage::HeartbeatReply(reply) => {
+                if self.membership.handle_heartbeat_reply(now, from, &reply) {
+                    self.obey_coordinator(now, from, reply);
+                }
+            }
+            PeerMessage::Forwarded(forwarded) => self.handle_forwarded(now, from, *forwarded),
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
             PeerMessage::AskTimeOfDay { asked_at } => {
                 self.send(from, self.time_of_day.answer(now, asked_at))
@@ -199,10 +208,8 @@ impl Node {
         catch_up.into_iter().for_each(|message| self.send(other.id, message));
     }
 
-    fn handle_heartbeat_reply(&mut self, now: Time, from: ServerId, reply: HeartbeatReply) {
-        if !self.membership.handle_heartbeat_reply(now, from, &reply) {
-            return;
-        }
+    /// Acts on a reply that is meant for this incarnation.
+    pub(super) fn obey_coordinator(&mut self, now: Time, from: ServerId, reply: HeartbeatReply) {
         self.membership.identity.note_answer(from);
         self.replicas.seed_new_cell(now, &self.membership);
         // The rest of the reply is about seats, which may differ under another map.

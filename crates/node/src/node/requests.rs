@@ -144,12 +144,15 @@ impl Node {
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {
                 Some(overview) => Some(Notice::Overview { id, overview }),
-                None => Some(self.not_coordinator(id)),
+                None => Some(self.not_coordinator(now, id)),
             },
             Control::Order { id, order } => match &mut self.replicas.coordinator {
                 Some(coordinator) => return coordinator.handle_order(now, connection, id, order),
-                None => Some(self.not_coordinator(id)),
+                None => Some(self.not_coordinator(now, id)),
             },
+            Control::Forward { id, order } => {
+                return self.forward_question(now, connection, id, order);
+            }
             Control::Recover(request) => return self.handle_recover(now, connection, request),
             Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
                 Some(Notice::NotLeader { id: None, leader: None })
@@ -192,9 +195,12 @@ impl Node {
         self.cell().is_some_and(Cell::is_left_behind)
     }
 
-    fn not_coordinator(&self, id: RequestId) -> Notice {
+    /// A host that is cut off names no leader, or it would be asked to pass the question on.
+    fn not_coordinator(&self, now: Time, id: RequestId) -> Notice {
         let leader = match self.coordinator() {
-            Some(coordinator) => coordinator.replica().leader(),
+            Some(coordinator) => {
+                coordinator.replica().leader().filter(|_| coordinator.replica().is_caught_up(now))
+            }
             None => self.membership.leader(),
         };
         Notice::NotLeader { id: Some(id), leader }

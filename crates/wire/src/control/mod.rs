@@ -63,6 +63,9 @@ pub enum Control {
     GetOverview { id: RequestId },
     /// Asks the coordinator's leader to change the cluster.
     Order { id: RequestId, order: Order },
+    /// Asks a host of the coordinator to pass on to its leader an order, or without one, a request for the
+    /// overview.
+    Forward { id: RequestId, order: Option<Order> },
     /// Asks any server for a [`Notice::Survey`], and may first lock it or make it enter a generation.
     Recover(RecoverRequest),
     /// Asks a leader for the [`Notice::CopyHolders`] of an item.
