@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use huddle_base::{Time, probe};
 use huddle_coordinator::{Coordinator, SILENCE};
-use huddle_wire::control::Control;
+use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::founding::Sender;
 use huddle_wire::peer::{CellMessage, Forwarded, Output, PeerMessage};
@@ -34,7 +34,7 @@ pub(super) struct Forwarding {
 }
 
 impl Forwarding {
-    /// What must go by way of a host, if `output` is the coordinator's answer to something that did.
+    /// What must also go by way of a host, if `output` is the coordinator's answer to something that did.
     pub fn answer(&self, now: Time, output: &Output) -> Option<(ServerId, Forwarded)> {
         let route = |to| self.routes.get(to).filter(|&&(_, at)| now - at < SILENCE).map(|it| it.0);
         match output {
@@ -47,18 +47,9 @@ impl Forwarding {
                     Forwarded::Directive { to: *to, cell: *cell, message: message.clone() },
                 ))
             }
-            &Output::Notice(ConnectionId(nonce), ref notice) if NONCES.contains(&nonce) => {
-                let &(_, host) = self.taken.iter().rfind(|it| it.0 == nonce)?;
-                Some((host, Forwarded::Answer { nonce, notice: notice.clone() }))
-            }
             _ => None,
         }
     }
-}
-
-/// Whether `connection` stands for a question that was passed on.
-pub(super) fn is_nonce(connection: ConnectionId) -> bool {
-    NONCES.contains(&connection.0)
 }
 
 fn is_directive(message: &CellMessage) -> bool {
@@ -80,6 +71,15 @@ impl Node {
 
     pub(super) fn forward(&mut self, to: ServerId, forwarded: Forwarded) {
         self.send(to, PeerMessage::Forwarded(Box::new(forwarded)));
+    }
+
+    /// Sends a notice down a connection, or to the host that passed its question on.
+    pub(super) fn notify(&mut self, to: ConnectionId, notice: Notice) {
+        if !NONCES.contains(&to.0) {
+            self.outputs.push_back(Output::Notice(to, notice));
+        } else if let Some(&(nonce, host)) = self.forwarding.taken.iter().rfind(|it| it.0 == to.0) {
+            self.forward(host, Forwarded::Answer { nonce, notice });
+        }
     }
 
     /// Passes an operator's question on, or takes it as usual if this server follows no leader.

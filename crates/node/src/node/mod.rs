@@ -349,7 +349,7 @@ impl Node {
                 self.forward(host, answer);
             }
             match self.holders.redirect(output) {
-                Some(Output::Notice(to, _)) if forwarding::is_nonce(to) => {}
+                Some(Output::Notice(to, notice)) => self.notify(to, notice),
                 Some(Output::Peer(
                     _,
                     PeerMessage::Cell {

@@ -147,8 +147,8 @@ impl Node {
                 None => Some(self.not_coordinator(now, id)),
             },
             Control::Order { id, order } => match &mut self.replicas.coordinator {
-                Some(coordinator) => return coordinator.handle_order(now, connection, id, order),
-                None => Some(self.not_coordinator(now, id)),
+                Some(it) if it.leads() => return it.handle_order(now, connection, id, order),
+                _ => Some(self.not_coordinator(now, id)),
             },
             Control::Forward { id, order } => {
                 return self.forward_question(now, connection, id, order);
@@ -162,7 +162,7 @@ impl Node {
                 None => Some(Notice::NotLeader { id: request_id(&control), leader: None }),
             },
         };
-        self.outputs.extend(notice.map(|notice| Output::Notice(connection, notice)));
+        notice.into_iter().for_each(|notice| self.notify(connection, notice));
     }
 
     /// Forgets a connection to either port.

@@ -4,8 +4,9 @@ use huddle_commands::changes::{Change, Written};
 use huddle_router::Port;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
+use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, CellStage, RequestId, ServerId};
+use huddle_wire::{CellId, CellStage, ConnectionId, RequestId, RouterId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -42,7 +43,17 @@ fn a_router_goes_on_complaining_of_a_leader_that_must_wait_before_it_hands_over_
     let mut shop = Shop::open(3, 3);
     for _ in 0..6 {
         cut_router_from_leader(&mut shop);
-        assert_writes_within(&mut shop, 35);
+        // As in a gateway, nothing follows a write whose outcome is unknown.
+        shop.begin_write(vec![Change::set("k", "")]);
+        let (leader, began) = (shop.leader_of(CELL).unwrap(), shop.now);
+        while shop.leader_of(CELL).is_none_or(|it| it == leader) {
+            let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
+            let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
+            shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
+            shop.run(seconds(1) / 20);
+            assert!(now - began < seconds(33), "it still leads");
+        }
+        assert_writes_within(&mut shop, 2);
         shop.cut_from_router.clear();
         shop.trade_for(seconds(2));
     }

@@ -61,6 +61,11 @@ impl Call {
             Some((_, server)) => is_news && leader != Some(server),
             None => self.next_at <= now || is_news && self.pause_max > PROMPT,
         };
+        // A pause must not end the leader's silence, which only an unbroken run of misses shows.
+        if let Some(lost) = leader.filter(|&it| !is_due && cluster.server(it).has_lost_connection())
+        {
+            cluster.silences.miss(now, self.cell, lost, now);
+        }
         let server = is_due.then(|| cluster.pick(now, self.cell, Need::Leader, None))?;
         // The end of the wait for a connection wakes the router.
         self.failures =
