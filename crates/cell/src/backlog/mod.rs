@@ -9,6 +9,7 @@
 //! waits at most [`WAIT_MAX`]. Nothing that waits has been proposed, so it can still be refused.
 
 mod fair_queue;
+mod settles;
 mod work;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
 use self::fair_queue::FairQueue;
+pub(crate) use self::settles::Settles;
 use self::work::Growth;
 pub(crate) use self::work::Work;
 use crate::context::Context;
@@ -65,6 +67,8 @@ pub(crate) struct Backlog {
     /// This leader's unapplied writes, by index.
     logged: VecDeque<(u64, Work)>,
     growth: Growth,
+    /// The work of its unapplied Settles.
+    pub settling_bytes: usize,
     retry_at: Time,
 }
 
@@ -159,7 +163,8 @@ impl Backlog {
     }
 
     fn has_room(&self, context: &Context, work: &Work) -> bool {
-        self.lanes[lane_of(work)].logged_work_bytes < LANE_WORK_BYTES_MAX
+        let settling_bytes = if lane_of(work) == HEAVY { self.settling_bytes } else { 0 };
+        self.lanes[lane_of(work)].logged_work_bytes + settling_bytes < LANE_WORK_BYTES_MAX
             && !context.replica.is_too_busy_for(work.bytes)
     }
 

@@ -3,7 +3,7 @@
 //! A share holds its keys from the proposal of its Prepare to that of its Settle, so the next in line
 //! can follow that entry at once. A script's *turn* holds keys too, but only here: losing one costs a try.
 //!
-//! A Settle waits for nothing, so it may overtake its Prepare. Aborted shares are therefore remembered for
+//! A Settle waits for no write, so it may overtake its Prepare. Aborted shares are therefore remembered for
 //! a while, or that Prepare would hold its keys for nobody.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -23,14 +23,16 @@ pub(crate) use self::gate::{Gate, Wish};
 pub(crate) use self::holders::Holders;
 pub(crate) use self::snapshots::{LockRequest, Snapshots};
 use self::verdicts::Verdicts;
+use crate::backlog::Settles;
 use crate::context::Context;
-use crate::proposal::Requester;
+use crate::proposal::{Asker, Requester};
 
 pub(crate) struct Committing {
     pub term: u64,
     pub gate: Gate,
     pub holders: Holders,
     pub snapshots: Snapshots,
+    pub settles: Settles,
     verdicts: Verdicts,
 }
 
@@ -41,13 +43,15 @@ impl Committing {
             gate: Gate::default(),
             holders: Holders::resume(now, &context.state),
             snapshots: Snapshots::default(),
+            settles: Settles::default(),
             verdicts: Verdicts::default(),
         }
     }
 
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(self, context: &mut Context) {
-        for requester in self.gate.into_requesters().chain(self.snapshots.into_requesters()) {
+        let requesters = self.gate.into_requesters().chain(self.snapshots.into_requesters());
+        for requester in requesters.chain(self.settles.into_askers().filter_map(Asker::requester)) {
             context.refuse(requester, Refusal::NotLeader);
         }
     }

@@ -15,6 +15,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_replica::ProposeError;
 use huddle_wire::commit::shares::{MARK_LIFETIME, ShareId, ShareMessage, Verdict};
+use huddle_wire::data::Refusal;
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::{CellId, CellStage};
 
@@ -54,21 +55,37 @@ impl Verdicts {
 }
 
 impl Committing {
-    /// Puts a share's Settle in the log, after which its keys are free for the next in line.
+    /// Puts a share's Settle in the log as soon as that has room. Its keys are then free for the next in line.
     pub fn settle(
         &mut self,
         context: &mut Context,
         (id, verdict): (ShareId, Verdict),
         asker: Asker,
     ) -> Result<(), ProposeError> {
+        let share = context.state.shares.prepared().get(&id).filter(|_| verdict != Verdict::Abort);
+        let work_bytes = share.map_or(0, |share| share.memory_bytes());
+        if !self.settles.has_room(work_bytes) {
+            return self.settles.wait(id, verdict, asker).then_some(()).ok_or(ProposeError::Busy);
+        }
         let command = Command::Commit(CommitCommand::Settle { id, verdict });
         context.propose(&command, Purpose::Commit(asker))?;
+        self.settles.note_proposed(context.replica.last_index(), work_bytes);
         self.holders.remove(id);
         if verdict == Verdict::Abort {
             self.holders.note_aborted(id);
             self.gate.note_cancelled();
         }
         Ok(())
+    }
+
+    pub fn propose_waiting_settles(&mut self, context: &mut Context) {
+        while let Some((id, verdict, asker)) = self.settles.take_next(context.replica.applied()) {
+            if self.settle(context, (id, verdict), asker).is_err()
+                && let Some(requester) = asker.requester()
+            {
+                context.refuse(requester, Refusal::Overloaded);
+            }
+        }
     }
 
     pub fn handle_message(&mut self, context: &mut Context, from: CellId, message: ShareMessage) {

@@ -1,7 +1,7 @@
 //! Taking a router's requests for a commit into the log, and answering them once they are applied.
 //!
 //! A share goes the way of any change, and at its end must pass the gate (`committing`). If it has
-//! had to wait there, it goes that way again. What only ends a commit waits for nothing, since it
+//! had to wait there, it goes that way again. What only ends a commit waits for no write, since it
 //! frees keys.
 
 use huddle_base::planted::{self, Bug};
@@ -69,6 +69,7 @@ impl Writing<'_> {
             }
             (_, CommitRequest::Settle { id, verdict }) => {
                 committing.settle(context, (id, verdict), asker).map_err(refusal_of)?;
+                self.propose_settles();
             }
             (_, CommitRequest::Cancel(id)) => {
                 let command = Command::Commit(CommitCommand::Cancel(id));

@@ -64,6 +64,7 @@ impl Writing<'_> {
     /// Proposes the writes for which the log now has room.
     pub fn propose_backlog(&mut self, now: Time) {
         self.backlog.advance(now, self.context);
+        self.propose_settles();
         // Without a lease they stay here, where their outcome is still certain.
         while self.context.replica.may_read(now)
             && let Some(request) = self.backlog.take_next(self.context)
@@ -71,6 +72,14 @@ impl Writing<'_> {
             self.propose_writes(now, request);
         }
         self.context.replica.set_backed_up(now, self.backlog.is_backed_up());
+    }
+
+    /// Proposes the Settles for which the log now has room, and tells the backlog what they take.
+    fn propose_settles(&mut self) {
+        if let Some(committing) = self.committing.as_deref_mut() {
+            committing.propose_waiting_settles(self.context);
+            self.backlog.settling_bytes = committing.settles.logged_work_bytes();
+        }
     }
 
     /// This replica's time as leader has ended.

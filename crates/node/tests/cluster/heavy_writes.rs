@@ -64,9 +64,6 @@ fn nor_do_changes_to_the_expiry_of_many_large_items() {
     let mut shop = Shop::open(3, 3);
     let key = |number| format!("large{}", number % 20);
     shop.change((0..20).map(|number| Change::set(key(number), vec![0; LARGE_BYTES])).collect());
-    shop.wait_until("its shares are settled", |it| {
-        it.nodes().all(|(_, it)| it.cell().unwrap().commit_counts().0 == 0)
-    });
     let expire = |number| Operation::Expire {
         deadline: Deadline::AfterMillis(100_000 + number as i64),
         only_if: ExpireIf::default(),

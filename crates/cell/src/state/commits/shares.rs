@@ -96,7 +96,7 @@ impl PreparedShare {
         Outcome::Done { yielded: self.yielded.clone(), index, changed_bytes, times }
     }
 
-    fn memory_bytes(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let key_bytes: usize = self.keys().map(|key| key.len() + WRITE_OVERHEAD_BYTES).sum();
         key_bytes + self.changed_bytes as usize + self.yielded.reply_bytes()
     }
