@@ -93,6 +93,7 @@ Where an option lost by argument and was never built, its entry says so.
 |---|---|
 | [storage-engines](storage-engines.md) | Which engines keep the log and the table, and how is damage to them found? |
 | [packs](packs.md) | Where do values lie on the disk, and what is packed with what? |
+| [full servers](full-servers.md) | What limits writes to a large table, and what did each cure gain? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
