@@ -9,7 +9,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_store::{Fetch, Table};
+use huddle_commands::needs_value;
+use huddle_store::{Fetch, HEADS_ONLY, Table};
 
 use crate::state::{Command, ItemKey, Section, missing_records};
 
@@ -71,7 +72,10 @@ impl Fetching {
     }
 
     pub fn prepare_entry(&mut self, table: &dyn Table, index: u64, command: &Command) {
-        let awaited = self.fetch(table, command.keys().into_iter());
+        let share = if let Command::Commit(command) = command { command.share() } else { None };
+        let needs_only_heads = share.is_some_and(|it| !it.commit.steps.iter().any(needs_value));
+        let bytes_max = if needs_only_heads { HEADS_ONLY } else { FETCHED_BYTES_MAX };
+        let awaited = self.start(|| missing_records(table, command.keys().into_iter(), bytes_max));
         self.entries.extend(awaited.map(|awaited| (index, awaited)));
     }
 

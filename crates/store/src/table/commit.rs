@@ -15,13 +15,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
+use super::layer::Change;
 use super::lmdb_format::PAGE_HEADER_BYTES;
 use super::packs::Packs;
 use super::pages::read_ahead;
+use super::residency::{KEYS_PER_FETCH, fetch_if_cold};
 use super::view::View;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
-use crate::{DiskError, Head};
+use crate::{DiskError, HEADS_ONLY, Head};
 
 /// Derived: with its header and trailer it fills 64 KiB, which a disk reads about as fast as 4.
 const PACK_BYTES_MAX: usize = (64 << 10) - PAGE_HEADER_BYTES - TRAILER_BYTES;
@@ -79,10 +81,23 @@ impl<'f> Commit<'f> {
         }
     }
 
-    /// Sets or deletes a key.
-    pub fn change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
-        let is_large = value.is_some_and(|value| value.len() > LEAF_VALUE_BYTES_MAX);
-        self.replace(key, value, is_large)
+    /// Sets or deletes each key.
+    pub fn change_all<'c>(
+        &mut self,
+        changes: impl Iterator<Item = Change<'c>>,
+    ) -> Result<(), DiskError> {
+        for changes in Vec::from_iter(changes).chunks(KEYS_PER_FETCH) {
+            self.fetch_leaves(changes.iter().map(|(key, _)| *key))?;
+            for &(key, value) in changes {
+                let is_large = value.is_some_and(|value| value.len() > LEAF_VALUE_BYTES_MAX);
+                self.replace(key, value, is_large)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn fetch_leaves<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) -> Result<(), DiskError> {
+        self.before.map_or(Ok(()), |it| fetch_if_cold(it, &Vec::from_iter(keys), HEADS_ONLY))
     }
 
     /// Sets a key, and packs its value next to the last one packed, however small it is.
@@ -223,10 +238,14 @@ impl<'f> Commit<'f> {
         read_ahead(stored.as_ptr(), stored.len());
         // Each value that is kept is checked, so the pack's own checksum needn't be.
         let frames = stored[..stored.len().saturating_sub(TRAILER_BYTES)].to_vec();
-        let mut offset = 0;
+        let (mut keys, mut offset) = (Vec::new(), 0);
         while offset < frames.len() {
             let frame = Frame::parse(&frames[offset..])?;
-            let (_, key) = Space::split(frame.name)?;
+            keys.push((Space::split(frame.name)?.1, offset));
+            offset += frame.length();
+        }
+        self.fetch_leaves(keys.iter().map(|(key, _)| *key))?;
+        for (key, offset) in keys {
             if let Some(Entry::Locator(locator)) =
                 self.entry(&Space::Pairs.name(key), xxh3_64(key))?
                 && (locator.pack, usize::from(locator.offset)) == (pack, offset)
@@ -236,7 +255,6 @@ impl<'f> Commit<'f> {
                 self.drop_frame(key, xxh3_64(key), pack, value.len())?;
                 self.add_to_pack(key, value, checksum)?;
             }
-            offset += frame.length();
         }
         require(self.contents.packs.is_empty(pack), "a pack has lost a locator")?;
         Ok(frames.len())

@@ -13,11 +13,13 @@
 //!
 //! Nothing here is durable, and each replica learns for itself. A bad group costs only a rewrite.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use huddle_base::{SeededMap, SeededSet};
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Fewer scattered values than this are ignored. Guessed.
 pub(super) const SCATTERED_MIN: usize = 4;
@@ -32,8 +34,11 @@ const PRICE_MAX: u32 = FIRST_PRICE << 4;
 const GROUP_READS_MAX: u32 = 8;
 /// Guessed: 2 MB and as much again, for 14,000 sets. All is forgotten when they are full.
 const SAMPLED_KEYS_MAX: usize = 112_000;
-/// What one commit may rewrite. Guessed: a tenth of a second's work or so.
+/// No group is added to once so much waits. Guessed: a second's work or so.
 const WAITING_BYTES_MAX: usize = 32 << 20;
+/// What one commit rewrites, but for its last group. Writes wait for that commit's cleaning, and the
+/// log's syncs for its pages. Measured: see journal/full-servers.md.
+const COMMIT_BYTES_MAX: usize = 1 << 20;
 /// A scattered value counts as at least this long, since rewriting it costs a leaf. It bounds the
 /// keys kept.
 const SCATTERED_BYTES_MIN: usize = 2048;
@@ -72,9 +77,17 @@ struct Sets {
     /// Only for sets that have been read twice.
     accounts: FxHashMap<u32, Account>,
     last_number: u32,
-    /// By set: the group, and how many reads have added to it.
-    groups: FxHashMap<u32, (Group, u32)>,
+    /// By set, and so with the oldest sets first.
+    groups: BTreeMap<u32, WaitingGroup>,
     grouped: SeededSet<u64>,
+}
+
+#[derive(Default)]
+struct WaitingGroup {
+    keys: Group,
+    /// How many reads have added to it.
+    reads: u32,
+    bytes: usize,
 }
 
 struct Account {
@@ -97,16 +110,28 @@ impl Grouping {
         self.waiting_bytes.load(Ordering::Relaxed) == 0
     }
 
-    pub fn is_full(&self) -> bool {
+    /// Whether the groups that wait are as much as one commit takes.
+    pub fn fills_a_commit(&self) -> bool {
+        self.waiting_bytes.load(Ordering::Relaxed) >= COMMIT_BYTES_MAX
+    }
+
+    fn is_full(&self) -> bool {
         self.waiting_bytes.load(Ordering::Relaxed) >= WAITING_BYTES_MAX
     }
 
-    /// Hands the groups to a commit. No key is in two of them.
+    /// Hands some groups to a commit. No key is in two of them.
     pub fn take(&self) -> Vec<Group> {
         let Ok(mut sets) = self.sets.lock() else { return Vec::new() };
-        self.waiting_bytes.store(0, Ordering::Relaxed);
-        sets.grouped = SeededSet::default();
-        std::mem::take(&mut sets.groups).into_values().map(|(group, _)| group).collect()
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < COMMIT_BYTES_MAX
+            && let Some((_, group)) = sets.groups.pop_first()
+        {
+            group.keys.iter().for_each(|key| _ = sets.grouped.remove(&xxh3_64(key)));
+            bytes += group.bytes;
+            taken.push(group.keys);
+        }
+        self.waiting_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        taken
     }
 }
 
@@ -140,18 +165,20 @@ impl Sets {
 
     /// Returns the bytes added.
     fn extend_group(&mut self, set: u32, scattered: &[ScatteredValue]) -> usize {
-        let (group, reads) = self.groups.entry(set).or_default();
-        if *reads >= GROUP_READS_MAX {
+        let group = self.groups.entry(set).or_default();
+        if group.reads >= GROUP_READS_MAX {
             return 0;
         }
-        *reads += 1;
+        group.reads += 1;
         let mut bytes = 0;
         for value in scattered.iter().filter(|value| self.grouped.insert(value.key_hash)) {
-            group.push(value.key.into());
+            group.keys.push(value.key.into());
             bytes += value.value_bytes.max(SCATTERED_BYTES_MIN);
         }
         // An empty group counts too, so that their number is bounded.
-        bytes.max(SCATTERED_BYTES_MIN)
+        bytes = bytes.max(SCATTERED_BYTES_MIN);
+        group.bytes += bytes;
+        bytes
     }
 }
 
@@ -174,7 +201,7 @@ mod tests {
     fn read(grouping: &Grouping, items: impl Iterator<Item = u32>, source: Source) {
         let keys: Vec<_> = items.map(u32::to_be_bytes).collect();
         let scattered = keys.iter().map(|key| {
-            let key_hash = xxhash_rust::xxh3::xxh3_64(key);
+            let key_hash = xxh3_64(key);
             ScatteredValue { key, key_hash, value_bytes: 2000 }
         });
         grouping.note(&scattered.collect::<Vec<_>>(), source);
@@ -188,7 +215,9 @@ mod tests {
             read(&grouping, set.filter(|_| random.random_bool(0.75)), Source::Cache);
         }
 
-        let groups = grouping.take();
+        let first = grouping.take();
+        assert!(first.len() < 5, "one commit takes {} groups", first.len());
+        let groups = [first, grouping.take(), grouping.take()].concat();
         let set_of = |key: &[u8]| u32::from_be_bytes(key.try_into().unwrap()) / 140;
         assert_eq!(groups.iter().filter(|group| group.len() >= 135).count(), 10);
         assert!(groups.iter().all(|keys| keys.iter().all(|key| set_of(key) == set_of(&keys[0]))));

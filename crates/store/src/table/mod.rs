@@ -222,7 +222,7 @@ impl FileTable {
             }
             Repacking::GroupsWait { .. } if grouping.is_empty() => Repacking::Idle,
             Repacking::GroupsWait { since }
-                if grouping.is_full()
+                if grouping.fills_a_commit()
                     || !is_checkpoint_coming && since.elapsed() >= REPACK_WAIT =>
             {
                 self.worker.send(Job::Repack);

@@ -19,6 +19,10 @@ use crate::{DiskError, HEADS_ONLY};
 
 /// Guessed: it adds about a tenth of a system call to a key.
 const SAMPLE_INTERVAL_KEYS: u64 = 32;
+/// Guessed: the values of one pack make a sample of two.
+const WRITER_SAMPLE_INTERVAL_KEYS: usize = 16;
+/// How many keys the writer fetches at once. Guessed: they fill a disk's queue, and stay in a small cache.
+pub(super) const KEYS_PER_FETCH: usize = 256;
 /// Derived: checks go on while more than about one key in 10,000 misses.
 const CHECKED_KEYS_AFTER_A_MISS: u64 = 1 << 16;
 /// Values this close are asked for in one piece. Guessed: a disk reads this in the time of a seek.
@@ -72,6 +76,21 @@ pub(super) fn fetch(view: &View, keys: &[&[u8]], bytes_max: usize) -> Result<(),
         spans.iter().try_for_each(|&span| view.pages.touch(span))?;
     }
     Ok(())
+}
+
+/// The same for the table's writer, which may wait, but not for one page after another. While a
+/// sample of the keys is in the cache, it takes the others to be.
+pub(super) fn fetch_if_cold(
+    view: &View,
+    keys: &[&[u8]],
+    bytes_max: usize,
+) -> Result<(), DiskError> {
+    let sample = keys.iter().copied().step_by(WRITER_SAMPLE_INTERVAL_KEYS);
+    if uncached(view, sample, bytes_max)?.is_empty() {
+        Ok(())
+    } else {
+        fetch(view, keys, bytes_max)
+    }
 }
 
 /// What a read of these keys would wait for first, in the file's order: pages of the tree, and the

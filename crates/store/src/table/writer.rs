@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::file::TableFile;
 use super::layer::Layer;
 use super::lending::Shared;
+use super::residency::fetch_if_cold;
 use super::view::View;
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
@@ -108,13 +109,15 @@ impl Writer {
         Ok(())
     }
 
-    /// Commits the layers, oldest first, and with them packs each group that reads have made.
+    /// Commits the layers, oldest first, and with them packs some groups that reads have made.
     fn commit(&mut self, layers: &[Arc<Layer>]) -> Result<(), DiskError> {
         let (groups, before, commits) =
             (self.shared.grouping.take(), self.file.view(), self.next_commits());
         let dropped = self.file.commit(commits, |commit| {
             let mut packed = SeededSet::default();
-            for key in groups.iter().flatten().map(|key| &**key) {
+            let grouped: Vec<&[u8]> = groups.iter().flatten().map(|key| &**key).collect();
+            fetch_if_cold(&before, &grouped, usize::MAX)?;
+            for key in grouped {
                 let key_hash = xxh3_64(key);
                 let value = match layers.iter().rev().find_map(|layer| layer.get(key, key_hash)) {
                     Some(value) => value.cloned(),
@@ -126,8 +129,7 @@ impl Writer {
                 }
             }
             let changes = layers.iter().flat_map(|layer| layer.changes_from(&[]));
-            let mut others = changes.filter(|(key, _)| !packed.contains(key));
-            others.try_for_each(|(key, value)| commit.change(key, value))
+            commit.change_all(changes.filter(|(key, _)| !packed.contains(key)))
         })?;
         // Their leaves are in the cache now, and may not be when they are next read.
         let after = self.file.view();
@@ -157,7 +159,7 @@ impl Writer {
             }
         };
         replacement.commit(self.next_commits(), |commit| {
-            pairs.iter().try_for_each(|(key, value)| commit.change(key, value.as_deref()))
+            commit.change_all(pairs.iter().map(|(key, value)| (&key[..], value.as_deref())))
         })?;
         Ok(replacement)
     }
