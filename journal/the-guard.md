@@ -13,7 +13,7 @@ Whoever believes them reads old values, and is told of writes that vanish.
 
 ## The rules
 
-They are in `crates/router/src/router/guard.rs`, and apply from three cells on.
+They are in `crates/router/src/router/guard`, and apply from three cells on.
 
 1. A result is passed on only once half of the cells, or four if that is fewer, have answered requests that were sent after its operation began. This needs no clock.
    So one given-up cell of three or four, two of five or six, and three of more fool nobody, whatever freezes. Those are 0.5's numbers.

@@ -376,8 +376,8 @@ fn every_planted_bug_is_caught() {
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first,
             // and `frozen_clocks::` in the node's the second.
             Bug::ShareEarlierCheck | Bug::PingWithoutCheck => continue,
-            // Few runs have enough cells. `guard::` in the router's tests catches it.
-            Bug::ServeWithoutHalf => continue,
+            // Few runs have enough cells. `guard::` in the router's tests catches these.
+            Bug::ServeWithoutHalf | Bug::CountEarlierRequest => continue,
             // The simulation has no real files. The store's crash test catches this one.
             Bug::LeaveLogFileWithoutHeader => continue,
             // These need rare orders of events. The cell's model catches the first four, and the node's tests the last.

@@ -127,6 +127,8 @@ pub enum Bug {
     TrustOneCell,
     /// A router's guard counts a server's word, for which no peer has vouched.
     PingWithoutCheck,
+    /// It counts the answer to a request that was sent just before an operation began.
+    CountEarlierRequest,
     /// A router serves although fewer than half of the cells have answered lately.
     ServeWithoutHalf,
     /// A server answers routers of any generation.
@@ -163,7 +165,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 75] = [
+    pub const ALL: [Self; 76] = [
         Self::ExpireInMidCommit,
         Self::LiveFromOwnShare,
         Self::CutBesideShares,
@@ -233,6 +235,7 @@ impl Bug {
         Self::RestartedPairGoesOn,
         Self::TrustOneCell,
         Self::PingWithoutCheck,
+        Self::CountEarlierRequest,
         Self::ServeWithoutHalf,
         Self::AnswerAnyHistory,
         Self::WholeFromOneDisk,

@@ -26,6 +26,7 @@ use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
 use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
+use crate::contacts::Contacts;
 use crate::overload::Starvation;
 use crate::progress::Progress;
 use crate::proofs::Proofs;
@@ -40,6 +41,7 @@ pub struct Common {
     pub(crate) hints: Lock<Hints>,
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) progress: Progress,
+    pub(crate) contacts: Arc<Contacts>,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
@@ -88,6 +90,7 @@ impl Common {
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             proofs: Lock::default(),
             progress: Progress::default(),
+            contacts: Arc::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
             write_windows: Lock::default(),

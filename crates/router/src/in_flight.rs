@@ -4,6 +4,7 @@
 //! poor choice for the next query. What to do about a late request is up to its operation.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
@@ -12,6 +13,7 @@ use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
 use crate::cluster::Cluster;
+use crate::contacts::{Highest, Mark};
 use crate::outages::Service;
 
 /// The shortest delay before a hedge. Guessed. Hedging much earlier was measured, and added 0.06 to
@@ -34,6 +36,8 @@ pub(crate) struct SentRequest {
     pub positions: Vec<u32>,
     pub purpose: Purpose,
     pub sent_at: Time,
+    /// The process's latest mark before it was sent.
+    pub stamp: Mark,
     /// Whether it has been found slow already.
     pub late: bool,
 }
@@ -72,6 +76,23 @@ pub(crate) enum Part {
 }
 
 impl SentRequest {
+    /// [`InFlight::add`] stamps it.
+    pub fn new(
+        now: Time,
+        ticket: Ticket,
+        (cell, server): (CellId, ServerId),
+        positions: Vec<u32>,
+        purpose: Purpose,
+    ) -> Self {
+        let stamp = Mark::default();
+        Self { ticket, server, cell, positions, purpose, sent_at: now, stamp, late: false }
+    }
+
+    /// Whether a peer vouches for the answer. None does for a mirror, nor for every answer to a commit.
+    pub fn is_vouched(&self) -> bool {
+        matches!(self.purpose, Purpose::Read { .. } | Purpose::Ping)
+    }
+
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
         matches!(self.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping)
@@ -92,17 +113,20 @@ pub(crate) struct InFlight {
     /// Ids rise with time, so the oldest comes first.
     by_id: BTreeMap<RequestId, SentRequest>,
     last_id: RequestId,
+    latest_mark: Arc<Highest>,
     slowest: Duration,
 }
 
 impl InFlight {
-    pub fn new() -> Self {
-        Self { by_id: BTreeMap::new(), last_id: RequestId(0), slowest: LATE_AFTER_MAX / 4 }
+    pub fn new(latest_mark: Arc<Highest>) -> Self {
+        let (by_id, last_id) = Default::default();
+        Self { by_id, last_id, latest_mark, slowest: LATE_AFTER_MAX / 4 }
     }
 
     pub fn add(&mut self, sent: SentRequest) -> (RequestId, &SentRequest) {
         self.last_id.0 += 1;
-        (self.last_id, self.by_id.entry(self.last_id).or_insert(sent))
+        let stamp = self.latest_mark.get();
+        (self.last_id, self.by_id.entry(self.last_id).or_insert(SentRequest { stamp, ..sent }))
     }
 
     /// Sends a request that belongs to no operation.
@@ -114,9 +138,7 @@ impl InFlight {
         purpose: Purpose,
         body: RequestBody,
     ) -> RequestId {
-        let (ticket, positions) = (Ticket(0), Vec::new());
-        let sent =
-            SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+        let sent = SentRequest::new(now, Ticket(0), (cell, server), Vec::new(), purpose);
         *cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, _) = self.add(sent);
         cluster.send(server, id, cell, body);
@@ -134,6 +156,11 @@ impl InFlight {
     /// Those that were sent after `id`, oldest first.
     pub fn after(&self, id: RequestId) -> impl Iterator<Item = &SentRequest> {
         self.by_id.range(RequestId(id.0 + 1)..).map(|(_, sent)| sent)
+    }
+
+    /// Those that were sent after `mark`, latest first.
+    pub fn since(&self, mark: Mark) -> impl Iterator<Item = &SentRequest> {
+        self.by_id.values().rev().take_while(move |sent| sent.stamp >= mark)
     }
 
     pub fn get(&self, id: RequestId) -> Option<&SentRequest> {

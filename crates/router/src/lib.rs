@@ -95,6 +95,7 @@
 mod background;
 mod cluster;
 mod common;
+mod contacts;
 mod hints;
 mod in_flight;
 mod operation;

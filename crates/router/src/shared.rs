@@ -93,14 +93,15 @@ impl Shared {
     pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
         let number = common.routers.fetch_add(1, Relaxed);
         let seed = common.id.0.wrapping_add(number);
-        let (mut cluster, mut guard) = (Cluster::new(Arc::clone(&common), seed), Guard::default());
+        let mut cluster = Cluster::new(Arc::clone(&common), seed);
+        let mut guard = Guard::new(Arc::clone(&common.contacts), Arc::clone(&signal));
         guard.follow_map(&cluster.map().clone(), &mut cluster.random);
         Self {
             id: common.id,
             lanes: Lanes::new(Writer(common.id, number)),
             closings: Closings::default(),
             options: common.options.clone(),
-            in_flight: InFlight::new(),
+            in_flight: InFlight::new(Arc::clone(&common.contacts.latest)),
             guard,
             lagging: Lagging::default(),
             outages: Outages::new(common.options.deadline),

@@ -22,10 +22,13 @@ pub const OVERRIDE_TERM_GAP: u64 = 1 << 20;
 /// A router that counts fewer cells has no guard. Derived: of two, each must serve while the other is down.
 pub const GUARDED_CELLS_MIN: usize = 3;
 
+/// The most that [`guard_cells`] gives.
+pub const GUARD_CELLS_MAX: usize = 4;
+
 /// How many of `cell_count` cells must answer a router before it believes any. So fewer than that can
 /// be given up while they run, and serve nobody. Guessed: half of up to eight.
 pub fn guard_cells(cell_count: usize) -> usize {
-    cell_count.div_ceil(2).min(4)
+    cell_count.div_ceil(2).min(GUARD_CELLS_MAX)
 }
 
 /// The cells that were lost for good, and how far the others have got in doing without them.

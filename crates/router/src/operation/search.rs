@@ -227,8 +227,7 @@ impl Search {
             self.contacted.push(server);
         }
         let ticket = self.ticket;
-        let sent =
-            SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+        let sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
         *shared.cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, sent) = shared.in_flight.add(sent);
         for &position in &sent.positions {

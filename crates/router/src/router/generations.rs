@@ -19,6 +19,7 @@ impl Router {
     pub fn follow_generation(&mut self, now: Time) {
         let Some(common) = self.shared.common.successor() else { return };
         probe::hit("router: followed a new generation");
+        self.shared.guard.review(now, &mut self.to_advance);
         for (ticket, mut operation) in std::mem::take(&mut self.operations) {
             if !self.shared.guard.has_passed(now, ticket) {
                 operation.withhold(now, &mut self.shared);

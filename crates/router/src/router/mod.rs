@@ -126,6 +126,7 @@ impl Router {
             self.sweep_at = now;
         }
         self.abandon_old_requests(now);
+        self.shared.guard.review(now, &mut self.to_advance);
         let sweeping = self.sweep_at <= now;
         if sweeping {
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
@@ -194,6 +195,7 @@ impl Router {
             if may_send && !operation.has_ended(now) {
                 if matches!(operation, Operation::Query(query) if !query.awaits_a_reply()) {
                     self.admission.note_stranded(now, ticket);
+                    shared.guard.await_wanted(now, ticket);
                 }
                 continue;
             }
@@ -203,7 +205,7 @@ impl Router {
                 let is_of_use =
                     !matches!(operation, Operation::Query(query) if query.is_too_large());
                 if is_of_use && now < deadline && !(is_hasty && shared.guard.is_down(now)) {
-                    shared.guard.hold(ticket);
+                    shared.guard.hold(now, ticket);
                     continue;
                 }
                 if is_of_use {
@@ -234,6 +236,7 @@ impl Router {
             let mode = if options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
             let ping = Read { mode, ..Read::sign_of_life(*id) };
             counters.pings += guard.send_pings(now, &ping, cluster, in_flight);
+            guard.listen();
         }
     }
 
@@ -247,7 +250,8 @@ impl Router {
         if !self.to_advance.is_empty() || self.shared.closings.has_work() {
             return Time::ZERO;
         }
-        self.sweep_at.min(self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared)))
+        let background = self.background.as_ref().map_or(Time::NEVER, |it| it.due(&self.shared));
+        self.sweep_at.min(self.shared.guard.poll_timeout()).min(background)
     }
 
     /// Whether it has found each cell's leader, or has tried to and failed. Queries before that

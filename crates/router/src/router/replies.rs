@@ -114,9 +114,8 @@ impl Router {
         {
             self.shared.common.progress.note(Entry { cell: sent.cell, index });
         }
-        // No peer vouches for a mirror, nor for every answer to a commit.
-        if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Ping | Purpose::List) {
-            self.shared.guard.note_answer(now, (reply.id, &sent), &mut self.to_advance);
+        if sent.is_vouched() {
+            self.shared.guard.note_answer(now, &sent);
         }
         if matches!(sent.purpose, Purpose::Ping) {
             return self.shared.cluster.server(server).served_read();

@@ -158,7 +158,7 @@ impl Router {
     fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
         // For reads on leases, it is enough that half of the cells have answered lately.
         if !(self.shared.options.trusts_clocks && matches!(operation, Operation::Query(_))) {
-            self.shared.guard.begin(ticket, self.shared.in_flight.last_id());
+            self.shared.guard.begin(ticket);
         }
         self.operations.insert(ticket, operation);
         self.to_advance.push(ticket);

@@ -77,9 +77,11 @@ fn trusting_clocks_spares_only_reads_their_pings() {
 #[cfg(debug_assertions)]
 fn without_either_rule_given_up_cells_are_believed() {
     use huddle_base::planted::{self, Bug};
-    for (bug, cells, given_up, wait) in
-        [(Bug::TrustOneCell, 3, 1, 0), (Bug::ServeWithoutHalf, 9, 4, 8000)]
-    {
+    for (bug, cells, given_up, wait) in [
+        (Bug::TrustOneCell, 3, 1, 0),
+        (Bug::CountEarlierRequest, 3, 1, 0),
+        (Bug::ServeWithoutHalf, 9, 4, 8000),
+    ] {
         let (mut cluster, key) = serving(cells, plain());
         give_up(&mut cluster, given_up);
         cluster.wait(millis(wait));
@@ -119,6 +121,47 @@ fn queries_that_begin_together_share_their_pings() {
     let tickets = Vec::from_iter((0..20).map(|_| cluster.begin_read(&key, Want::Values)));
     tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
     assert!(cluster.pings.len() <= 6, "{} pings", cluster.pings.len());
+}
+
+#[test]
+fn a_siblings_visits_count_if_they_were_sent_after_the_query_began() {
+    let (mut first, key) = serving(8, plain());
+    let wide = keys("wide", 100);
+    first.put(&wide, None);
+    assert_whole(&first.read(&wide));
+    let mut cluster = first.sibling();
+    cluster.put(&key, None);
+    assert_whole(&cluster.read(&key));
+    cluster.delays.extend((1..8).map(CellId).flat_map(seats).map(|it| (it, millis(20))));
+
+    let earlier = cluster.first().begin_read(&wide, Want::Values);
+    let began = cluster.now;
+    assert_whole(&cluster.read(&key));
+    assert!(cluster.now - began >= millis(20));
+    assert_whole(&cluster.first().end_read(earlier));
+
+    let (ticket, began) = (cluster.begin_read(&key, Want::Values), cluster.now);
+    cluster.wait(millis(2));
+    cluster.first().begin_read(&wide, Want::Values);
+    assert_whole(&cluster.end_read(ticket));
+    assert_eq!(cluster.now - began, millis(3));
+}
+
+#[test]
+fn overlapping_queries_of_different_cells_need_no_pings() {
+    let (mut cluster, _) = serving(8, plain());
+    let all = keys("any", 1000);
+    cluster.put(&all, None);
+    assert_whole(&cluster.read(&all));
+    cluster.delays.extend((0..8).map(CellId).flat_map(seats).map(|it| (it, millis(2))));
+    let mut tickets = Vec::new();
+    for (turn, some) in all.chunks(8).enumerate() {
+        cluster.pings.retain(|_| turn > 10);
+        tickets.extend(some.chunks(1).map(|key| cluster.begin_read(key, Want::Values)));
+        cluster.wait(millis(1));
+    }
+    assert_eq!(cluster.pings, []);
+    tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
 }
 
 #[test]

@@ -81,8 +81,7 @@ impl Call {
         (cluster, in_flight): (&mut Cluster, &mut InFlight),
     ) -> RequestId {
         let (cell, positions) = (self.cell, Vec::new());
-        let sent =
-            SentRequest { ticket, server, cell, positions, purpose, sent_at: now, late: false };
+        let sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
         *cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, body) = (in_flight.add(sent).0, RequestBody::Commit(request.into()));
         cluster.send(server, id, cell, body);
