@@ -181,6 +181,12 @@ impl Cluster {
         servers.into_iter().any(|server| !matches!(server.link, Link::Closed { .. }))
     }
 
+    /// Whether any of the cell's servers may soon answer an operation that began at `began_at`.
+    pub fn may_answer(&self, now: Time, began_at: Time, cell: CellId) -> bool {
+        let mut servers = self.seats(cell).into_iter().flatten().map(|id| self.servers.get(&id));
+        servers.any(|server| server.is_none_or(|it| it.may_answer(now, began_at)))
+    }
+
     pub fn leader(&self, cell: CellId) -> Option<ServerId> {
         let leader = self.common.leaderships.read().get(usize::from(cell.0))?.leader?;
         self.seats(cell)?.contains(&leader).then_some(leader)

@@ -1,8 +1,12 @@
-//! Which cells have let an operation run out of time, and have answered nothing since.
+//! Which cells have let an operation run out of time, and have answered nothing since: a circuit breaker.
+//!
+//! Such a cell is *dead* if that operation waited for at least half a deadline, which no election takes.
+//! Operations then *fail fast*, or they would fill their clients' pools of connections. Each still asks
+//! whichever of the cell's servers might answer, so the first after the cell's return succeeds. It gives up
+//! once all three have refused it or are out of reach, and at the latest after a short *trial*.
 //!
 //! A caller whose pipeline has already waited out one deadline makes its later operations *hasty*. They
-//! give up their keys in such a cell at once, or each would wait out another. Other operations are
-//! not cut short, so the router notices when the cell is back. Only wide ones are, while others wait for their memory.
+//! give up their keys without asking. So do wide ones, while others wait for their memory.
 
 use std::time::Duration;
 
@@ -11,12 +15,15 @@ use huddle_wire::CellId;
 
 /// A cell is to blame for a missed deadline if it was silent for one part in this many of it. Guessed.
 const SILENCE_DIVISOR: u32 = 2;
-/// A cell that takes no writes may still answer reads. It gets one part in this many of a deadline to
-/// show that. Derived: by default, enough for two hedges.
+/// A cell that may be down gets one part in this many of a deadline to show that it isn't.
+/// Derived: by default, enough for two hedges.
 const TRIAL_DIVISOR: u32 = 10;
 /// While others wait for memory, a cell counts as down once it has answered no read for one part in this
 /// many of a deadline. Derived: they wait for half of one.
 const PRESSED_SILENCE_DIVISOR: u32 = 3;
+/// A cell counts as dead until no operation has failed for it for one part in this many of a deadline.
+/// Derived: callers that need it less often keep no more than so many connections waiting.
+const DEAD_DIVISOR: u32 = 3;
 
 /// What is asked of a cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,35 +36,60 @@ pub(crate) enum Service {
 #[derive(Clone, Copy, Default)]
 struct Record {
     answered_at: Time,
+    /// For hasty operations, and for all.
     down_until: Time,
+    dead_until: Time,
 }
 
 pub(crate) struct Outages {
     deadline: Duration,
     /// By cell, and then by service.
     records: Vec<[Record; 2]>,
+    any_dead_until: Time,
 }
 
 impl Outages {
     pub fn new(deadline: Duration) -> Self {
-        Self { deadline, records: Vec::new() }
+        Self { deadline, records: Vec::new(), any_dead_until: Time::ZERO }
     }
 
     /// A reply has come that isn't a refusal.
     pub fn note_answer(&mut self, now: Time, cell: CellId, service: Service) {
-        *self.record_mut(cell, service) = Record { answered_at: now, down_until: Time::ZERO };
+        *self.record_mut(cell, service) = Record { answered_at: now, ..Record::default() };
     }
 
-    /// An operation has run out of time while it waited for `cell`.
-    pub fn note_miss(&mut self, now: Time, cell: CellId, service: Service) {
+    /// An operation that began at `began_at` has run out of time while it waited for `cell`.
+    pub fn note_miss(&mut self, now: Time, began_at: Time, cell: CellId, service: Service) {
         if self.is_silent(now, cell, service) {
             self.record_mut(cell, service).down_until = now + self.deadline;
+            if now - began_at >= self.deadline / SILENCE_DIVISOR {
+                self.note_dead(now, cell, service);
+            }
         }
+    }
+
+    /// An operation has failed for want of `cell`.
+    pub fn note_dead(&mut self, now: Time, cell: CellId, service: Service) {
+        self.any_dead_until = now + self.deadline / DEAD_DIVISOR;
+        self.record_mut(cell, service).dead_until = self.any_dead_until;
+    }
+
+    pub fn may_any_be_dead(&self, now: Time) -> bool {
+        now < self.any_dead_until
+    }
+
+    pub fn is_dead(&self, now: Time, cell: CellId, service: Service) -> bool {
+        let is_dead = |service| now < self.record(cell, service).dead_until;
+        is_dead(service) || is_dead(Service::Reads) && self.is_silent(now, cell, service)
+    }
+
+    pub fn is_trial_over(&self, now: Time, began_at: Time) -> bool {
+        now - began_at >= self.deadline / TRIAL_DIVISOR
     }
 
     /// A query that began at `began_at` still waits for `cell`, while others wait for its memory.
     pub fn note_holdup(&mut self, now: Time, began_at: Time, cell: CellId) {
-        if now - began_at >= self.deadline / TRIAL_DIVISOR
+        if self.is_trial_over(now, began_at)
             && self.silence(now, cell, Service::Reads) >= self.deadline / PRESSED_SILENCE_DIVISOR
         {
             self.record_mut(cell, Service::Reads).down_until = now + self.deadline;
@@ -77,9 +109,9 @@ impl Outages {
             Service::Writes => is_down(Service::Reads),
             Service::Reads => {
                 let has_failed_trial =
-                    is_down(Service::Writes) && now - began_at >= self.deadline / TRIAL_DIVISOR;
+                    is_down(Service::Writes) && self.is_trial_over(now, began_at);
                 if has_failed_trial {
-                    self.note_miss(now, cell, service);
+                    self.note_miss(now, now, cell, service);
                 }
                 has_failed_trial
             }

@@ -122,7 +122,9 @@ pub(crate) struct Server {
     reads_allowed: Option<u32>,
     /// When it last replied on its data port.
     pub replied_at: Time,
-    /// Whether it has since been asked for a sign of life, on this connection.
+    /// When it last refused a request of any kind.
+    pub refused_at: Option<Time>,
+    /// Whether it has been asked for a sign of life since its last reply, on this connection.
     was_asked: bool,
     load: u32,
     liveness: Arc<Liveness>,
@@ -173,6 +175,15 @@ impl Server {
             Link::Open => !self.is_stalled(now) && !self.refused_within(now, STALL_DURATION),
             Link::Opening { since } => now - since < PROMPT_OPENING,
             Link::Closed { .. } => false,
+        }
+    }
+
+    /// Whether an operation that began at `began_at` has reason to wait for it, though its cell is dead.
+    pub fn may_answer(&self, now: Time, began_at: Time) -> bool {
+        match self.link {
+            Link::Open => !self.is_stalled(now) && self.refused_at.is_none_or(|at| at < began_at),
+            Link::Opening { since } => began_at < since + REOPEN_WAIT_MIN,
+            Link::Closed { retry_at } => retry_at <= now,
         }
     }
 

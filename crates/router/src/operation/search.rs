@@ -153,21 +153,44 @@ impl Search {
         stuck.for_each(|key_search| key_search.fall_back(shared));
     }
 
-    /// If it is hasty, ends the search for the keys whose cell is down, and gives their positions. A
-    /// lock that has been sent is still waited for.
+    /// Ends the search for the keys whose cell isn't worth waiting for, as `outages` explains, and gives
+    /// their positions. A lock that has been sent is still waited for.
     pub fn give_up(&mut self, now: Time, service: Service, shared: &mut Shared) -> Vec<usize> {
         let mut given_up = Vec::new();
-        if !self.is_hasty {
+        if !self.is_hasty && !shared.outages.may_any_be_dead(now) {
             return given_up;
         }
+        let (began_at, mut may_ask_homes) = (self.began_at, None);
+        let homes = self.per_key.len().min(shared.cluster.map().cells.len());
         for (position, key_search) in self.per_key.iter_mut().enumerate() {
+            let KeySearch { cell, reason, hash, .. } = *key_search;
             let may_end = match key_search.stage {
-                _ if key_search.reason == Reason::Guess => false,
                 Stage::Ready(_) => true,
                 Stage::Sent(_) => service == Service::Reads,
                 _ => false,
             };
-            if may_end && shared.outages.gives_up(now, self.began_at, key_search.cell, service) {
+            // Not in its first turn, since an answer of the cell's may lie unread.
+            let fails_fast = may_end
+                && began_at < now
+                && reason != Reason::Copy
+                && shared.outages.is_dead(now, cell, service)
+                && (shared.outages.is_trial_over(now, began_at)
+                    || !shared.cluster.may_answer(now, began_at, cell));
+            if fails_fast {
+                shared.outages.note_dead(now, cell, service);
+                // The item may have left that cell before it died.
+                let (home, budget) = (shared.cluster.home(hash), &mut shared.fallback_budget);
+                let mut is_paid =
+                    || *may_ask_homes.get_or_insert_with(|| budget.try_spend(now, homes));
+                if cell != home && (reason == Reason::Guess || reason == Reason::Hint && is_paid())
+                {
+                    key_search.direct_to(home, Reason::Fallback);
+                    continue;
+                }
+                probe::hit("router: an operation failed fast");
+            }
+            let is_hasty = self.is_hasty && may_end && reason != Reason::Guess;
+            if fails_fast || is_hasty && shared.outages.gives_up(now, began_at, cell, service) {
                 key_search.stage = Stage::Done;
                 given_up.push(position);
             }
@@ -179,7 +202,7 @@ impl Search {
     pub fn note_misses(&self, now: Time, service: Service, shared: &mut Shared) {
         if self.deadline <= now {
             for key_search in self.per_key.iter().filter(|it| it.is_under_way()) {
-                shared.outages.note_miss(now, key_search.cell, service);
+                shared.outages.note_miss(now, self.began_at, key_search.cell, service);
             }
         }
     }

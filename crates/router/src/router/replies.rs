@@ -90,6 +90,7 @@ impl Router {
         }
         cluster.map_is_old |= !seated;
         if let ReplyBody::Refused(refusal) = reply.body {
+            cluster.server(server).refused_at = Some(now);
             // A follower that turns a write away may serve reads perfectly well. A leader that is
             // too busy for one is still the only server that can take it.
             if sent.is_read() || !matches!(refusal, Refusal::NotLeader | Refusal::Overloaded) {

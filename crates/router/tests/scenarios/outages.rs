@@ -51,6 +51,58 @@ fn after_one_deadline_hasty_operations_wait_only_for_the_other_cells() {
     assert_eq!(read_hastily(&mut cluster, &[&lost]).0, [true]);
 }
 
+/// The same for a caller that has no pipeline.
+fn read_timed(cluster: &mut FakeCluster, keys: &[&Bytes]) -> (Vec<bool>, u128) {
+    let began = cluster.now;
+    let found = cluster.read(&Vec::from_iter(keys.iter().copied().cloned())).found;
+    (found.iter().map(|it| *it != Found::Unreachable).collect(), (cluster.now - began).as_millis())
+}
+
+#[test]
+fn after_one_deadline_everybody_fails_fast_until_the_cell_is_back() {
+    let (mut cluster, well, lost) = with_a_frozen_cell(plain());
+    assert!(read_timed(&mut cluster, &[&lost]).1 > 2900);
+    let began = cluster.now;
+    for _ in 0..1000 {
+        let (reached, took) = read_timed(&mut cluster, &[&well[0], &lost]);
+        assert!(reached == [true, false] && took <= 320, "{reached:?} after {took} ms");
+        assert_eq!(cluster.write(vec![Change::set(lost.clone(), "1")]), [Written::NotApplied]);
+        cluster.wait(millis(10));
+    }
+    assert!(cluster.now - began < millis(25_000), "{:?}", cluster.now - began);
+
+    cluster.paused.clear();
+    cluster.wait(millis(1000));
+    assert_eq!(read_timed(&mut cluster, &[&lost]).0, [true]);
+    assert_eq!(cluster.write(vec![Change::set(lost, "1")]), [Written::Applied { existed: true }]);
+}
+
+#[test]
+fn a_caller_that_had_little_time_makes_nobody_else_fail_in_an_election() {
+    let (mut cluster, _, key) = with_a_frozen_cell(plain());
+    cluster.wait(millis(2000));
+    let impatient = cluster.begin_read(std::slice::from_ref(&key), Want::Values);
+    cluster.router.end_by(impatient, cluster.now + millis(500));
+    assert_eq!(cluster.end_read(impatient).found, [Found::Unreachable]);
+    let patient = cluster.begin_read(&[key], Want::Values);
+    cluster.wait(millis(1400));
+    cluster.paused.clear();
+    assert_ne!(cluster.end_read(patient).found, [Found::Unreachable]);
+}
+
+#[test]
+fn an_item_that_left_a_cell_before_its_death_is_found_despite_the_hint() {
+    let (mut cluster, well, lost) = with_a_frozen_cell(plain());
+    let (moved, frozen) = (&well[..1], std::mem::take(&mut cluster.paused));
+    cluster.put(moved, Some(DOWN));
+    cluster.read(moved);
+    cluster.put(moved, None);
+    cluster.paused = frozen;
+    assert!(read_timed(&mut cluster, &[&lost]).1 > 2900);
+    let (reached, took) = read_timed(&mut cluster, &[&moved[0]]);
+    assert!(reached == [true] && took <= 320, "{reached:?} after {took} ms");
+}
+
 #[test]
 fn a_cell_that_missed_a_write_gets_one_short_chance_to_answer_a_read() {
     let (mut cluster, _, lost) = with_a_frozen_cell(plain());

@@ -281,7 +281,8 @@ impl Committing {
             attempt.close(ending, shared);
         }
         for &cell in &self.blamed {
-            shared.outages.note_miss(now, cell, Service::Writes);
+            shared.outages.note_miss(now, self.search.began_at, cell, Service::Writes);
+            shared.lanes.forget_mark(cell);
         }
         let mut keys = self.keys(|cell| !is_unknown && self.blamed.contains(&cell));
         if keys.is_empty() {
