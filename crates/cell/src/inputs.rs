@@ -185,6 +185,11 @@ impl Cell {
         }
     }
 
+    /// Says to which servers bulk is waiting, so that urgent messages overtake it.
+    pub fn note_backed_up_links(&mut self, is_backed_up: impl Fn(ServerId) -> bool) {
+        self.context.replica.note_backed_up_links(is_backed_up);
+    }
+
     /// Forgets a connection to either port.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         self.feed.unsubscribe(connection);

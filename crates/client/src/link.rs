@@ -101,6 +101,7 @@ impl Link {
             router.handle_connected(now, server, port);
         }
         let State::Open(Connection { reader, writer }) = &mut self.state else { return Ok(()) };
+        let before = (reader.piece_bytes(), writer.queued_bytes());
         for _ in 0..MESSAGES_PER_TURN_MAX {
             let received = match port {
                 Port::Data => reader.poll_receive(context)?.map(|reply| {
@@ -112,6 +113,10 @@ impl Link {
             };
             if received.is_pending() {
                 self.blocked = self.blocked && writer.poll_flush(context)?.is_pending();
+                if port == Port::Data && before != (reader.piece_bytes(), writer.queued_bytes()) {
+                    self.silent_since = now;
+                    router.handle_progress(now, server);
+                }
                 return Ok(());
             }
             if router.value_bytes() > value_bytes_max {

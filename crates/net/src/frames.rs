@@ -8,11 +8,12 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
-use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
+use huddle_wire::codec::{LENGTH_BYTES, Malformed, Message};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::outbox::{LAST_PIECE, Outbox, PIECE, PROMPT_BYTES_MAX};
 use crate::{Error, LossProbe, tcp_state};
 
 /// The least room offered to one read. Guessed.
@@ -55,11 +56,13 @@ impl Connection {
         let reader = FrameReader {
             stream: Box::new(reader),
             buffer: BytesMut::new(),
+            pieces: Vec::new(),
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
         };
-        let (stream, outbox) = (Box::new(writer), SendBuffer::default());
-        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly: false, socket: None } }
+        let (stream, outbox) = (Box::new(writer), Outbox::default());
+        let (fails_cleanly, has_had_bulk, socket) = (false, false, None);
+        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly, has_had_bulk, socket } }
     }
 
     /// Frames a bare socket.
@@ -76,6 +79,8 @@ impl Connection {
 pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     buffer: BytesMut,
+    /// What has come of a frame that is sent in pieces.
+    pieces: Vec<u8>,
     /// A decaying maximum of recent reads, so that the next frame usually takes one system call.
     usual_bytes: usize,
     frame_bytes_max: usize,
@@ -95,10 +100,15 @@ impl FrameReader {
 
     /// Bytes of memory set aside for frames that haven't been handed over.
     pub fn held_bytes(&self) -> usize {
-        self.buffer.capacity()
+        self.buffer.capacity() + self.pieces.len()
     }
 
-    /// Whether a whole frame has been read from the stream, and waits to be handed over.
+    /// How much has come of a frame that is sent in pieces.
+    pub fn piece_bytes(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Whether a whole frame or piece has been read from the stream, and waits to be handed over.
     pub fn has_frame(&self) -> bool {
         self.declared_bytes().is_some_and(|length| self.buffer.len() >= LENGTH_BYTES + length)
     }
@@ -131,20 +141,40 @@ impl FrameReader {
         }
     }
 
+    fn header(&self) -> Option<u32> {
+        self.buffer.first_chunk().copied().map(u32::from_le_bytes)
+    }
+
     fn declared_bytes(&self) -> Option<usize> {
-        self.buffer.first_chunk().map(|&length| u32::from_le_bytes(length) as usize)
+        let length = |it: u32| if it & PIECE == 0 { it } else { it & !(PIECE | LAST_PIECE) };
+        self.header().map(|header| length(header) as usize)
     }
 
     fn take_frame(&mut self) -> Result<Option<Bytes>, Error> {
-        let Some(length) = self.declared_bytes() else { return Ok(None) };
-        if length > self.frame_bytes_max {
-            return Err(Error::TooLong(length));
+        while let Some((header, length)) = self.header().zip(self.declared_bytes()) {
+            let is_piece = header & PIECE != 0;
+            let frame_bytes = length + if is_piece { self.pieces.len() } else { 0 };
+            if frame_bytes > self.frame_bytes_max {
+                return Err(Error::TooLong(frame_bytes));
+            }
+            if self.buffer.len() < LENGTH_BYTES + length {
+                break;
+            }
+            self.buffer.advance(LENGTH_BYTES);
+            if !is_piece {
+                return Ok(Some(self.buffer.split_to(length).freeze()));
+            }
+            self.pieces.extend_from_slice(&self.buffer[..length]);
+            self.buffer.advance(length);
+            if header & LAST_PIECE != 0 {
+                return Ok(Some(std::mem::take(&mut self.pieces).into_boxed_slice().into()));
+            }
+            if length == 0 {
+                // A stream of those would never end this turn.
+                return Err(Malformed.into());
+            }
         }
-        if self.buffer.len() < LENGTH_BYTES + length {
-            return Ok(None);
-        }
-        self.buffer.advance(LENGTH_BYTES);
-        Ok(Some(self.buffer.split_to(length).freeze()))
+        Ok(None)
     }
 
     fn make_room(&mut self) {
@@ -200,9 +230,11 @@ pub fn poll_write_pieces(
 /// Queues frames, and writes many with one system call. The caller bounds the queue.
 pub struct FrameWriter {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
-    outbox: SendBuffer,
+    /// What it has yet to write.
+    pub outbox: Outbox,
     /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
     fails_cleanly: bool,
+    has_had_bulk: bool,
     /// The socket under `stream`, which keeps it open.
     pub(crate) socket: Option<RawFd>,
 }
@@ -213,14 +245,9 @@ impl FrameWriter {
         self.outbox.push(message);
     }
 
-    /// Queues every frame of `frames`, and leaves it empty.
-    pub fn append(&mut self, frames: &mut SendBuffer) {
-        self.outbox.append(frames);
-    }
-
     /// Bytes queued, of which none has been sent, even if the connection has failed.
     pub fn queued_bytes(&self) -> usize {
-        self.outbox.remaining()
+        self.outbox.len()
     }
 
     /// Whether TCP would hold a new frame back, since the other end has fallen silent. It takes a
@@ -246,11 +273,6 @@ impl FrameWriter {
         self.socket.map(LossProbe)
     }
 
-    /// Copies the values that are still queued, and lets go of the originals.
-    pub fn unshare(&mut self) {
-        self.outbox.unshare(usize::MAX);
-    }
-
     /// Takes back the last `count` bytes queued, which must be whole frames.
     pub fn retract(&mut self, count: usize) {
         self.outbox.retract(count);
@@ -269,11 +291,15 @@ impl FrameWriter {
 
     /// Writes as much as the socket takes. Ready once nothing is queued.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
-        while self.outbox.has_remaining() {
+        if self.outbox.first_bulk_bytes() > 0 && !std::mem::replace(&mut self.has_had_bulk, true) {
+            // Nothing overtakes what the kernel has taken.
+            self.socket.inspect(|&socket| tcp_state::limit_unsent(socket, PROMPT_BYTES_MAX));
+        }
+        while !self.outbox.is_empty() {
             let stream = Pin::new(&mut self.stream);
-            let written = ready!(poll_write_pieces(stream, context, &self.outbox));
+            let written = ready!(poll_write_pieces(stream, context, self.outbox.next_bytes()));
             if written.is_err() && !self.fails_cleanly {
-                self.outbox = SendBuffer::default();
+                self.outbox = Outbox::default();
             }
             let written = written?;
             if written == 0 {
@@ -282,5 +308,19 @@ impl FrameWriter {
             self.outbox.advance(written);
         }
         Pin::new(&mut self.stream).poll_flush(context).map_err(Error::from)
+    }
+
+    /// The same, and then for frames that the caller keeps. What is left of those is of no use to
+    /// another connection.
+    pub fn poll_flush_from(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+    ) -> Poll<Result<(), Error>> {
+        ready!(self.poll_flush(context))?;
+        std::mem::swap(&mut self.outbox, outbox);
+        let flushed = self.poll_flush(context);
+        std::mem::swap(&mut self.outbox, outbox);
+        flushed
     }
 }

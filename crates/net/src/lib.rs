@@ -25,6 +25,7 @@ mod hello;
 pub mod http;
 mod listener;
 mod names;
+mod outbox;
 mod password;
 pub mod pem;
 mod security;
@@ -36,6 +37,7 @@ pub use frames::{Connection, FrameReader, FrameWriter, poll_write_pieces};
 pub use hello::{Caller, HANDSHAKE_TIMEOUT, Hello, Welcome, accept, connect};
 pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
+pub use outbox::Outbox;
 pub use password::{Password, read_password};
 pub use security::{
     AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,

@@ -116,6 +116,20 @@ fn held_bytes(socket: RawFd) -> Option<u32> {
     (result == 0).then_some(bytes as u32)
 }
 
+/// From now on, the socket takes nothing more while it has so many bytes that it hasn't sent.
+#[cfg(target_os = "linux")]
+pub(crate) fn limit_unsent(socket: RawFd, bytes: usize) {
+    let (bytes, length) = (bytes as libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the kernel reads one `int`.
+    unsafe {
+        let place = (&raw const bytes).cast();
+        libc::setsockopt(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, place, length);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn limit_unsent(_: RawFd, _: usize) {}
+
 #[cfg(not(target_os = "linux"))]
 fn held_bytes(_: RawFd) -> Option<u32> {
     None

@@ -407,8 +407,8 @@ impl Cluster {
             return None;
         }
         let id = self.pick(now, cell, Need::Leader, None)?;
-        let replied_at = self.server(id).replied_at;
-        (!self.silences.is_silent(now, cell, id, replied_at)).then_some(id)
+        let heard_at = self.server(id).heard_at();
+        (!self.silences.is_silent(now, cell, id, heard_at)).then_some(id)
     }
 
     fn connect(&mut self, now: Time, id: ServerId) -> &Server {

@@ -23,6 +23,8 @@ const HEDGE_AFTER_MIN: Duration = Duration::from_millis(25);
 const HEDGE_AFTER_MAX: Duration = Duration::from_millis(120);
 /// After this long a write counts as late, and so does a query, however slow others are. Guessed.
 const LATE_AFTER_MAX: Duration = Duration::from_millis(250);
+/// A long frame that is under way puts that off by at most this. Derived: the longest at 130 Mbit/s.
+const PROGRESS_EXCUSES_MAX: Duration = Duration::from_secs(1);
 /// The record of the slowest recent reply decays by one part in this many with each reply. Guessed.
 const SLOWEST_FADES_OVER_REPLIES: u32 = 2048;
 
@@ -201,15 +203,23 @@ impl InFlight {
         (self.slowest * 2).clamp(HEDGE_AFTER_MIN, LATE_AFTER_MAX)
     }
 
-    /// The requests that have just become late.
-    pub fn newly_late(&mut self, now: Time) -> Vec<RequestId> {
+    /// The requests that have just become late. `progressed_at` says when a server last sent or took a part
+    /// of a long frame. A hedge would only send those bytes again.
+    pub fn newly_late(
+        &mut self,
+        now: Time,
+        mut progressed_at: impl FnMut(ServerId) -> Time,
+    ) -> Vec<RequestId> {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
             Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping => read_timeout,
             _ => LATE_AFTER_MAX,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);
-        old.filter(|(_, sent)| !sent.late && now - sent.sent_at >= timeout(sent))
+        let mut waits_since = |sent: &SentRequest| {
+            progressed_at(sent.server).clamp(sent.sent_at, sent.sent_at + PROGRESS_EXCUSES_MAX)
+        };
+        old.filter(|(_, sent)| !sent.late && now - waits_since(sent) >= timeout(sent))
             .map(|(&id, sent)| {
                 sent.late = true;
                 id

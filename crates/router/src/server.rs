@@ -122,6 +122,8 @@ pub(crate) struct Server {
     reads_allowed: Option<u32>,
     /// When it last replied on its data port.
     pub replied_at: Time,
+    /// When a part of a long request or reply last passed.
+    pub progressed_at: Time,
     /// When it last refused a request of any kind.
     pub refused_at: Option<Time>,
     /// Whether it has been asked for a sign of life since its last reply, on this connection.
@@ -244,6 +246,16 @@ impl Server {
         self.disconnects = 0;
         self.clear_stall();
         self.note_alive(now);
+    }
+
+    pub fn progressed(&mut self, now: Time) {
+        self.progressed_at = now;
+        self.note_alive(now);
+    }
+
+    /// When its data connection last showed any life.
+    pub fn heard_at(&self) -> Time {
+        self.replied_at.max(self.progressed_at)
     }
 
     /// Whether to ask it for a sign of life. That is done once in each silence.

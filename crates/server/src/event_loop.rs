@@ -190,6 +190,7 @@ impl Server {
         }
         let first = self.node.poll_output();
         self.publish_and_queue(first);
+        self.node.note_backed_up_links(|server| self.outbound.is_backed_up(server));
         self.inbound.flush_all();
         while let Some(fetch) = self.node.poll_fetch() {
             let wake = self.wake.clone();
@@ -221,12 +222,12 @@ impl Server {
         self.outbound.set_identity(me);
         let Some(address) = self.node.peer_address(to) else { return };
         let PeerMessage::Map(map) = message else {
-            return self.outbound.push(to, address, message);
+            return self.outbound.push(to, address, message, message.is_urgent());
         };
         if self.map_frame.0 != map.version {
             self.map_frame = (map.version, Encoded(message.to_bytes()));
         }
-        self.outbound.push(to, address, &self.map_frame.1);
+        self.outbound.push(to, address, &self.map_frame.1, false);
     }
 }
 

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
-use huddle_net::{FrameWriter, LossProbe};
+use huddle_net::{FrameWriter, LossProbe, Outbox};
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -47,6 +47,11 @@ struct InboundConnection {
 impl InboundConnection {
     fn held_bytes(&self) -> usize {
         self.receiving_bytes + self.writer.queued_bytes()
+    }
+
+    /// One long reply isn't a backlog, since short ones overtake it.
+    fn backlog_bytes(&self) -> usize {
+        self.writer.queued_bytes() - self.writer.outbox.first_bulk_bytes()
     }
 }
 
@@ -154,7 +159,7 @@ impl Inbound {
 
     /// Whether more may be read from a connection; none if it has been closed.
     pub fn has_room(&self, id: ConnectionId) -> Option<bool> {
-        self.open.get(&id).map(|connection| connection.writer.queued_bytes() < BACKLOG_BYTES)
+        self.open.get(&id).map(|connection| connection.backlog_bytes() < BACKLOG_BYTES)
     }
 
     /// Notes the memory that a connection holds for a frame still arriving, and for parked reads.
@@ -167,6 +172,10 @@ impl Inbound {
 
     /// Queues a message, unless the connection has been closed.
     pub fn push(&mut self, id: ConnectionId, message: &impl Message) {
+        self.push_with(id, |outbox| outbox.push(message));
+    }
+
+    fn push_with(&mut self, id: ConnectionId, push: impl FnOnce(&mut Outbox)) {
         let Some(connection) = self.open.get_mut(&id) else { return };
         let before = connection.writer.queued_bytes();
         if before > QUEUED_BYTES_MAX {
@@ -175,7 +184,7 @@ impl Inbound {
         if !std::mem::replace(&mut connection.is_unflushed, true) {
             self.unflushed.push(id);
         }
-        connection.writer.push(message);
+        push(&mut connection.writer.outbox);
         let after = connection.writer.queued_bytes();
         self.totals.unsent.note(id, before, after);
         self.note_held(before, after);
@@ -186,7 +195,7 @@ impl Inbound {
     /// for backpressure. Refusing some spares their router the loss of its connection.
     pub fn push_reply(&mut self, id: ConnectionId, mut reply: Reply) {
         let is_full = |inbound: &Self| {
-            inbound.open.get(&id).is_some_and(|it| it.writer.queued_bytes() >= REFUSING_BYTES)
+            inbound.open.get(&id).is_some_and(|it| it.backlog_bytes() >= REFUSING_BYTES)
         };
         if is_full(self) && matches!(reply.body, ReplyBody::Read { .. } | ReplyBody::Mirror(_)) {
             self.flush(id);
@@ -194,7 +203,7 @@ impl Inbound {
                 reply.body = ReplyBody::Refused(Refusal::Overloaded);
             }
         }
-        self.push(id, &reply);
+        self.push_with(id, |outbox| outbox.push_unordered(&reply));
     }
 
     /// Writes what each socket will take of the messages queued since the last call.
@@ -207,12 +216,13 @@ impl Inbound {
     /// Writes what one socket will take. Its task is woken when it will take more.
     pub fn flush(&mut self, id: ConnectionId) {
         let Some(connection) = self.open.get_mut(&id) else { return };
-        let before = connection.writer.queued_bytes();
+        let (before, backlog_bytes) =
+            (connection.writer.queued_bytes(), connection.backlog_bytes());
         let flushed = connection.writer.poll_flush(&mut Context::from_waker(&connection.task));
-        connection.writer.unshare();
+        connection.writer.outbox.unshare();
         connection.is_unflushed = false;
         let after = connection.writer.queued_bytes();
-        if before >= BACKLOG_BYTES && after < BACKLOG_BYTES {
+        if backlog_bytes >= BACKLOG_BYTES && connection.backlog_bytes() < BACKLOG_BYTES {
             connection.task.wake_by_ref();
         }
         self.totals.unsent.note(id, before, after);

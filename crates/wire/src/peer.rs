@@ -17,7 +17,7 @@ use crate::feed::FeedMessage;
 use crate::founding::Sender;
 use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
-use crate::replica::ReplicaMessage;
+use crate::replica::{Body, RaftMessage, ReplicaMessage};
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
@@ -93,6 +93,24 @@ pub struct TimeOfDay {
 }
 
 impl PeerMessage {
+    /// Whether it is short, and its delay would pass for a fault. It then overtakes a link's bulk.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Cell { message: CellMessage::Replica(message), .. }
+            | Self::CoordinatorReplica(message) => !matches!(
+                message,
+                ReplicaMessage::Linked {
+                    body: Body::Raft(RaftMessage::Append { .. })
+                        | Body::Applied(_)
+                        | Body::Pulled(_),
+                    ..
+                }
+            ),
+            Self::Heartbeat(_) | Self::AskTimeOfDay { .. } | Self::TimeOfDay(_) => true,
+            _ => false,
+        }
+    }
+
     /// The sender's description of itself, if this kind of message has one.
     pub fn introduction(&self) -> Option<&ServerEntry> {
         match self {

@@ -111,12 +111,11 @@ fn a_decoded_value_is_a_slice_of_its_frame() {
 #[test]
 fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
     for step in [1, 7, 1024, 100_000] {
-        let (mut outbox, mut other) = (SendBuffer::default(), SendBuffer::default());
+        let mut outbox = SendBuffer::default();
         outbox.push(&read_reply());
         let mut written = outbox.copy_to_bytes(30).to_vec();
-        other.push(&read_request());
-        other.push(&read_reply());
-        outbox.append(&mut other);
+        outbox.push(&read_request());
+        outbox.push(&read_reply());
         while outbox.has_remaining() {
             written.extend(outbox.copy_to_bytes(step.min(outbox.len())));
         }
@@ -125,7 +124,7 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
             assert_eq!(written.split_to(LENGTH_BYTES).get_u32_le() as usize, frame.len());
             assert_eq!(written.split_to(frame.len()), frame);
         }
-        assert!(written.is_empty() && other.is_empty());
+        assert!(written.is_empty());
     }
 }
 

@@ -10,7 +10,7 @@ use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
-use huddle_wire::{ConnectionId, RequestId, ServerEntry};
+use huddle_wire::{ConnectionId, RequestId, ServerEntry, ServerId};
 
 impl Node {
     /// Takes a request from the data port.
@@ -92,6 +92,13 @@ impl Node {
     pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {
         if let Some(cell) = self.cell_mut() {
             cell.check_replies(now, are_lost);
+        }
+    }
+
+    /// Says to which servers bulk is waiting, so that urgent messages overtake it.
+    pub fn note_backed_up_links(&mut self, is_backed_up: impl Fn(ServerId) -> bool) {
+        if let Some(cell) = self.cell_mut() {
+            cell.note_backed_up_links(is_backed_up);
         }
     }
 

@@ -44,6 +44,14 @@ impl Replica {
         }
     }
 
+    /// Says to which servers entries may still be waiting, behind pings that have overtaken them. A pong
+    /// of theirs doesn't show that anything was lost, so nothing is sent again for it.
+    pub fn note_backed_up_links(&mut self, is_backed_up: impl Fn(ServerId) -> bool) {
+        if self.is_leader() {
+            self.backed_up_links = self.state.seats.servers.map(is_backed_up);
+        }
+    }
+
     /// Raft says that this replica leads.
     pub(super) fn note_leading(&mut self) {
         if !self.is_leader() {
@@ -139,7 +147,7 @@ impl Replica {
                 self.consensus.step(peer, term, RaftMessage::Accepted { index: last.index });
             }
         }
-        if is_first_answer {
+        if is_first_answer && !self.backed_up_links[peer] {
             self.consensus.step_pong(peer, term, last);
         }
         self.take_raft_output();

@@ -107,6 +107,7 @@ pub struct Replica {
     leader_leases: Option<LeaderLeases>,
     /// Of use only while it leads.
     stragglers: Stragglers,
+    backed_up_links: [bool; 3],
     follower_leases: FollowerLeases,
     read_checks: ReadChecks,
     check_messages: u64,
@@ -163,6 +164,7 @@ impl Replica {
             completeness: Completeness::new(recovered.state.hard.complete_at),
             leader_leases: None,
             stragglers: Stragglers::default(),
+            backed_up_links: [false; 3],
             leader_progress: LeaderProgress::default(),
             election_timer: ElectionTimer::new(config.timing),
             resignation: Resignation::default(),

@@ -75,6 +75,11 @@ impl Router {
         self.shared.cluster.silences.blame_network(now, server);
     }
 
+    /// A part of a long request has been taken by `server`, or a part of a long reply has come.
+    pub fn handle_progress(&mut self, now: Time, server: ServerId) {
+        self.shared.cluster.server(server).progressed(now);
+    }
+
     /// A reply has come.
     pub fn handle_reply(&mut self, now: Time, server: ServerId, reply: Reply) {
         let Shared { cluster, in_flight, .. } = &mut self.shared;

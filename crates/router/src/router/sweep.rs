@@ -50,11 +50,11 @@ impl Router {
     }
 
     fn note_late_requests(&mut self, now: Time) {
-        for id in self.shared.in_flight.newly_late(now) {
-            let Shared { cluster, in_flight, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        for id in in_flight.newly_late(now, |server| cluster.server(server).progressed_at) {
             let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
-            if cluster.server(sent.server).replied_at <= sent.sent_at {
+            if cluster.server(sent.server).heard_at() <= sent.sent_at {
                 // A healthy leader may be slow over a write, so only a slow read marks it as
                 // stalled.
                 if sent.is_read() {
@@ -78,7 +78,7 @@ impl Router {
         for (id, sent) in in_flight.older_than(now, REPORTED_SILENCE) {
             let (cell, server) = (sent.cell, sent.server);
             let leader = cluster.leader(cell);
-            let silent_since = cluster.server(server).replied_at.max(sent.sent_at);
+            let silent_since = cluster.server(server).heard_at().max(sent.sent_at);
             if leader == Some(server) && now - silent_since >= REPORTED_SILENCE {
                 cluster.silences.miss(now, cell, server, silent_since);
                 cluster.suspect_leader(cell);
@@ -110,7 +110,7 @@ impl Router {
             && now - sent.sent_at > timeout
         {
             let server = sent.server;
-            if self.shared.cluster.server(server).replied_at <= sent.sent_at {
+            if self.shared.cluster.server(server).heard_at() <= sent.sent_at {
                 probe::hit("router: closed a silent connection");
                 self.shared.cluster.outputs.push_back(Output::Close(server, Port::Data));
                 self.handle_closed(now, server, Port::Data);

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, Security};
-use huddle_wire::codec::{Message, SendBuffer};
+use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, Outbox, Security};
+use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
 use tokio::time::{sleep, timeout};
 
@@ -31,18 +31,10 @@ pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
 /// What the event loop and a link's task share.
 #[derive(Default)]
 pub(super) struct Queue {
-    pub frames: SendBuffer,
-    /// Bytes that the task has taken and not yet written.
-    writing_bytes: usize,
+    pub frames: Outbox,
     pub task: Option<Waker>,
     /// Whether a message has passed, either way, since this was last cleared.
     pub is_used: bool,
-}
-
-impl Queue {
-    pub fn unsent_bytes(&self) -> usize {
-        self.frames.len() + self.writing_bytes
-    }
 }
 
 /// Whom a link calls, and how.
@@ -73,7 +65,6 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
                 (retry, last_logged) = (RETRY_MIN, None);
                 let error = exchange(connection, &hello, &deliver, &queue).await;
                 tracing::debug!(address, %error, "a link broke");
-                queue.borrow_mut().writing_bytes = 0;
             }
             Err(error) => {
                 // A server that is merely down is logged only if that lasts. A refusal is logged at
@@ -83,9 +74,9 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
                 if lasting && last_logged.replace(is_refusal) != Some(is_refusal) {
                     tracing::warn!(address, %error, "can't reach a server");
                 }
-                queue.borrow_mut().frames = SendBuffer::default();
             }
         }
+        queue.borrow_mut().frames = Outbox::default();
         sleep(retry).await;
         retry = RETRY_MAX.min(retry * 2);
     }
@@ -154,10 +145,7 @@ fn poll_write(
 ) -> Poll<Error> {
     let mut queue = queue.borrow_mut();
     queue.task = Some(context.waker().clone());
-    writer.append(&mut queue.frames);
-    let flushed = writer.poll_flush(context);
-    queue.writing_bytes = writer.queued_bytes();
-    match flushed {
+    match writer.poll_flush_from(context, &mut queue.frames) {
         Poll::Ready(Err(error)) => Poll::Ready(error),
         _ => Poll::Pending,
     }

@@ -2,7 +2,8 @@
 //!
 //! A link is opened by the first message for a server, and closed once it has been idle for a
 //! while. Protocol logic repeats whatever matters, so a link drops messages freely: when its queue
-//! is full, when it can't connect, and when it breaks.
+//! is full, when it can't connect, and when it breaks. Urgent messages, such as pings, overtake a long
+//! queue, so that bulk on a slow link doesn't pass for a dead server.
 //!
 //! Two servers *share* one connection when they can: the one with the higher id sends on the
 //! connection that the other has opened, first saying who it is. TCP's acknowledgements then ride
@@ -23,7 +24,7 @@ use tokio::task::{JoinHandle, spawn_local};
 pub use self::link::Deliver;
 use self::link::{Call, Queue};
 
-/// Messages for a server that has this much unsent are dropped. Derived: pings still follow the longest one.
+/// Messages for a server that has this much unsent are dropped. Derived: short ones still follow the longest.
 const QUEUED_BYTES_MAX: usize = huddle_wire::limits::FRAME_BYTES_MAX;
 
 struct Link {
@@ -101,7 +102,7 @@ impl Outbound {
     }
 
     /// Queues a message. It is written once the caller yields, with any others queued by then.
-    pub fn push(&mut self, to: ServerId, address: &str, message: &impl Message) {
+    pub fn push(&mut self, to: ServerId, address: &str, message: &impl Message, is_urgent: bool) {
         if let Some(way_back) = self.take_way_back(to, address) {
             self.open.insert(to, self.share(way_back, address));
         } else if self.open.get(&to).is_none_or(|link| link.address != address) {
@@ -110,14 +111,21 @@ impl Outbound {
         self.sent += 1;
         let mut queue = self.open[&to].queue.borrow_mut();
         queue.is_used = true;
-        if queue.unsent_bytes() > QUEUED_BYTES_MAX {
-            self.dropped += 1;
-            return;
+        match &mut queue.frames {
+            frames if is_urgent && frames.prompt_bytes() <= QUEUED_BYTES_MAX => {
+                frames.push(message)
+            }
+            frames if frames.len() <= QUEUED_BYTES_MAX => frames.push_last(message),
+            _ => return self.dropped += 1,
         }
-        queue.frames.push(message);
         if let Some(task) = queue.task.take() {
             task.wake();
         }
+    }
+
+    /// Whether bulk waits for `to`, which urgent messages overtake.
+    pub fn is_backed_up(&self, to: ServerId) -> bool {
+        self.open.get(&to).is_some_and(|link| link.queue.borrow().frames.first_bulk_bytes() > 0)
     }
 
     /// Calls `server`'s data port as a router would, only to see that it answers there.
@@ -160,14 +168,14 @@ impl Outbound {
 
     /// Whether everything queued has been written or dropped.
     pub fn is_flushed(&self) -> bool {
-        self.open.values().all(|link| link.queue.borrow().unsent_bytes() == 0)
+        self.open.values().all(|link| link.queue.borrow().frames.is_empty())
     }
 
     /// The caller must be the very machine that would be called. A link of this server's own is
     /// given up only once it has nothing left to send.
     fn take_way_back(&mut self, to: ServerId, address: &str) -> Option<WayBack> {
         let caller = self.ways_back.get(&to)?.caller;
-        let is_busy = |link: &Link| link.shares.is_none() && link.queue.borrow().unsent_bytes() > 0;
+        let is_busy = |link: &Link| link.shares.is_none() && !link.queue.borrow().frames.is_empty();
         let is_fit = caller.address_hash == KeyHash::of(address.as_bytes()).0
             && caller.cluster_id == self.me.cluster_id
             && !self.open.get(&to).is_some_and(is_busy);

@@ -47,6 +47,7 @@ pub trait Message: Sized {
     fn to_bytes(&self) -> Bytes {
         let mut frame = BytesMut::new();
         self.encode_head(&mut frame);
+        frame.reserve(self.attachments().map(Bytes::len).sum());
         self.attachments().for_each(|attachment| frame.extend_from_slice(attachment));
         frame.freeze()
     }

@@ -64,18 +64,11 @@ impl SendBuffer {
         message.attachments().for_each(|attachment| self.attach(attachment));
     }
 
-    /// Moves all of `other` to the end of this queue.
-    pub fn append(&mut self, other: &mut Self) {
-        if self.is_empty() {
-            return std::mem::swap(self, other);
-        }
-        let Self { copied, shared, .. } = std::mem::take(other);
-        let mut copied = copied.freeze();
-        for (copied_bytes, value) in shared {
-            self.put_value(copied.split_to(copied_bytes));
-            self.put_value(value);
-        }
-        self.put_value(copied);
+    /// Takes the last `count` bytes out without copying them, unless any of them is shared.
+    pub fn split_off_copied(&mut self, count: usize) -> Option<Bytes> {
+        let start = self.copied.len().checked_sub(count).filter(|&it| it >= self.placed_bytes)?;
+        self.peak_copied_bytes = self.peak_copied_bytes.max(self.copied.len());
+        Some(self.copied.split_off(start).freeze())
     }
 
     /// Takes back the last `count` bytes queued.
@@ -254,12 +247,10 @@ mod tests {
                 buffer.put_value(value);
             }
             2 => {
-                let mut other = SendBuffer::default();
                 for value in [value(2), value(long), value(1)] {
                     expected.extend_from_slice(&value);
-                    other.put_value(value);
+                    buffer.put_value(value);
                 }
-                buffer.append(&mut other);
                 buffer.unshare(usize::MAX);
             }
             3..=5 => {
