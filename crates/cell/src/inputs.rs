@@ -8,7 +8,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::moves::MoveMessage;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::usage::ThreadTime;
+use huddle_wire::usage::{Packets, ThreadTime};
 use huddle_wire::{ConnectionId, RequestId, ServerId};
 
 use crate::copies::Change;
@@ -182,6 +182,14 @@ impl Cell {
         {
             let me = self.context.config.me;
             self.reachability.handle_complaint(now, &mut self.context, recipient, me, LosesPackets);
+        }
+    }
+
+    /// Now and then, a leader asks how its link to each follower has fared.
+    pub fn check_links(&mut self, now: Time, take_packets: impl FnMut(ServerId) -> Packets) {
+        if let Some(follower) = self.losses.check(now, &self.context, take_packets) {
+            let me = self.context.config.me;
+            self.reachability.handle_complaint(now, &mut self.context, follower, me, LosesPackets);
         }
     }
 

@@ -103,6 +103,7 @@ mod inputs;
 mod inspect;
 mod leader;
 mod listing;
+mod losses;
 mod meter;
 mod mirrors;
 mod outbox;
@@ -137,6 +138,7 @@ use expiry::Expiry;
 use feed::Feed;
 pub use inspect::{Inspection, survey_table};
 use leader::Leader;
+use losses::Losses;
 use pending::Pending;
 use reachability::Reachability;
 use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
@@ -172,6 +174,7 @@ pub struct Cell {
     expiry: Expiry,
     wall_clock: WallClock,
     reachability: Reachability,
+    losses: Losses,
     starvation: Starvation,
     leader: Option<Leader>,
     /// There is one while there is a leader.
@@ -201,6 +204,7 @@ impl Cell {
             expiry: Expiry::default(),
             wall_clock: WallClock::default(),
             reachability: Reachability::default(),
+            losses: Losses::default(),
             starvation: Starvation::default(),
             leader: None,
             committing: None,

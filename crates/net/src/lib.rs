@@ -45,7 +45,7 @@ pub use security::{
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use strangers::{Stranger, StrangerLimits};
-pub use tcp_state::{LossProbe, has_undelivered_bytes};
+pub use tcp_state::{LossMeter, LossProbe, has_undelivered_bytes};
 
 /// Why a connection can't be made or used any more.
 #[derive(Debug, thiserror::Error)]

@@ -6,12 +6,18 @@
 
 use std::os::fd::RawFd;
 
+use huddle_wire::usage::Packets;
+
 /// A connection that has had an acknowledgement this lately is only busy. Derived: above one tick of
 /// the kernel's clock.
 const MOVING_MILLIS_MAX: u32 = 5;
 
 /// A busy process loses no packet, and a busy link seldom loses the same one so often. Guessed.
 const TIMEOUTS_IN_A_ROW_MIN: u8 = 2;
+
+/// A round trip that is steadily this much longer than the shortest shows a queue. Measured:
+/// `journal/lossy-links.md`.
+const QUEUE_MICROS_MIN: u32 = 5_000;
 
 /// Positions in Linux's `struct tcp_info`, in words of four bytes. It only ever grows at its end.
 const STATES: usize = 0;
@@ -22,8 +28,15 @@ const LOST: usize = 8;
 const SENT_AGAIN: usize = 9;
 const MILLIS_SINCE_SENDING: usize = 11;
 const MILLIS_SINCE_ACKNOWLEDGEMENT: usize = 14;
+const ROUND_TRIP_MICROS: usize = 17;
+const ROUND_TRIP_DEVIATION_MICROS: usize = 18;
 const CONGESTION_WINDOW: usize = 20;
+const EVER_SENT_AGAIN: usize = 25;
 const UNSENT_BYTES: usize = 36;
+const SHORTEST_ROUND_TRIP_MICROS: usize = 37;
+const EVER_SENT: usize = 39;
+/// From Linux 4.19.
+const EVER_SENT_AGAIN_NEEDLESSLY: usize = 54;
 /// From Linux 5.4.
 const RECEIVE_WINDOW: usize = 57;
 
@@ -78,6 +91,44 @@ impl LossProbe {
     /// Whether the other machine has acknowledged none of several tries at one packet.
     pub fn is_losing_packets(&self) -> bool {
         is_losing_packets(self.0)
+    }
+}
+
+/// Counts the packets that a connection loses. Like a [`LossProbe`], it must not outlive the connection.
+#[derive(Debug)]
+pub struct LossMeter {
+    probe: LossProbe,
+    counted: Packets,
+}
+
+impl LossMeter {
+    /// It counts from the connection's start.
+    pub fn new(probe: LossProbe) -> Self {
+        Self { probe, counted: Packets::default() }
+    }
+
+    /// Those since the last call. It takes a system call.
+    pub fn take(&mut self) -> Packets {
+        let info = info_of(self.probe.0).filter(|it| it[EVER_SENT_AGAIN_NEEDLESSLY] != u32::MAX);
+        info.map_or(Packets::default(), |info| self.take_shown(&info))
+    }
+
+    fn take_shown(&mut self, info: &Info) -> Packets {
+        // A repeat shows a loss only once it has been acknowledged, and not as a duplicate.
+        let [_, _, timeouts_in_a_row, _] = info[STATES].to_ne_bytes();
+        let unproven = info[SENT_AGAIN] + u32::from(timeouts_in_a_row);
+        let proven = info[EVER_SENT_AGAIN]
+            .wrapping_sub(info[EVER_SENT_AGAIN_NEEDLESSLY])
+            .wrapping_sub(unproven);
+        let lost = proven.wrapping_sub(self.counted.lost).cast_signed().max(0).cast_unsigned();
+        let sent = info[EVER_SENT].wrapping_sub(self.counted.sent);
+        self.counted =
+            Packets { sent: info[EVER_SENT], lost: self.counted.lost.wrapping_add(lost) };
+        let steady_micros =
+            info[ROUND_TRIP_MICROS].saturating_sub(info[ROUND_TRIP_DEVIATION_MICROS]);
+        let is_full =
+            steady_micros.saturating_sub(info[SHORTEST_ROUND_TRIP_MICROS]) >= QUEUE_MICROS_MIN;
+        Packets { sent, lost: if is_full { 0 } else { lost } }
     }
 }
 
@@ -156,6 +207,17 @@ mod tests {
         (info[UNACKNOWLEDGED], info[UNSENT_BYTES], info[RECEIVE_WINDOW]) = (0, 0, u32::MAX);
         info[MILLIS_SINCE_SENDING] = 1000;
         assert_eq!(shown_room(&info, 0), 6000);
+    }
+
+    #[test]
+    fn needless_repeats_and_those_of_a_full_link_are_no_losses() {
+        let (mut meter, mut info) = (LossMeter::new(LossProbe(-1)), [0; _]);
+        (info[EVER_SENT], info[EVER_SENT_AGAIN], info[SENT_AGAIN]) = (100, 5, 1);
+        assert_eq!(meter.take_shown(&info), Packets { sent: 100, lost: 4 });
+        (info[SENT_AGAIN], info[EVER_SENT_AGAIN_NEEDLESSLY]) = (0, 1);
+        assert_eq!(meter.take_shown(&info), Packets::default());
+        (info[EVER_SENT], info[EVER_SENT_AGAIN], info[ROUND_TRIP_MICROS]) = (150, 20, 20_000);
+        assert_eq!(meter.take_shown(&info), Packets { sent: 50, lost: 0 });
     }
 
     #[test]

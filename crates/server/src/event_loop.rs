@@ -183,6 +183,7 @@ impl Server {
         self.node.set_wall_clock(clock::wall_clock());
         self.node.set_backed_up_routers(self.inbound.totals.unsent.backed_up());
         self.node.check_replies(now, || self.inbound.totals.loses_replies());
+        self.node.check_links(now, |server| self.outbound.take_packets(server));
         self.node.advance(now);
         if let Some(version) = self.node.unsupported_version() {
             tracing::error!(%version, "stopping: the cluster's format version needs a newer release");

@@ -29,6 +29,15 @@ pub struct ThreadTime {
     pub waited: Duration,
 }
 
+/// How a server's link to another has fared since it was last asked. It is never sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packets {
+    /// How many it has sent.
+    pub sent: u32,
+    /// How many were lost, though they met no queue that would explain it.
+    pub lost: u32,
+}
+
 /// What one replica of a cell has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {

@@ -10,6 +10,7 @@ use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::Output;
+use huddle_wire::usage::Packets;
 use huddle_wire::{ConnectionId, RequestId, ServerEntry, ServerId};
 
 impl Node {
@@ -92,6 +93,13 @@ impl Node {
     pub fn check_replies(&mut self, now: Time, are_lost: impl FnOnce() -> bool) {
         if let Some(cell) = self.cell_mut() {
             cell.check_replies(now, are_lost);
+        }
+    }
+
+    /// Call it before advancing. Now and then, a leader asks how its link to each follower has fared.
+    pub fn check_links(&mut self, now: Time, take_packets: impl FnMut(ServerId) -> Packets) {
+        if let Some(cell) = self.cell_mut() {
+            cell.check_links(now, take_packets);
         }
     }
 

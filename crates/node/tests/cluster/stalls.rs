@@ -8,6 +8,7 @@ use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Expiry, Operation, Projection};
+use huddle_wire::usage::Packets;
 use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
 
 use crate::harness::{Packet, write_request};
@@ -64,6 +65,28 @@ fn a_leader_that_loses_one_routers_packets_hands_over_in_time_though_others_reac
 #[test]
 fn and_so_does_one_whose_replies_are_lost() {
     lose_one_routers_packets(false);
+}
+
+/// Whether a leader has handed over after a second in which its links to so many followers lose `lost`
+/// packets in a hundred.
+fn hands_over_for_losses(followers: usize, lost: u32) -> bool {
+    let mut shop = Shop::open(6, 6);
+    let (leader, began) = (shop.leader_of(CELL).unwrap(), shop.now);
+    while shop.now - began < seconds(1) {
+        let (now, mut lossy) = (shop.now, 0..followers);
+        shop.node(leader).check_links(now, |to| {
+            let is_lossy = to != ServerId(leader) && lossy.next().is_some();
+            Packets { sent: 100, lost: if is_lossy { lost } else { 0 } }
+        });
+        shop.step();
+    }
+    shop.leader_of(CELL).unwrap() != leader
+}
+
+#[test]
+fn a_leader_hands_over_if_its_links_to_both_followers_lose_many_packets() {
+    assert!(hands_over_for_losses(2, 5));
+    assert!(!hands_over_for_losses(1, 20) && !hands_over_for_losses(2, 1));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, Outbox, Security};
+use huddle_net::{Connection, Error, FrameReader, FrameWriter, Hello, LossMeter, Outbox, Security};
 use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
 use tokio::time::{sleep, timeout};
@@ -32,6 +32,8 @@ pub type Deliver = Rc<dyn Fn(Sender, Bytes) -> Result<(), Error>>;
 #[derive(Default)]
 pub(super) struct Queue {
     pub frames: Outbox,
+    /// While it has a connection.
+    pub losses: Option<LossMeter>,
     pub task: Option<Waker>,
     /// Whether a message has passed, either way, since this was last cleared.
     pub is_used: bool,
@@ -63,7 +65,9 @@ pub(super) async fn run(call: Call, queue: Rc<RefCell<Queue>>) {
         match call.unwrap_or(Err(Error::TimedOut)) {
             Ok((connection, _)) => {
                 (retry, last_logged) = (RETRY_MIN, None);
+                queue.borrow_mut().losses = connection.writer.loss_probe().map(LossMeter::new);
                 let error = exchange(connection, &hello, &deliver, &queue).await;
+                queue.borrow_mut().losses = None;
                 tracing::debug!(address, %error, "a link broke");
             }
             Err(error) => {
@@ -94,7 +98,9 @@ async fn has_frames(queue: &RefCell<Queue>) {
 /// Writes on a connection that the other server has opened, until it fails.
 pub(super) async fn write_back(mut writer: FrameWriter, me: Sender, queue: Rc<RefCell<Queue>>) {
     writer.push(&me);
+    queue.borrow_mut().losses = writer.loss_probe().map(LossMeter::new);
     let error = poll_fn(|context| poll_write(context, &mut writer, &queue)).await;
+    queue.borrow_mut().losses = None;
     tracing::debug!(%error, "a shared link broke");
 }
 

@@ -17,6 +17,7 @@ use std::rc::Rc;
 use huddle_net::{Caller, FrameWriter, Hello, Port, Security};
 use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
+use huddle_wire::usage::Packets;
 use huddle_wire::{ConnectionId, KeyHash, ServerEntry, ServerId};
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinHandle, spawn_local};
@@ -126,6 +127,12 @@ impl Outbound {
     /// Whether bulk waits for `to`, which urgent messages overtake.
     pub fn is_backed_up(&self, to: ServerId) -> bool {
         self.open.get(&to).is_some_and(|link| link.queue.borrow().frames.first_bulk_bytes() > 0)
+    }
+
+    /// What has been sent to `to` since the last call.
+    pub fn take_packets(&self, to: ServerId) -> Packets {
+        let take = |link: &Link| Some(link.queue.borrow_mut().losses.as_mut()?.take());
+        self.open.get(&to).and_then(take).unwrap_or_default()
     }
 
     /// Calls `server`'s data port as a router would, only to see that it answers there.
