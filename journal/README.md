@@ -59,6 +59,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
 | [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
+| [failing-fast](failing-fast.md) | How do commands that need a dead cell leave room for the others, while an election costs no error? |
+| [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |
 | [leases](leases.md) | When may one server answer alone? |
@@ -101,6 +103,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
 | [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
 | [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
+| [bulk](bulk.md) | How do pings and short replies get past long frames? |
 | [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |

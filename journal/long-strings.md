@@ -8,7 +8,7 @@ The new limit had to leave memory bounded, and other clients served.
 | option | verdict |
 |---|---|
 | Store a long string as chunks under hidden keys, written by one commit | Entries and frames would stay small, and so would every pause. But reads, moves, scans, expiry and capacity would each have to know of chunks. Not built. |
-| Cut long messages into pieces, which pings may overtake | It would end the elections below. But a follower that answers a ping before it has the entry gets that entry again, so resending needs a new design. Not built. |
+| Cut long messages into pieces, which pings may overtake | It ends the elections below, and [was built later](bulk.md). |
 | One item, one entry and one frame | Chosen. Every batch on the way already ends with "or else a single one", so the work was in the constants. |
 
 ## What grew, and what was kept from growing
