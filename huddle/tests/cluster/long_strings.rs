@@ -70,7 +70,9 @@ fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
 
     let swap =
         "local old = redis.call('GET', KEYS[1]) redis.call('SET', KEYS[1], ARGV[1]) return old";
-    assert!(cmd("EVAL").arg(swap).arg(1).arg("b").arg(&one).query(redis) == Ok(two.clone()));
+    assert!(
+        cmd("EVAL").arg(swap).arg(1).arg("b").arg(&one).query::<Vec<u8>>(redis).unwrap() == two
+    );
     cmd("WATCH").arg("b").exec(redis).unwrap();
     let swapped = pipe().atomic().getset("a", &one).getset("b", &two).query(redis);
     assert!(swapped == Ok([two.clone(), one.clone()]));
