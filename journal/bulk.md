@@ -10,7 +10,7 @@ Short replies waited behind a long one. And a router took a server that was busy
 | Two lanes on one connection, with bulk cut into pieces | Chosen (`crates/net/src/outbox.rs`). A frame of up to 512 KiB on an idle link goes as it did. |
 
 Four things had to come with it.
-- **The kernel's queue can't be overtaken.** A socket that has had bulk keeps at most 512 KiB unsent. With 128 KiB, a server whose turns take 10 ms couldn't fill 1 Gbit/s.
+- **The kernel's queue can't be overtaken.** A socket with bulk keeps 10 ms of TCP's pace unsent, and at least 512 KiB. With a fixed 512 KiB, a script that swapped two long strings on a starved machine took a quarter longer than before.
 - **A pong no longer shows that the entries before it arrived.** Raft would send its probe again for each pong, and so fill a slow link with duplicates. So a leader sends nothing again while bulk waits for that follower.
 - **One long reply isn't a backlog.** The server goes on reading that connection.
 - **A long frame that is moving is a sign of life.** It puts a hedge off by up to a second, and is no silence.

@@ -31,6 +31,7 @@ const BEGINNING_BYTES: usize = 512;
 pub(crate) type Endpoint = (ServerId, Port);
 type Opening = Pin<Box<dyn Future<Output = Result<Connection, huddle_net::Error>> + Send>>;
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are open")]
 pub(crate) enum State {
     Opening(Opening),
     Open(Connection),

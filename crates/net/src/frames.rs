@@ -61,8 +61,8 @@ impl Connection {
             frame_bytes_max: FRAME_BYTES_MAX,
         };
         let (stream, outbox) = (Box::new(writer), Outbox::default());
-        let (fails_cleanly, has_had_bulk, socket) = (false, false, None);
-        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly, has_had_bulk, socket } }
+        let (fails_cleanly, socket) = (false, None);
+        Self { reader, writer: FrameWriter { stream, outbox, fails_cleanly, socket } }
     }
 
     /// Frames a bare socket.
@@ -234,7 +234,6 @@ pub struct FrameWriter {
     pub outbox: Outbox,
     /// Whether a write that fails has sent nothing. TLS may fail after it has sent some records.
     fails_cleanly: bool,
-    has_had_bulk: bool,
     /// The socket under `stream`, which keeps it open.
     pub(crate) socket: Option<RawFd>,
 }
@@ -291,7 +290,7 @@ impl FrameWriter {
 
     /// Writes as much as the socket takes. Ready once nothing is queued.
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Error>> {
-        if self.outbox.first_bulk_bytes() > 0 && !std::mem::replace(&mut self.has_had_bulk, true) {
+        if self.outbox.first_bulk_bytes() > 0 {
             // Nothing overtakes what the kernel has taken.
             self.socket.inspect(|&socket| tcp_state::limit_unsent(socket, PROMPT_BYTES_MAX));
         }

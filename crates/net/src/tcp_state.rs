@@ -19,6 +19,9 @@ const TIMEOUTS_IN_A_ROW_MIN: u8 = 2;
 /// `journal/lossy-links.md`.
 const QUEUE_MICROS_MIN: u32 = 5_000;
 
+/// A socket with bulk keeps one part in this many of a second's bytes unsent. Guessed: enough for a long turn.
+const MOMENTS_PER_SECOND: u64 = 100;
+
 /// Positions in Linux's `struct tcp_info`, in words of four bytes. It only ever grows at its end.
 const STATES: usize = 0;
 const SEGMENT_BYTES: usize = 4;
@@ -32,6 +35,8 @@ const ROUND_TRIP_MICROS: usize = 17;
 const ROUND_TRIP_DEVIATION_MICROS: usize = 18;
 const CONGESTION_WINDOW: usize = 20;
 const EVER_SENT_AGAIN: usize = 25;
+/// It takes two words.
+const BYTES_PER_SECOND: usize = 26;
 const UNSENT_BYTES: usize = 36;
 const SHORTEST_ROUND_TRIP_MICROS: usize = 37;
 const EVER_SENT: usize = 39;
@@ -167,9 +172,14 @@ fn held_bytes(socket: RawFd) -> Option<u32> {
     (result == 0).then_some(bytes as u32)
 }
 
-/// From now on, the socket takes nothing more while it has so many bytes that it hasn't sent.
+/// From now on, the socket takes nothing more while it has a moment's worth unsent, and at least `bytes_min`.
 #[cfg(target_os = "linux")]
-pub(crate) fn limit_unsent(socket: RawFd, bytes: usize) {
+pub(crate) fn limit_unsent(socket: RawFd, bytes_min: usize) {
+    let pace = |info: Info| {
+        u64::from(info[BYTES_PER_SECOND]) | u64::from(info[BYTES_PER_SECOND + 1]) << 32
+    };
+    let bytes =
+        (info_of(socket).map_or(0, pace) / MOMENTS_PER_SECOND).clamp(bytes_min as u64, 1 << 30);
     let (bytes, length) = (bytes as libc::c_int, size_of::<libc::c_int>() as libc::socklen_t);
     // SAFETY: the kernel reads one `int`.
     unsafe {
