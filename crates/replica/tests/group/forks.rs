@@ -154,6 +154,17 @@ fn the_successors_take_nothing_from_a_revived_group_and_go_on() {
 
 #[test]
 fn a_revived_disk_stops_after_as_many_power_cuts_as_the_successors_remember() {
+    revive_after(10);
+}
+
+// Expected to fail: bug 3. The successors no longer know whether that era was theirs.
+#[test]
+#[should_panic(expected = "the fork isn't noticed")]
+fn a_revived_disk_stops_after_more_power_cuts_than_the_successors_remember() {
+    revive_after(40);
+}
+
+fn revive_after(power_cuts: usize) {
     let mut group = Group::started();
     group.write(5);
     let backup = group.servers[0].disk.image();
@@ -163,7 +174,7 @@ fn a_revived_disk_stops_after_as_many_power_cuts_as_the_successors_remember() {
         group.settle();
         successor
     });
-    for _ in 0..10 {
+    for _ in 0..power_cuts {
         group.seated().into_iter().for_each(|server| group.start(server));
         group.settle();
     }
