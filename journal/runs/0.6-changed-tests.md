@@ -62,3 +62,20 @@ Most verdicts rest on reading. Where we ran something, the row says so.
 
 We judged most deleted tests of `old_programs::`, `stopped_pairs::`, `untold_eras::`, `forked_maps::`, `stray_rebuilds::`, `left_behind::` and of the gateway's units by their names.
 We didn't read the deletions of `51688259`, `10b21847`, `818980c2` and `c32c4ad9`, the checks of upgrades, the fixtures, or the tests of backups and imports. We didn't run the planted bugs.
+
+## From `d1af303f` on
+
+Another model, which wrote none of these changes either, read every changed line of an existing test, harness or judge.
+
+| tests | commit | verdict |
+|---|---|---|
+| bug 3's `a_revived_disk_stops_after_…`, with 10 power cuts for 40 | `acad0cbc` | **Weaker, and it hid an open bug.** We ran it: 12 cuts pass, and with 16 or 40 the fork isn't noticed. A longer memory would notice it, so this isn't among the things that no system can do. The test with 40 is back. |
+| `every_promise_holds_…` no longer requires the probe of another format | `02f03348` | **Some coverage is lost.** The simulation has no earlier program any more. The node's own refusal in `classify_sender` now has no test, but no two programs that pass the handshake can reach it. `earlier_programs::` tests the handshake. |
+| `check_planted_loss.sh` plants `VoteFromOldDisk` | `02f03348` | As strict. It tests that a lost write turns CI red, with the same case and the same required message. The simulation must still catch `ForgetFormerHolder`. |
+| the audit's noise passes `--replace` | `3f10a52b` | As strict. The option skips only a refusal that `bench` has gained, so the load is the one that it was. The noise must still last. |
+| `RepeatUnknownWrite` is planted at a second place | `6710eab5` | As strict. The leader has its own check for repeats, which hid the planted bug. The cell's model has no leader, and still catches the first place alone. |
+| `an_old_server_that_still_runs_…`, and the upgrade check's `stragglers` | `6710eab5`, `a50734e1` | Stricter: each requires the kind of wait too. |
+| `so_is_one_from_between_two_recoveries_…` restarts its gateway | `6710eab5` | As strict about its subject, which is the kept backup. A gateway now refuses a generation that doesn't descend from its own, on purpose. |
+| `TestCluster::restart` waits until a gateway listens | `948275bf` | As strict. It waits for a port, and not for readiness, so tests still meet a gateway that has no map. |
+| `a_locked_item_does_not_expire` | `bb0c0386` | The old one was wrong: it required a `PERSIST` that was decided after the expiry to save the key. Its successor plays that fault with the same timing and an exact outcome, and adds a late settlement, for which the key must stay. |
+| `abandoned_starts::` | `d7fd9512` | Stricter. Both expected failures pass with their 5 and 20 writes, the group's checker is on, and they have restarts and power cuts. The backup now has format 7's record, which is the only kind that an abandoned start can have left. |
