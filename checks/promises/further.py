@@ -50,7 +50,7 @@ def library(c):
     for program in programs:
         c.run(load.reader, program), c.run(load.writer, program), c.run(load.adder, program, scripts=False), c.run(load.listener, program)
     c.run(load.announcer), c.run(load.mover, copies=3), c.run(load.counter, *programs, database=1)
-    c.run(load.big, *programs), c.run(load.scanner, *programs), c.run(load.flusher, *programs, database=2)
+    c.run(load.big, *programs), c.run(load.scanner, *programs, library=None), c.run(load.flusher, *programs, database=2)
     c.chaos("kill kill_in_move kill_two kill_all kill_coordinator kill_gateway pause pause_cell pause_gateway pause_leader_and_gateway "
             "split cut_gateway deaf_gateway one_way resets hung_syncs old_disk empty_disk", 60, 1)
     c.finish(lost + well)
@@ -144,7 +144,7 @@ def new_certificates(c):
 def new_addresses(c):
     """Every server moves to other ports while one gateway is paused and another is cut off. Their seeds name one of the new addresses."""
     def prepare(process):
-        if process in c.gateways: process.words[2] = "127.0.0.1:21001,127.0.0.1:23001"
+        if process in c.gateways: process.words[process.words.index("--seeds") + 1] = "127.0.0.1:21001,127.0.0.1:23001"
     c.found(6, options=f"{MANY_MOVES} --replace-after 0", prepare=prepare), c.mixed_load(extras=False)
     paused, cut_off, _ = c.gateways
     for server in c.servers: server.ports += [port + 2000 for port in server.ports]
@@ -177,7 +177,7 @@ def imports(c):
                 if c.rng.random() < 0.3: commands.append(("PEXPIREAT", key, int(time.time() * 1000) + 3_600_000 + i))
             source.pipeline(commands)
         source.pipeline([("RPUSH", "l1", 1), ("RPUSH", "l2", 1), ("ZADD", "z", 1, 1), ("XADD", "s", "*", 1, 1), ("SET", "k" * 481, 1),
-                         ("SET", "long", load.NOISE + b"x"), ("HSET", "wide", 1, load.NOISE, 2, 2), ("SELECT", 17), ("MSET", 1, 1, 2, 2, 3, 3)])
+                         ("SET", "long", load.NOISE * 16 + b"x"), ("HSET", "wide", 1, load.NOISE, 2, 2), ("SELECT", 17), ("MSET", 1, 1, 2, 2, 3, 3)])
     def contents(connection, database):
         """Each key's type, expiry and value. None if a read failed."""
         reads = [(name, key) for key in keys for name in ("TYPE", "PEXPIRETIME", "GET", "HGETALL", "SMEMBERS")]
