@@ -1,0 +1,59 @@
+# The check of the promises, for 0.6
+
+[The check](../../checks/promises/check.py) records what clients send and get back while real processes fail, and judges [each promise](../../checks/promises/LIST.md) by that record.
+A model that wrote none of the product made these runs, on 2027-01-08, with release builds. Every run is listed, and none was repeated to make it pass.
+
+## `a50734e`, seed 1: the promises of 0.5
+
+The check had been ported to 0.6, and never run whole. Two or three scenarios at a time shared three cores, and were scheduled up to 1.04 s late.
+Of 116 promises, **109 were kept, 3 were called broken, and 4 weren't exercised.** No answer was wrong, and no write was lost. Each breach was the check's own mistake.
+
+| promise | what happened | the change to the check |
+|---|---|---|
+| B16 | In six scenarios a `SCAN` that failed closed its connection. A gateway now does that to a client that names no library, [for phpredis's sake](../../docs/gateway.md#errors). | The scanner names a library. A closed connection is still a breach. |
+| K4 | The string that an import had to skip took 1 MiB and a byte, which now fits. | It takes 16 MiB and a byte. |
+| P33 | Two servers restarted together, and served without the dead third. But the scenario waits longer on a late machine, and after 25 s a spare had taken the seat. | A restart that comes over 24 s after the death is no case of `pair_waits`. Its answers are still judged. |
+| O19 | The scenario never started, since it wrote its seeds over another option. | It finds the option by its name. |
+
+P7 and G25 had no case on so busy a machine, and P14 has no scenario any more.
+
+Reading the port showed three more things. The judge still took a key that a failed `MSET` didn't name for written, so nothing checked that a write fails as a whole; `fails_whole` now does.
+O7's row had been deleted, and is back as withdrawn. And `limits` accepts an error that names no key for a read that passes the limit on a reply, which we left.
+
+## The promises of 0.6
+
+The list lacked 37, which now have the letters X, V, D and U. Their 26 scenarios leave the earlier ones' load as it was.
+
+- **Transactions** need a judge of several keys at once. A search for an order, as the judge of one key makes, would be too slow. Appends of unique tokens reveal the order, so one search for a cycle
+  judges 19,000 transactions of a run. Eight scenarios play the faults of the earlier ones under this load. A bank's total and three such rules cover the commands that can't append.
+- **Recoveries** strike one cell of four. Its record is judged twice by the earlier judge: as it is until the recovery, and then with all that the plan gave up turned into writes of unknown outcome.
+  So a salvaged write may seem to arrive late, and that isn't noticed. Transactions that span the struck cell aren't judged, since the plan promises nothing for them.
+- **Aims for rates and tails** under faults aren't in the list. They need a quiet machine, and the benchmarks measure them.
+
+On `a50734e`, the 18 scenarios that have faults of their own broke seven of these promises. All seven were known to be unbuilt.
+
+| promise | what happened |
+|---|---|
+| X11 | Of transactions that met their keys' expiry, 27% saw only some of them expired ([bug 192](../bugs/192-expiry-in-mid-commit.md)). |
+| X14 | Keys of one tag began in two cells. |
+| U2 | Two cells had two seats in one zone, 90 s after the third zone had returned. |
+| U3 | One broken link cost three sound servers their seats. |
+| U4 | A death during a planned replacement stopped the cell. |
+| U5 | Each command on a cell that had been dead for 12 s took 2.8 s to fail. |
+| U6 | The status exited with 0 while a cell was down. |
+
+Two checks were wrong at first. `restored` compared keys that had expired since the backup, and `acts_once` took a generation's name for a number.
+We also expected a dead gateway's locks to cost a visible wait, and required one. The longest was 0.04 s, so the scenario now requires writes that were in flight.
+
+## The new checks can fail
+
+| planted bug, in a debug build | scenario | checks that objected |
+|---|---|---|
+| `ReadPastLock` | `atomic_locks` | `no_part`, `serial`, `rules` |
+| `SwapChangedItem` | `atomic_locks` | the same, `atomic` and `durable` |
+| `CutBesideShares` | `atomic_backups` | `no_part`, `serial`, `rules` |
+| `WholeFromOneDisk` | `recover_two_dead` | `plan`, `only_the_plan` |
+| `CompleteWithoutLease` | `recover_two_dead` | `only_the_plan` |
+| `AbortShareOnTimeout` | `atomic_leaders` | `atomic`, `durable`, `serial`, `rules` |
+| `DecideCancelledCommit` | `atomic_locks` | `atomic`, `durable` |
+| `RepeatUnknownWrite` | `atomic_cuts` | `once`, `serial`, `rules`. `atomic_leaders`, which we tried first, missed it. |
