@@ -75,7 +75,8 @@ chown huddle "$scratch"
 start_cluster
 [[ "$(redis-cli -p "$port" set tea green)" == OK ]] || fail "a write was refused"
 [[ "$(redis-cli -p "$port" get tea)" == green ]] || fail "a read was wrong"
-/usr/bin/huddle status --gateway "127.0.0.1:$port"
+# On a busy machine a server may lag, which puts its cell at risk.
+/usr/bin/huddle status --gateway "127.0.0.1:$port" || (($? == 3))
 stop_cluster
 
 files=$(dpkg --listfiles huddle)

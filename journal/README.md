@@ -58,6 +58,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [rejoining](rejoining.md) | What keeps stand-ins, successors and revived groups from losing writes, and what can no server know? |
 | [seeds](seeds.md) | How does a group start when it is new, or after a recovery, and never twice? |
 | [rolled-back-disks](rolled-back-disks.md) | Why do two servers that have both restarted wait for the third, and what can no system notice? |
+| [copying-first](copying-first.md) | How does a spare copy a cell before it has a seat, with no new rule for rejoining? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
 | [failing-fast](failing-fast.md) | How do commands that need a dead cell leave room for the others, while an election costs no error? |
 | [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |

@@ -29,7 +29,7 @@ A disk that hangs while nothing is written looks sound. The successor then gets 
 
 ## Copying before taking the seat
 
-A successor could copy the table while the former holder still votes, and take the seat only when a few entries are left. **Not built.**
+A successor could copy the table while the former holder still votes, and take the seat only when a few entries are left. We left it out at first, for the reasons below, and [built it later](copying-first.md).
 
 - It would shorten the time for which a planned replacement leaves two sound servers, from a whole copy to under a second. Today a death in
   that time stops the cell for about 5 s, and then for a whole new copy.

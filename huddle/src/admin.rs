@@ -1,8 +1,12 @@
 //! An operator's commands. Each is one `HUDDLE.ADMIN` command to a gateway.
 
-use anyhow::bail;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use huddle_gateway::status::Status;
 use huddle_launch::Target;
 use huddle_server::REPLACED_BY_RECOVER;
+use huddle_wire::ServerId;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -54,8 +58,13 @@ enum Order {
     Drain { cell: u16 },
     /// Make a draining cell active again, and give it back its share
     CancelDrain { cell: u16 },
-    /// Give a server's seat to a spare
-    Replace { server: u32 },
+    /// Give a server's seat to a spare. A server that runs keeps it until the spare has a copy
+    Replace {
+        server: u32,
+        /// Take the seat first. The cell then has only two sound servers during the copy
+        #[arg(long)]
+        now: bool,
+    },
     #[command(hide = true, alias = "rebuild-coordinator")]
     WriteOff {
         #[arg(allow_hyphen_values = true)]
@@ -63,11 +72,15 @@ enum Order {
     },
 }
 
-/// Gives the order, and returns once the coordinator has committed it.
+/// Gives the order, and returns once the coordinator has committed it, and any seat has moved.
 pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
     const PENDING: &str = "pending: it holds once every cell has heard of it, and for a lower budget \
         once the last minute fits it. Give the order again to find out";
+    let (leaver, option) = match order {
+        Order::Replace { server, now } => (Some(server), now.then_some("NOW")),
+        _ => (None, None),
+    };
     let (name, value, outcome) = match order {
         Order::MoveBudget { budget } => ("BUDGET", Some(budget.to_string()), "done"),
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
@@ -81,10 +94,31 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::WriteOff { .. } => {
             bail!("write-off and rebuild-coordinator are gone. {REPLACED_BY_RECOVER}")
         }
-        Order::Replace { server } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
+        Order::Replace { server, .. } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
-    let words: Vec<_> = ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).collect();
+    let words: Vec<_> =
+        ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).chain(option).collect();
     let is_pending = target.connect()?.call(&words)? == "PENDING";
+    if let Some(leaver) = leaver.filter(|_| is_pending) {
+        eprintln!("a spare is copying the cell. That goes on even if you interrupt this");
+        wait_until_unseated(&target, ServerId(leaver))
+            .context("the server may still have its seat: see `huddle status`")?;
+    }
+    let is_pending = is_pending && leaver.is_none();
     println!("{}", if is_pending { PENDING } else { outcome });
     Ok(())
+}
+
+fn wait_until_unseated(target: &Target, leaver: ServerId) -> anyhow::Result<()> {
+    loop {
+        let status: Status = serde_json::from_str(&target.connect()?.call(&["HUDDLE.STATUS"])?)?;
+        let Some(cell) = status.cells.iter().find(|it| it.servers.contains(&leaver)) else {
+            return Ok(());
+        };
+        match cell.succession.filter(|it| it.leaver == leaver).map(|it| it.successor) {
+            Some(Some(_)) => std::thread::sleep(Duration::from_secs(1)),
+            Some(None) => bail!("the spare has failed, and the order waits for another"),
+            None => bail!("the order no longer stands"),
+        }
+    }
 }

@@ -76,21 +76,21 @@ enum Command {
     ScriptRunner,
 }
 
-fn run() -> anyhow::Result<()> {
+fn run() -> anyhow::Result<ExitCode> {
     let mut program = config::add_to(CommandLine::command());
     let words = config::splice(&program, std::env::args_os().collect())?;
     let CommandLine { command, logs } =
         CommandLine::from_arg_matches(&program.clone().get_matches_from(words))?;
     logs::start(&logs);
     huddle_net::raise_open_file_limit();
-    match command {
+    let done = match command {
         Command::Demo(args) => demo::run(args),
         Command::Up(options) => huddle_launch::run(options),
         Command::Server(args) => huddle_server::run(args),
         Command::Init(args) => huddle_server::init::run(args),
         Command::Gateway(args) => huddle_gateway::run(args),
         Command::ScriptRunner => Ok(huddle_gateway::serve_scripts()?),
-        Command::Status(args) => status::run(args),
+        Command::Status(args) => return status::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Admin(args) => admin::run(args),
         Command::Recover(args) => recover::run(args),
@@ -110,12 +110,13 @@ fn run() -> anyhow::Result<()> {
             std::fs::create_dir_all(&folder)?;
             Ok(clap_mangen::generate_to(program, folder)?)
         }
-    }
+    };
+    done.map(|()| ExitCode::SUCCESS)
 }
 
 fn main() -> ExitCode {
     match run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         // As after `huddle status | head`: there is nothing to add.
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             ExitCode::FAILURE

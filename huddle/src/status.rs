@@ -1,18 +1,27 @@
 //! `huddle status`: the gateway's report on its cluster, for a person or for a script.
 
 use std::io::{self, Write};
+use std::process::ExitCode;
 
-use huddle_gateway::status::{Cell, HeldBack, Server, Status};
+use huddle_gateway::status::{Cell, HeldBack, Server, Status, Verdict};
 use huddle_launch::Target;
+use huddle_wire::ServerId;
 use huddle_wire::usage::{MeasuredCosts, Visits};
 use huddle_wire::waits::Need;
 
 /// Guessed: no clock that is kept in time is off by so much.
 const SHOWN_SKEW_MILLIS_MIN: i64 = 500;
 
+const AFTER_HELP: &str = "\
+It exits with 4 if a cell is down, and with 3 if the coordinator is down, or a group could not survive
+the loss of one server or domain. With --json it exits with 0, and gives that as `verdict`.
+
+Examples:
+  huddle status --gateway 127.0.0.1:6379";
+
 /// The options of `huddle status`.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  huddle status --gateway 127.0.0.1:6379")]
+#[command(after_help = AFTER_HELP)]
 pub struct Args {
     /// Print one JSON object, with more detail
     #[arg(long)]
@@ -22,22 +31,27 @@ pub struct Args {
 }
 
 /// Prints the status.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = args.target.connect()?.call(&["HUDDLE.STATUS"])?;
     let mut output = io::stdout().lock();
     if args.json {
         writeln!(output, "{report}")?;
-    } else {
-        let status = serde_json::from_str(&report)?;
-        write_summary(&mut output, &status)?;
-        write_price(&mut output, &status)?;
-        write_savings(&mut output, &status)?;
-        write_keyless(&mut output, &status)?;
-        write_held_back(&mut output, &status)?;
-        write_cells(&mut output, &status)?;
-        write_exceptions(&mut output, &status)?;
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(())
+    let status = serde_json::from_str(&report)?;
+    write_summary(&mut output, &status)?;
+    write_price(&mut output, &status)?;
+    write_savings(&mut output, &status)?;
+    write_keyless(&mut output, &status)?;
+    write_held_back(&mut output, &status)?;
+    write_cells(&mut output, &status)?;
+    write_seating(&mut output, &status)?;
+    write_exceptions(&mut output, &status)?;
+    Ok(match status.verdict {
+        Verdict::Sound => ExitCode::SUCCESS,
+        Verdict::AtRisk => ExitCode::from(3),
+        Verdict::Down => ExitCode::from(4),
+    })
 }
 
 fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
@@ -47,7 +61,7 @@ fn write_summary(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let (servers, cells) = (servers.len(), cells.len());
     writeln!(output, "{up} of {servers} servers up, {healthy} of {cells} cells healthy")?;
 
-    let [first, second, third] = coordinator.servers;
+    let [first, second, third] = coordinator.servers.map(|id| seat(status, id, false));
     let state = if coordinator.up { "up" } else { "DOWN" };
     writeln!(output, "coordinator  {state}, on servers {first}, {second} and {third}")?;
 
@@ -138,11 +152,7 @@ fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {
         let Cell { id, stage, health, items, .. } = cell;
         let state = if stage == "active" { health.clone() } else { format!("{health}, {stage}") };
         let (holds, full) = (size(cell.bytes), cell.bytes as f64 * 100.0 / cell.capacity as f64);
-        let seats = cell.servers.map(|id| {
-            let server = status.servers.iter().find(|server| server.id == id);
-            format!("{id}{}", if server.is_some_and(|server| server.leads) { "*" } else { "" })
-        });
-        let seats = seats.join(" ");
+        let seats = cell.servers.map(|id| seat(status, id, cell.leader == Some(id))).join(" ");
         let busy = cell.utilization.map_or("?".into(), |part| format!("{:.0}%", part * 100.0));
         writeln!(
             output,
@@ -150,6 +160,38 @@ fn write_cells(output: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+/// A server's id, and its domain if it has one.
+fn seat(status: &Status, id: ServerId, leads: bool) -> String {
+    let server = status.servers.iter().find(|it| it.id == id && !it.domain.is_empty());
+    let domain = server.map(|it| format!(" ({})", it.domain)).unwrap_or_default();
+    format!("{id}{}{domain}", if leads { "*" } else { "" })
+}
+
+/// One line for each group that is crowded, and for each seat that is about to move.
+fn write_seating(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    const CROWDED: &str = "is AT RISK: two of its servers share a domain";
+    let mut lines = Vec::new();
+    for Cell { id, crowded, succession, .. } in &status.cells {
+        if *crowded {
+            lines.push(format!(
+                "cell {id} {CROWDED}. That mends itself once a spare is started in another"
+            ));
+        }
+        lines.extend(succession.map(|it| match it.successor {
+            Some(spare) => {
+                format!("server {spare} is copying cell {id}, to replace server {}", it.leaver)
+            }
+            None => format!("server {} will be replaced once there is a spare", it.leaver),
+        }));
+    }
+    if status.coordinator.crowded {
+        lines.push(format!(
+            "the coordinator {CROWDED}. That mends itself once a server runs in another"
+        ));
+    }
+    if lines.is_empty() { Ok(()) } else { writeln!(output, "\n{}", lines.join("\n")) }
 }
 
 /// One line for each server that isn't simply serving its cell.

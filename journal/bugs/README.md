@@ -199,4 +199,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |
 | [192](192-expiry-in-mid-commit.md) | A commit across cells sees keys expire in its middle | fixed |
 | [193](193-router-never-complains.md) | A gateway that has lost its link to a leader never writes to that cell again | fixed |
+| [194](194-two-seats-in-one-zone.md) | Cells keep two seats in one zone, for good and in silence | fixed |
 | [195](195-one-broken-link-costs-seats.md) | One broken link between two zones makes sound servers lose their seats | fixed |

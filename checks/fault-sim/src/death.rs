@@ -91,7 +91,7 @@ impl World {
     /// A server that dies just after an order may still count as running when its seats move.
     pub fn aim_death_at_order(&mut self, order: &Order) {
         let (moment, group, span): (_, _, Micros) = match *order {
-            Order::Replace(server) => {
+            Order::Replace(server) | Order::ReplaceAtOnce(server) => {
                 let cell = self.newest_map().and_then(|map| map.cell_of(server));
                 (Moment::SeatMove, cell.map(Group::Cell), 2 * SECOND)
             }

@@ -40,7 +40,7 @@ impl World {
         }
         if self.scenario.replaces {
             let server = ServerId(self.random.random_range(0..self.servers.len()) as u32);
-            orders.extend([Order::Replace(server), Order::Replace(server)]);
+            orders.extend([Order::Replace(server), Order::ReplaceAtOnce(server)]);
         }
         let Some(order) = orders.into_iter().choose(&mut self.random) else { return Ok(()) };
         if let Order::DrainCell(cell) = order

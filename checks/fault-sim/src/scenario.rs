@@ -64,7 +64,7 @@ impl Scenario {
         let (reshapes, replaces) = (random.random_bool(0.25), random.random_bool(0.12));
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|fault| random.random_bool(0.5) && !(replaces && fault.replaces_disk()));
-        Self {
+        let mut scenario = Self {
             founders: 3 * cells,
             spares: 3 * usize::from(reshapes) + usize::from(replaces),
             hosts: [0, 3, 5],
@@ -89,11 +89,29 @@ impl Scenario {
             timing: timing(random),
             has_founding_faults: random.random_bool(0.25),
             empties_first_hosts: random.random_bool(0.08),
-        }
+        };
+        // No seat moves by itself any sooner.
+        scenario.fault_phase += u64::from(scenario.has_domains()) * 10 * SECOND;
+        scenario
     }
 
     pub fn servers(&self) -> usize {
         self.founders + self.spares
+    }
+
+    /// In half of the runs with replacements, a cell and the coordinator begin with two seats in one
+    /// domain, so that seats also move by themselves.
+    pub fn has_domains(&self) -> bool {
+        self.replaces && self.keys.is_multiple_of(10)
+    }
+
+    pub fn domain(&self, server: usize) -> &'static str {
+        match server {
+            _ if !self.has_domains() => "",
+            2 => "a",
+            _ if server >= self.founders => "c",
+            _ => ["a", "b", "c"][server % 3],
+        }
     }
 
     /// So few routers would never make a leader batch its revocations. It does in the runs with the

@@ -92,13 +92,15 @@ impl World {
         let founders =
             if self.checks.identity.init_has_succeeded() { 3 } else { self.scenario.founders };
         let hosts = self.scenario.hosts.map(host);
+        let me = self.servers[server].entry.clone();
+        let me = ServerEntry { domain: self.scenario.domain(me.id.0 as usize).into(), ..me };
         let config = Config {
             settings: self.scenario.settings.clone(),
             log_bytes_max: self.scenario.log_bytes_max,
             timing: self.scenario.timing,
             revocation_interval: self.scenario.revocation_interval(),
             replace_after: self.scenario.replaces.then_some(Duration::from_secs(3)),
-            ..Config::new(self.servers[server].entry.clone(), hosts, founders, self.random.random())
+            ..Config::new(me, hosts, founders, self.random.random())
         };
         let clock = self.clock_at_start(server);
         let host = &mut self.servers[server];

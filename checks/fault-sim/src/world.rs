@@ -253,6 +253,7 @@ impl World {
         rest?;
         self.await_drains()?;
         self.await_quiescence()?;
+        self.await_spread()?;
         if self.commands.is_some() {
             return self.conclude_commands();
         }
@@ -268,7 +269,7 @@ impl World {
         if surges { self.run_surge() } else { Ok(()) }
     }
 
-    fn await_quiescence(&mut self) -> Checked {
+    pub fn await_quiescence(&mut self) -> Checked {
         let deadline = self.now + RECOVERY_PHASE_MAX;
         loop {
             self.run_for(130 * MILLISECOND)?;

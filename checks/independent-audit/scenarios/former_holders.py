@@ -51,7 +51,7 @@ def unaware_holders(run):
         with contextlib.ExitStack() as network:
             apart = cuts.cut([*others, informed, spare_gateway], cell), cuts.cut([unaware], others)
             rewire(network, *apart, how=cuts.muting)  # the order is refused unless the cell is heard meanwhile
-            order = client.call(informed.address, "HUDDLE.ADMIN", "REPLACE", cluster.servers.index(leaver))
+            order = client.call(informed.address, "HUDDLE.ADMIN", "REPLACE", cluster.servers.index(leaver), "NOW")
             network.enter_context(cuts.losing(*apart))
             run.count("replacements ordered unheard", "reply" in order)
             third.stop()

@@ -35,7 +35,7 @@ def deaths_in_catch_up(run):
     def during_replace(cluster, rng):
         cell = faults.any_cell(cluster, rng)
         (leaver, dead), [successor] = rng.sample(cell, 2), set(cluster.servers) - set(cell)
-        cluster.call("HUDDLE.ADMIN", "REPLACE", cluster.servers.index(leaver))
+        cluster.call("HUDDLE.ADMIN", "REPLACE", cluster.servers.index(leaver), "NOW")
         time.sleep(rng.choice([0, 0.05, 0.2, 0.5, 1]))
         die_beside(successor, rng.choice([dead, dead, leaver]), f"{leaver.name} left, {dead.name} may have died")
 

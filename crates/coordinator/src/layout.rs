@@ -13,6 +13,7 @@ use std::sync::Arc;
 use huddle_base::Time;
 use huddle_replica::Position;
 use huddle_wire::coordination::Report;
+use huddle_wire::seating::Succession;
 use huddle_wire::version::Supported;
 use huddle_wire::{
     CellEntry, CellId, CellStage, EarlierMap, Group, Homes, Map, Promised, SeatChange, Seats,
@@ -92,6 +93,7 @@ impl Layout {
             losses: Default::default(),
             promised,
             ancestry: Default::default(),
+            seating: Default::default(),
         };
         Self {
             map: Arc::new(map),
@@ -149,6 +151,7 @@ impl Layout {
 
     pub fn add_cell(&mut self, servers: [ServerId; 3]) {
         self.replaced.retain(|server| !servers.contains(server));
+        self.map_mut().seating.dismissed.retain(|server, _| !servers.contains(server));
         let seats = Seats::new(0, servers);
         self.map_mut().cells.push(CellEntry { seats, stage: CellStage::New, founding_slots: None });
     }
@@ -198,6 +201,7 @@ impl Layout {
         self.replaced.extend(self.map.cells[usize::from(cell.0)].seats.servers);
         self.final_drains.remove(&cell);
         self.set_stage(cell, CellStage::Removed);
+        self.map_mut().seating.successions.remove(&cell);
         let mut settled = self.goal.clone();
         for (slots, home) in self.goal_without_drains.runs() {
             if self.map.cell(home).is_some_and(|entry| entry.stage == CellStage::Draining) {
@@ -224,6 +228,12 @@ impl Layout {
         cells.map(|(id, _)| id).collect()
     }
 
+    pub fn plan_succession(&mut self, cell: CellId, succession: Succession) {
+        // Its disk is then known to be this cell's, and can be deleted if it never gets the seat.
+        self.replaced.extend(succession.successor);
+        self.map_mut().seating.successions.insert(cell, succession);
+    }
+
     pub fn reseat(&mut self, group: Group, leaver: ServerId, successor: ServerId) {
         self.replaced.insert(leaver);
         self.replaced.remove(&successor);
@@ -231,6 +241,12 @@ impl Layout {
         let seats = match group {
             Group::Coordinator => &mut map.coordinator,
             Group::Cell(cell) => {
+                map.seating.dismissed.remove(&successor);
+                // An order for another seat still stands, but its copy was made under the former seats.
+                let planned = map.seating.successions.remove(&cell);
+                if let Some(it) = planned.filter(|it| it.is_ordered && it.leaver != leaver) {
+                    map.seating.successions.insert(cell, Succession { successor: None, ..it });
+                }
                 let entry = &mut map.cells[usize::from(cell.0)];
                 // The change is in no entry of the cell's own log.
                 let change = SeatChange { former: leaver, successor, entry: Position::default() };
@@ -314,10 +330,14 @@ pub(crate) fn servers_to_notify(before: Option<&Map>, after: &Map) -> BTreeSet<S
         return after.servers.iter().map(|server| server.id).collect();
     };
     let cells = (0..).map(CellId).take(after.cells.len());
-    let changed_cells =
-        cells.filter(|&cell| before.cell(cell) != after.cell(cell)).map(Group::Cell);
+    let successors = |cell| [before, after].map(|it| it.seating.successor_in(cell));
+    let has_changed = |&cell: &_| {
+        before.cell(cell) != after.cell(cell) || successors(cell)[0] != successors(cell)[1]
+    };
+    let spares = cells.clone().filter(has_changed).flat_map(successors).flatten();
+    let changed_cells = cells.filter(has_changed).map(Group::Cell);
     let changed_hosts = (before.coordinator != after.coordinator).then_some(Group::Coordinator);
     let seats =
         changed_cells.chain(changed_hosts).flat_map(|it| [before.seats(it), after.seats(it)]);
-    seats.flatten().flat_map(|seats| seats.servers).collect()
+    seats.flatten().flat_map(|seats| seats.servers).chain(spares).collect()
 }

@@ -37,6 +37,8 @@
 //! - A lower capacity or budget is promised only once nothing can pass it (`limits`).
 //! - The format version rises only once every server supports the next (`upgrading`).
 //! - A seat gets a new holder only while its group's other two are caught up (`seat_assignment`).
+//!   If its holder runs, the new one has first copied the cell, unless an operator says not to wait (`successions`).
+//! - A seat that moves by itself never leaves its group in fewer domains, unless its holder is dead (`domains`).
 //!
 //! It leaves out the choice of which cell gets the free permits (`huddle-placement`), and the moves
 //! themselves (`huddle-cell`). The journal has the reasons: `permits.md`, `lowering-limits.md`,
@@ -45,6 +47,7 @@
 mod accounting;
 mod bids;
 mod data_ports;
+mod domains;
 mod draining;
 mod homes;
 mod layout;
@@ -59,6 +62,7 @@ mod recovery;
 mod seat_assignment;
 mod spread;
 mod state;
+mod successions;
 mod unconfirmed;
 mod upgrading;
 

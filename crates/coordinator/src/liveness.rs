@@ -101,6 +101,11 @@ impl Liveness {
         self.lately(now, server).map(|heard| &heard.heartbeat)
     }
 
+    /// The incarnation that a server had when it was last heard.
+    pub fn incarnation(&self, server: ServerId) -> Option<u64> {
+        self.heard.get(&server).map(|heard| heard.heartbeat.incarnation)
+    }
+
     /// For how long a server has been heard without a silence.
     pub fn heard_for(&self, now: Time, server: ServerId) -> Duration {
         self.lately(now, server).map_or(Duration::ZERO, |heard| heard.at - heard.since)
@@ -123,9 +128,11 @@ impl Liveness {
 
     /// The servers that this leader hasn't heard from for at least `span`.
     pub fn silent(&self, now: Time, map: &Map, span: Duration) -> Vec<ServerId> {
-        let heard_at = |id| self.heard.get(id).map_or(self.listening_since, |heard| heard.at);
-        let ids = map.servers.iter().map(|server| &server.id);
-        ids.filter(|&id| now - heard_at(id) >= span).copied().collect()
+        map.servers.iter().map(|it| it.id).filter(|&id| self.silent_for(now, id) >= span).collect()
+    }
+
+    pub fn silent_for(&self, now: Time, server: ServerId) -> Duration {
+        now - self.heard.get(&server).map_or(self.listening_since, |heard| heard.at)
     }
 
     /// The disks that a server keeps without a seat, and that nobody can need any more.

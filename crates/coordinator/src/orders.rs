@@ -8,7 +8,7 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::coordination::{Order, Report};
 use huddle_wire::recovery::Losses;
-use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId};
+use huddle_wire::{CellStage, Map, MoveBudget, ServerId};
 
 use crate::bids::Bids;
 use crate::draining;
@@ -65,6 +65,7 @@ impl<'a> Observations<'a> {
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,
+            Order::ReplaceAtOnce(server) => self.replace_at_once(draft, server, overdue)?,
         }
         Ok(())
     }
@@ -121,30 +122,6 @@ impl<'a> Observations<'a> {
         self.check_no_cell_is_unknown(&draft.map)?;
         let trio = self.assigner(draft).new_trio().map_err(NotYet)?;
         draft.to_mut().add_cell(trio);
-        Ok(())
-    }
-
-    fn replace(
-        self,
-        draft: &mut Draft<'_>,
-        server: ServerId,
-        overdue: bool,
-    ) -> Result<(), Refusal> {
-        let assigner = SeatAssigner { avoids_kept_disks: true, ..self.assigner(draft) };
-        let groups = assigner.groups_of(server);
-        if groups.is_empty() {
-            return Err(Never(format!("server {server} has no seat")));
-        }
-        let successors = groups.iter().map(|&group| assigner.successor(group, server));
-        let successors = successors.collect::<Result<Vec<_>, _>>().map_err(NotYet)?;
-        let at_work =
-            self.liveness.alive(self.now, server).is_some_and(|heartbeat| !heartbeat.vacated);
-        if at_work && !overdue && matches!(groups[0], Group::Cell(_)) {
-            return Err(Refusal::Occupied(server));
-        }
-        for (group, successor) in groups.into_iter().zip(successors) {
-            draft.to_mut().reseat(group, server, successor);
-        }
         Ok(())
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! An order that can't be carried out *yet* waits a little, because a new leader hasn't heard from
 //! everyone, and a cell may be between leaders. An order is confirmed only once it is committed,
-//! and one that changes a setting only once that is in force.
+//! and one that changes a setting only once that is in force. Likewise, one that replaces a server
+//! is confirmed only once the seat has moved.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,6 +21,8 @@ use crate::orders::{Observations, Refusal};
 /// How long an order that can't be carried out yet may wait. Derived: a new leader has heard from
 /// every live server by then.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long an order waits for its seat to move. Derived: well within what its client waits.
+const SUCCESSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most orders that may wait. Guessed.
 const WAITING_MAX: usize = 64;
 
@@ -45,7 +48,7 @@ pub(crate) struct PendingOrders {
     waiting: Vec<PendingOrder>,
     /// The orders that the cycle in flight carries out.
     proposed: Vec<PendingOrder>,
-    /// Committed orders that change a setting, until it is in force.
+    /// Committed orders that change a setting or plan a succession, until that has taken effect.
     confirming: Vec<PendingOrder>,
     vacating: Option<ServerId>,
 }
@@ -91,7 +94,9 @@ impl PendingOrders {
         self.vacating = None;
         for pending in std::mem::take(&mut self.waiting) {
             // One server at a time, or two of one cell might stop serving for the same spare.
-            if matches!(pending.order, Order::Replace(_)) && self.vacating.is_some() {
+            if matches!(pending.order, Order::Replace(_) | Order::ReplaceAtOnce(_))
+                && self.vacating.is_some()
+            {
                 self.waiting.push(pending);
                 continue;
             }
@@ -111,25 +116,32 @@ impl PendingOrders {
         }
     }
 
-    /// Answers the orders whose settings are now in force, or have taken too long.
-    pub fn confirm_settings(
+    /// Answers the orders whose settings are now in force, and those that have taken too long.
+    pub fn confirm(
         &mut self,
         observations: Observations<'_>,
         committed: &Map,
         outputs: &mut VecDeque<Output>,
     ) {
         self.confirming.retain(|pending| {
-            let overdue = observations.now >= pending.asked_at + ORDER_TIMEOUT;
-            let effect = observations.confirm_setting(committed, &pending.order);
+            let (effect, timeout) = match limits::changes_a_setting(&pending.order) {
+                true => (observations.confirm_setting(committed, &pending.order), ORDER_TIMEOUT),
+                false => (None, SUCCESSION_TIMEOUT),
+            };
+            let overdue = observations.now >= pending.asked_at + timeout;
             let effect = effect.or(overdue.then_some(Effect::Pending));
             outputs.extend(effect.map(|effect| pending.answer(Ok(effect))));
             effect.is_none()
         });
     }
 
-    pub fn cycle_committed(&mut self, outputs: &mut VecDeque<Output>) {
-        for pending in self.proposed.drain(..) {
-            match limits::changes_a_setting(&pending.order) {
+    pub fn cycle_committed(&mut self, map: Option<&Map>, outputs: &mut VecDeque<Output>) {
+        for pending in
+            std::mem::take(&mut self.confirming).into_iter().chain(self.proposed.drain(..))
+        {
+            let mut planned = map.iter().flat_map(|it| it.seating.successions.values());
+            let is_planned = planned.any(|it| pending.order == Order::Replace(it.leaver));
+            match is_planned || limits::changes_a_setting(&pending.order) {
                 true => self.confirming.push(pending),
                 false => outputs.push_back(pending.answer(Ok(Effect::Done))),
             }

@@ -3,8 +3,7 @@
 //! A group's seats are spread over as many failure domains as the servers at hand allow. A seat
 //! changes hands only while the other two holders are caught up, because its new holder starts
 //! with an empty disk and needs them both. So a group never has two seats changing at once.
-//! If another holder fails just afterwards, the former holder's disk stands in. During an upgrade
-//! only a silent server loses its seat, and only among servers that know the rules for that.
+//! If another holder fails just afterwards, the former holder's disk stands in.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -90,8 +89,11 @@ impl<'a> SeatAssigner<'a> {
         }
         let judge = |server: &'a ServerEntry| {
             let heartbeat = self.liveness.alive(self.now, server.id)?;
+            let copied = self.map.seating.cell_copied_by(server.id);
             let obstacle = if claims[&*server.address] > 1 {
                 Some(format!("gives the data address {}, as another does", server.address))
+            } else if let Some(cell) = copied.filter(|&it| wanted != Some(Group::Cell(it))) {
+                Some(format!("is about to get a seat in cell {cell}"))
             } else if !heartbeat.disks.iter().all(is_allowed)
                 || (heartbeat.map_version < self.map.version
                     && self.is_relied_on(server.id, wanted))
@@ -115,6 +117,7 @@ impl<'a> SeatAssigner<'a> {
     /// had one number, and the other's terms and seats could outrank this one's.
     fn trusts_disk(self, spare: ServerId, group: Group) -> bool {
         !self.map.is_rebuilt()
+            || self.map.seating.cell_copied_by(spare).map(Group::Cell) == Some(group)
             || self.map.seats(group).is_some_and(|seats| seats.seat_left_by(spare).is_some())
     }
 
@@ -131,7 +134,7 @@ impl<'a> SeatAssigner<'a> {
         })
     }
 
-    fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
+    pub fn spares(self, wanted: Option<Group>) -> Vec<&'a ServerEntry> {
         let fit = self.unseated(wanted).into_iter().filter(|(_, obstacle)| obstacle.is_none());
         fit.map(|(server, _)| server).collect()
     }
@@ -167,8 +170,8 @@ impl<'a> SeatAssigner<'a> {
         !self.is_new(group) && others.all(|other| self.liveness.heard_for(self.now, other) >= span)
     }
 
-    /// Who may take `leaver`'s seat in `group` now, or why nobody may.
-    pub fn successor(self, group: Group, leaver: ServerId) -> Result<ServerId, String> {
+    /// Whether `group` can do without `leaver` now, or why not.
+    pub fn check_stayers(self, group: Group, leaver: ServerId) -> Result<(), String> {
         let seats = self.map.seats(group).expect("the leaver sits in the group");
         let others = || seats.servers.into_iter().filter(|&holder| holder != leaver);
         let lagging =
@@ -181,6 +184,24 @@ impl<'a> SeatAssigner<'a> {
         if let Some(other) = unheard.filter(|_| !self.is_new(group)) {
             return Err(format!("server {other}, which shares its group, has stopped answering"));
         }
+        Ok(())
+    }
+
+    /// Who may take `leaver`'s seat in `group` now, or why nobody may.
+    pub fn successor(self, group: Group, leaver: ServerId) -> Result<ServerId, String> {
+        self.successor_among(group, leaver, |_| true)
+    }
+
+    /// The same, of the servers that `suit`.
+    pub fn successor_among(
+        self,
+        group: Group,
+        leaver: ServerId,
+        suit: impl Fn(&ServerEntry) -> bool,
+    ) -> Result<ServerId, String> {
+        self.check_stayers(group, leaver)?;
+        let seats = self.map.seats(group).expect("the leaver sits in the group");
+        let others = || seats.servers.into_iter().filter(|&holder| holder != leaver);
         let mut candidates = match group {
             Group::Cell(_) => self.spares(Some(group)),
             Group::Coordinator => (self.map.servers.iter())
@@ -188,6 +209,7 @@ impl<'a> SeatAssigner<'a> {
                 .filter(|server| !seats.servers.contains(&server.id))
                 .collect(),
         };
+        candidates.retain(|it| suit(it));
         if self.avoids_kept_disks && self.liveness.is_ready(self.now, leaver, group, seats) {
             self.drop_keepers(&mut candidates, group)?;
         }
@@ -203,7 +225,10 @@ impl<'a> SeatAssigner<'a> {
         // A cell's seat goes to a spare, which at worst was once replaced. The coordinator's may go
         // to a server that is being drained, and so is about to be switched off.
         let best = candidates.iter().min_by_key(|it| match group {
-            Group::Cell(_) => (domain_conflicts(it), self.shutdown_risk(it.id).into(), 0),
+            Group::Cell(cell) => {
+                let lacks_copy = self.map.seating.successor_in(cell) != Some(it.id);
+                (domain_conflicts(it), lacks_copy.into(), self.shutdown_risk(it.id).into())
+            }
             Group::Coordinator => {
                 (self.shutdown_risk(it.id).into(), domain_conflicts(it), cell_conflicts(it))
             }

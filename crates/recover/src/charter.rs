@@ -27,6 +27,7 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
         coordinator: seeds[&Group::Coordinator].seats,
         // A cell may have logged a later capacity than any map has.
         capacity_serial: version,
+        seating: Default::default(),
         ..Map::clone(&drawn.plan.map)
     };
     map.settings.capacity_bytes = map.promised.capacity_bytes;

@@ -13,6 +13,7 @@
 //!
 //! The group has three fixed *seats*, which are Raft's three voters for ever. A new server takes
 //! over a seat exactly as a server with an empty disk rejoins, so Raft's configuration never changes.
+//! If the change is planned, it fetches nearly everything beforehand, as an [`Understudy`].
 //!
 //! # Why a leader's read is safe: leader leases
 //!
@@ -151,7 +152,7 @@ pub use config::{Config, Timing};
 pub use huddle_wire::replica::Position;
 pub use log::recovery::last_applied;
 pub use read_checks::{READ_CHECK_TIMEOUT, ReadCheck};
-pub use replica::Replica;
+pub use replica::{Replica, Understudy};
 pub use surveys::{Judgement, judge, survey};
 pub use wait::Wait;
 

@@ -535,6 +535,7 @@ mod tests {
             capacity_serial: 0,
             losses: Default::default(),
             ancestry: Default::default(),
+            seating: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let map = encode_stored(&map);

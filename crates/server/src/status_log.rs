@@ -5,6 +5,7 @@
 
 use huddle_base::Time;
 use huddle_node::Node;
+use huddle_wire::control::ServerStatus;
 use huddle_wire::founding::Affiliation;
 use huddle_wire::waits::Wait;
 
@@ -14,6 +15,8 @@ pub struct StatusLog {
     affiliation: Option<Affiliation>,
     waits: Vec<Wait>,
     is_short_of_space: bool,
+    /// Whether one of its groups was crowded, and in which version of the map.
+    crowding: (bool, u64),
     status: Status,
 }
 
@@ -41,7 +44,16 @@ impl StatusLog {
         if std::mem::replace(&mut self.is_short_of_space, is_short) && !is_short {
             tracing::info!("the disk has room for growth again");
         }
-        let status = node.status(now).cell;
+        let ServerStatus { id, map_version, cell: status, .. } = node.status(now);
+        if let Some(map) = node.map().filter(|_| map_version != self.crowding.1) {
+            let mut crowded = map.crowded_groups().filter_map(|group| map.seats(group));
+            let is_crowded = crowded.any(|seats| seats.servers.contains(&id));
+            if !std::mem::replace(&mut self.crowding, (is_crowded, map_version)).0 && is_crowded {
+                tracing::warn!(
+                    "two servers of one of its groups share a domain: see `huddle status`"
+                );
+            }
+        }
         let latest = Status {
             cell: status.as_ref().map(|cell| cell.id.0),
             ready: node.is_ready(now),

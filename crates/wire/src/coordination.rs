@@ -23,7 +23,8 @@ pub struct Heartbeat {
     pub map_version: u64,
     /// The newest format version that its build supports.
     pub newest_version: FormatVersion,
-    /// The groups in which it has caught up, each with the generation of the seats that it knows.
+    /// The groups in which it has caught up, each with the generation of the seats that it knows. A
+    /// spare names the cell of which it has a current copy.
     pub ready: Vec<(Group, u64)>,
     /// The new cell for which it has seeded its disk, with the generation of the seats.
     pub seeded: Option<(CellId, u64)>,
@@ -142,8 +143,10 @@ pub enum Order {
     DrainCell(CellId),
     /// Makes a draining cell active again, and gives it back its slots.
     CancelDrain(CellId),
-    /// Gives a server's seat to a spare.
+    /// Gives a server's seats away. If it runs, it keeps them until a spare has copied its cell.
     Replace(ServerId),
+    /// The same, but the spare copies the cell only once it has the seat.
+    ReplaceAtOnce(ServerId),
     /// Lets the move budget follow the number of cells.
     SetAutomaticMoveBudget,
 }
@@ -154,7 +157,8 @@ pub enum Effect {
     /// The map has the change.
     Done,
     /// The map has the new setting, but it isn't in force yet. Grants obey a lower budget while the
-    /// permits already taken don't fit in it, or a cell may not have heard of a pause.
+    /// permits already taken don't fit in it, or a cell may not have heard of a pause. Or a spare is
+    /// still copying the cell of a server that is being replaced.
     Pending,
     /// The leader was deposed before it knew whether the order was committed.
     Unknown,

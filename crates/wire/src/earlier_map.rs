@@ -7,7 +7,7 @@ use crate::recovery::Losses;
 use crate::version::FormatVersion;
 use crate::{CellEntry, Homes, Map, Promised, Seats, ServerEntry, Settings};
 
-/// A [`Map`] without its ancestry.
+/// A [`Map`] without what format 8 added.
 #[derive(Clone, Deserialize)]
 pub struct EarlierMap {
     version: u64,
@@ -36,6 +36,7 @@ impl From<EarlierMap> for Map {
             promised: map.promised,
             losses: map.losses,
             ancestry: Ancestry::default(),
+            seating: Default::default(),
         }
     }
 }

@@ -38,6 +38,7 @@ pub mod recovery;
 mod redirect;
 pub mod redis_cluster;
 pub mod replica;
+pub mod seating;
 pub mod seeding;
 pub mod snapshot;
 pub mod step;

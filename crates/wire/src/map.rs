@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::generation::{Ancestry, Generation};
 use crate::recovery::Losses;
 use crate::replica::Position;
+use crate::seating::Seating;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 use crate::{MoveBudget, MovePrice, ReadLimit};
@@ -38,6 +39,8 @@ pub struct Map {
     pub losses: Losses,
     /// Its generation, and those before it.
     pub ancestry: Ancestry,
+    /// The seats that are about to change hands.
+    pub seating: Seating,
 }
 
 impl Map {

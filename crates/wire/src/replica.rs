@@ -48,6 +48,22 @@ pub enum ReplicaMessage {
     Farewell(Standing),
     /// The answer, if the sender's history continues that disk's.
     Release(Standing),
+    /// Between a holder and a spare that copies the group before it gets a seat.
+    Preparation(Box<Preparation>),
+}
+
+/// How a spare copies a group. None of it counts toward a quorum, or as the answer to a hello.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Preparation {
+    /// To every holder: keep the entries after `needs_after`. It has all before, if it `has_table`.
+    Announce { incarnation: Incarnation, seats: Seats, needs_after: u64, has_table: bool },
+    /// The answer of a holder that has joined. Pulls must carry `token`.
+    Offer { incarnation: Incarnation, token: Token, leads: bool, lineage: Box<Lineage> },
+    /// Asks for a page of the table, or for entries that the holder has applied.
+    Pull { token: Token, pull: Pull },
+    /// The answer.
+    Pulled { token: Token, term: u64, pulled: Pulled },
 }
 
 /// The answer to a hello.

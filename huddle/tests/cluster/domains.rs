@@ -1,4 +1,4 @@
-//! A gateway that is told its domain reads from the replica there.
+//! A gateway that is told its domain reads from the replica there, and the status judges the domains.
 
 use huddle_launch::{Process, Signal};
 use redis::Commands;
@@ -38,4 +38,32 @@ fn reads_stay_in_the_gateways_domain_leave_it_when_they_must_and_come_back() {
 
     cluster.signal(Process::Server(NEAR), Signal::CONT);
     wait_until("reads are near again", || reads_stay_near(&cluster, &keys));
+}
+
+#[test]
+fn the_status_shows_domains_and_fails_while_a_cell_is_at_risk_or_down() {
+    let mut cluster = TestCluster::start_adjusted(
+        4,
+        |_, _| {},
+        |manifest| {
+            for (server, domain) in manifest.servers.iter_mut().zip("abca".chars()) {
+                server.command.push(format!("--domain={domain}"));
+            }
+        },
+    );
+    let await_code = |cluster: &TestCluster, code| {
+        wait_until("the status has its exit code", || {
+            cluster.command("status").status.code() == Some(code)
+        });
+    };
+    await_code(&cluster, 0);
+    wait_until("a server is replaced", || cluster.command("admin replace 2").status.success());
+    assert!(cluster.servers()[2]["cell"].is_null(), "the command didn't wait for the seat to move");
+    await_code(&cluster, 3);
+    let text = cluster.status_text();
+    assert!(text.contains("3 (a)") && text.contains("cell 0 is AT RISK"), "{text}");
+
+    [0, 3].into_iter().for_each(|server| cluster.kill(Process::Server(server)));
+    await_code(&cluster, 4);
+    assert_eq!(cluster.status()["verdict"], "down");
 }

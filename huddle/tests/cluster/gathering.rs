@@ -101,7 +101,7 @@ fn the_status_says_when_the_budget_holds_the_gain_back_and_its_command_helps() {
     let sets = filled_sets(&mut redis);
     wait_until("the budget is named", || {
         read_sets(&mut redis, &sets, &mut random);
-        let status = succeeds(cluster.command("status"));
+        let status = cluster.status_text();
         status.contains("by the budget") && status.contains("huddle admin move-budget auto")
     });
 

@@ -142,7 +142,7 @@ fn settings_change_while_the_cluster_runs() {
         status["move_budget"] == 5000 && status["move_budget_pending"] == 1
     });
     fails_saying(cluster.command("admin drain 9"), "cell");
-    assert!(succeeds(cluster.command("status")).contains("6 of 6 servers"));
+    assert!(cluster.status_text().contains("6 of 6 servers"));
 }
 
 #[test]

@@ -120,6 +120,13 @@ impl TestCluster {
         self.status()["servers"].as_array().unwrap().clone()
     }
 
+    /// What `huddle status` prints, whether or not the cluster is sound.
+    pub fn status_text(&self) -> String {
+        let output = self.command("status");
+        assert!(matches!(output.status.code(), Some(0 | 3 | 4)), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     pub fn status(&self) -> Value {
         serde_json::from_str(&succeeds(self.command("status --json"))).unwrap()
     }

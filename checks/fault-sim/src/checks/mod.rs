@@ -3,6 +3,7 @@
 //! A cell's state is taken from whichever replica has applied the most. Promise 2, that reads are
 //! linearizable, is checked from the clients' records instead.
 
+mod domains;
 mod drains;
 mod durability;
 pub(crate) mod entries;

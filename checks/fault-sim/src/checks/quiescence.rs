@@ -61,6 +61,10 @@ impl World {
         if map.as_ref().is_some_and(|it| it.losses.step.is_some()) {
             return Some("a mend is under way".into());
         }
+        let mut successions = map.iter().flat_map(|it| it.seating.successions.values());
+        if let Some(succession) = successions.find(|it| it.successor.is_some()) {
+            return Some(format!("a seat has yet to move: {succession:?}"));
+        }
         let version = map.map(|map| map.version);
         let mut overview = None;
         for (server, node) in self.nodes() {

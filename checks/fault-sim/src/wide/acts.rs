@@ -148,9 +148,19 @@ impl World {
         let leaver = self.players(roles).into_iter().find(|it| before.contains(it));
         let Some(leaver) = leaver else { return Ok(()) };
         let has_moved = |world: &Self| world.holders_of(group) != Some(before);
+        if self.random.random_bool(0.3) {
+            // The successor copies the cell first, and the plot's filters wait until it has.
+            let filters = std::mem::take(&mut self.wide_mut().filters);
+            self.give(Order::Replace(ServerId(leaver as u32)))?;
+            self.run_until(WAIT_MAX, |world| {
+                let cell = world.servers[leaver].node.as_ref().and_then(|it| it.cell());
+                cell.is_none_or(|it| it.replica().has_resigned())
+            })?;
+            self.wide_mut().filters = filters;
+        }
         for _ in 0..2 {
             if !has_moved(self) {
-                self.give(Order::Replace(ServerId(leaver as u32)))?;
+                self.give(Order::ReplaceAtOnce(ServerId(leaver as u32)))?;
                 self.run_until(WAIT_MAX, has_moved)?;
             }
         }

@@ -80,7 +80,7 @@ impl Leader {
             permits_taken,
             has_permits_out: permits.unaccounted(&committed.map) || permits.outstanding() > 0,
         };
-        self.pending_orders.confirm_settings(observations, &committed.map, context.outputs);
+        self.pending_orders.confirm(observations, &committed.map, context.outputs);
         self.pending_orders.execute_ready(observations, &mut draft, context.outputs);
         if !self.pending_orders.awaits_capacity(draft.map.settings.capacity_bytes) {
             limits::restore_capacity(&mut draft);
@@ -91,6 +91,8 @@ impl Leader {
         if let Some(span) = context.config.replace_after {
             observations.replace_silent(&mut draft, span.max(SILENCE));
         }
+        self.vacating = observations.advance_successions(&mut draft, &self.vacating);
+        observations.spread_groups(&mut draft);
         // Only for a drain that is committed, so that a caught-up host has answered since its
         // order.
         let is_due = !draining::leaving_hosts(&committed.map).is_empty();
@@ -107,12 +109,11 @@ impl Leader {
 
     fn advance_waiting_orders(&mut self, context: &mut Context<'_>) {
         let now = context.now;
-        if let Some(heartbeat) =
-            self.pending_orders.vacating().and_then(|it| self.liveness.alive(now, it))
-        {
+        let vacating = self.vacating.keys().copied().chain(self.pending_orders.vacating());
+        for heartbeat in vacating.filter_map(|it| self.liveness.alive(now, it)) {
             self.reply(context, heartbeat);
         }
-        if self.pending_orders.has_waiting() {
+        if self.pending_orders.has_waiting() || !self.vacating.is_empty() {
             self.schedule_cycle_soon();
         }
     }

@@ -24,6 +24,7 @@ use crate::pending_orders::PendingOrders;
 use crate::permits::PermitUpdate;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
+use crate::successions::Vacating;
 use crate::{Config, HEARTBEAT_INTERVAL, SILENCE, layout, upgrading};
 
 /// The least time between cycles. Whatever arrives meanwhile shares one entry. Guessed.
@@ -66,6 +67,7 @@ pub(crate) struct Leader {
     liveness: Liveness,
     bids: Bids,
     pending_orders: PendingOrders,
+    vacating: Vacating,
     spread: Spread,
     /// Since when a host has been unable to leave a draining cell, and why it is now.
     drain_wait: Option<(Time, String)>,
@@ -102,6 +104,7 @@ impl Leader {
             ),
             bids: Bids::default(),
             pending_orders: PendingOrders::default(),
+            vacating: Vacating::new(),
             spread: Spread::default(),
             drain_wait: None,
             in_flight: None,
@@ -164,9 +167,12 @@ impl Leader {
         {
             self.bids.accounting.record_usage(context.now, server.id, heartbeat.incarnation, usage);
         }
-        let is_seeded = heartbeat.seeded.is_some();
+        let is_successor =
+            |map: &Arc<Map>| map.seating.cell_copied_by(heartbeat.server.id).is_some();
+        let is_awaited =
+            heartbeat.seeded.is_some() || context.state.map().is_some_and(is_successor);
         self.liveness.record(context.now, heartbeat, context.state.map().map(Arc::as_ref));
-        if is_seeded || self.liveness.has_unlisted() {
+        if is_awaited || self.liveness.has_unlisted() {
             self.schedule_cycle_soon();
         }
     }
@@ -324,7 +330,8 @@ impl Leader {
         let reply = HeartbeatReply {
             incarnation: heartbeat.incarnation,
             map_version: context.state.map_version(),
-            vacate: self.pending_orders.vacating() == Some(heartbeat.server.id),
+            vacate: self.pending_orders.vacating() == Some(heartbeat.server.id)
+                || self.vacating.contains_key(&heartbeat.server.id),
             discard,
         };
         if heartbeat.wants_reply || reply.vacate || !reply.discard.is_empty() {
@@ -364,7 +371,7 @@ impl Leader {
 
     fn finish_cycle(&mut self, context: &mut Context<'_>) {
         self.bids.finish_cycle(context.now, context.state, context.outputs);
-        self.pending_orders.cycle_committed(context.outputs);
+        self.pending_orders.cycle_committed(context.state.map().map(Arc::as_ref), context.outputs);
         if self.pending_orders.has_waiting() {
             self.schedule_cycle_soon();
         }

@@ -233,6 +233,12 @@ impl World {
         let disks = self.disks.entry(server).or_default();
         disks.extend(ready.iter().map(|&(group, _)| group));
         ready.retain(|_| !self.lagging.contains(&server));
+        // A spare copies a cell at once.
+        let copied = self.map.iter().filter_map(|map| {
+            let group = Group::Cell(map.seating.cell_copied_by(id)?);
+            Some((group, map.seats(group)?.generation))
+        });
+        ready.extend(copied);
         let is_new = |cell| {
             let entry = self.map.as_ref().and_then(|map| Some((map, map.cell(cell)?)));
             entry.is_some_and(|(map, it)| map.lets_start_empty(it))

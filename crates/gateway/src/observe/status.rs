@@ -1,15 +1,16 @@
 //! The JSON of `HUDDLE.STATUS`, which `huddle status` and the dashboard both show.
-//!
-//! A field that a later release adds must have a default, so that its `huddle status` can read this.
 
 #![allow(missing_docs, reason = "a field has a comment only where its name doesn't say it all")]
+
+use std::collections::BTreeSet;
 
 use huddle_admin::{ClusterStatus, ServerState};
 use huddle_client::{CellId, ServerId};
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
+use huddle_wire::seating::Succession;
 use huddle_wire::usage::{MeasuredCosts, Visits};
-use huddle_wire::{CellEntry, CellStage, Placement};
+use huddle_wire::{CellEntry, CellStage, Group, Placement};
 use serde::{Deserialize, Serialize};
 
 pub use super::held_back::HeldBack;
@@ -18,6 +19,7 @@ use super::held_back::held_back;
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    pub verdict: Verdict,
     /// Items moved so far.
     pub moves: u64,
     /// None while the coordinator is out of reach.
@@ -65,6 +67,17 @@ pub struct Status {
     pub servers: Vec<Server>,
 }
 
+/// The state of the worst group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    Sound,
+    /// Every key is served, but the coordinator is down, or the loss of one server or domain would stop a group.
+    AtRisk,
+    /// A cell is down.
+    Down,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Savings {
     #[serde(flatten)]
@@ -82,6 +95,8 @@ impl From<Visits> for Savings {
 pub struct Coordinator {
     pub up: bool,
     pub servers: [ServerId; 3],
+    /// As for a cell.
+    pub crowded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +106,10 @@ pub struct Cell {
     /// `healthy` with three ready servers, `degraded` with two, and otherwise `down`.
     pub health: String,
     pub servers: [ServerId; 3],
+    /// Whether it has two servers in one domain, and none in another of the cluster's.
+    pub crowded: bool,
+    /// The seat that is about to change hands.
+    pub succession: Option<Succession>,
     pub leader: Option<ServerId>,
     pub bytes: u64,
     pub capacity: u64,
@@ -137,7 +156,21 @@ impl Status {
         let ClusterStatus { map, moves, servers, overview, .. } = &cluster;
         let settings = &map.settings;
         let accounts = overview.as_ref().map(|overview| overview.accounts);
+        let crowded = BTreeSet::from_iter(map.crowded_groups());
+        let cell = |(id, entry)| Cell::new(id, entry, crowded.contains(&Group::Cell(id)), &cluster);
+        let cells: Vec<_> = map.live_cells().map(cell).collect();
+        let coordinator = Coordinator {
+            up: overview.is_some(),
+            servers: map.coordinator.servers,
+            crowded: crowded.contains(&Group::Coordinator),
+        };
+        let are_hosts_up = servers.iter().all(|it| it.up || !coordinator.servers.contains(&it.id));
+        let is_coordinator_sound = coordinator.up && are_hosts_up && !coordinator.crowded;
+        let best = if is_coordinator_sound { Verdict::Sound } else { Verdict::AtRisk };
+        let holding =
+            cells.iter().filter(|it| !map.cell(it.id).is_some_and(CellEntry::is_being_added));
         Self {
+            verdict: holding.map(Cell::verdict).fold(best, Verdict::max),
             moves: *moves,
             moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
             move_budget: map.promised.move_budget,
@@ -160,19 +193,27 @@ impl Status {
             map_version: map.version,
             format_version: map.format_version.0,
             upgrade_awaits: overview.iter().flat_map(|it| it.upgrade_awaits.clone()).collect(),
-            coordinator: Coordinator { up: overview.is_some(), servers: map.coordinator.servers },
+            coordinator,
             lost_cells: map.losses.written_off().collect(),
             recovery: map.losses.step,
             generation: map.generation().to_string(),
             may_miss_losses: !cluster.shows_all_losses(),
-            cells: map.live_cells().map(|(id, entry)| Cell::new(id, entry, &cluster)).collect(),
+            cells,
             servers: servers.iter().filter_map(|state| Server::new(state, &cluster)).collect(),
         }
     }
 }
 
 impl Cell {
-    fn new(id: CellId, entry: &CellEntry, cluster: &ClusterStatus) -> Self {
+    fn verdict(&self) -> Verdict {
+        match &*self.health {
+            "down" => Verdict::Down,
+            "healthy" if !self.crowded => Verdict::Sound,
+            _ => Verdict::AtRisk,
+        }
+    }
+
+    fn new(id: CellId, entry: &CellEntry, crowded: bool, cluster: &ClusterStatus) -> Self {
         let replica = |server: ServerId| {
             let position = cluster.servers.binary_search_by_key(&server, |state| state.id).ok()?;
             Some((server, cluster.servers[position].replica.as_ref()?))
@@ -198,6 +239,8 @@ impl Cell {
             }
             .into(),
             servers: entry.seats.servers,
+            crowded,
+            succession: cluster.map.seating.successions.get(&id).copied(),
             leader: leaders.max_by_key(|(_, replica)| replica.term).map(|&(server, _)| server),
             bytes: newest.map_or(0, |replica| replica.bytes),
             capacity: capacity(newest, cluster),

@@ -50,11 +50,14 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             );
         }
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
+        [verb, server, word] if is(verb, "replace") && is(word, "now") => {
+            Order::ReplaceAtOnce(ServerId(number(server)?))
+        }
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
                 READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell \
-                or REPLACE server"
+                or REPLACE server [NOW]"
                     .into(),
             );
         }

@@ -175,6 +175,9 @@ impl Node {
                 self.handle_peer(now, self.as_sender(), message);
             }
             self.replicas.advance_former_holders(now);
+            if let Some(map) = self.membership.map() {
+                self.replicas.advance_understudy(now, map);
+            }
             self.seek_confirmation(now);
             self.seek_leave_to_invite(now);
             self.advance_coordinator(now);
@@ -219,6 +222,7 @@ impl Node {
             self.coordinator().map(Coordinator::poll_timeout),
             self.replicas.former_host.as_ref().map(Replica::poll_timeout),
             self.replicas.former_seat.as_ref().map(|(_, replica)| replica.poll_timeout()),
+            self.replicas.understudy.as_ref().map(|(_, it)| it.poll_timeout()),
         ];
         timeouts.into_iter().flatten().fold(self.membership.next_heartbeat(), Time::min)
     }

@@ -192,6 +192,18 @@ impl Node {
         cell: CellId,
         message: CellMessage,
     ) {
+        let is_from_successor =
+            || self.map().is_some_and(|it| it.seating.successor_in(cell) == Some(from));
+        let message = match message {
+            // A holder serves only the spare that its own map names.
+            CellMessage::Replica(ReplicaMessage::Preparation(answer)) if !is_from_successor() => {
+                if let Some((_, it)) = self.replicas.understudy.as_mut().filter(|it| it.0 == cell) {
+                    it.handle_message(now, from, *answer);
+                }
+                return;
+            }
+            message => message,
+        };
         if let Some(seat) = self.replicas.seat.as_mut().filter(|seat| seat.id == cell) {
             seat.cell.handle_message(now, from, message);
             if seat.cell.replica().was_welcomed() {

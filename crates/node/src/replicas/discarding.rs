@@ -14,8 +14,7 @@ const RELEASE_WAIT: Duration = Duration::from_secs(10);
 impl Replicas {
     /// Deletes a disk that the coordinator calls unneeded, once its group's holders have released it.
     pub fn discard_if_released(&mut self, now: Time, group: Group, map: &Map) {
-        let is_seated = self.each().any(|(running, _)| running == group);
-        if is_seated || !self.disks.contains(&group) || self.storage.is_foreign(group) {
+        if self.uses_disk(group) || !self.disks.contains(&group) || self.storage.is_foreign(group) {
             return self.discard(group);
         }
         let Some(seats) = map.seats(group) else { return self.discard_removed(now, group, map) };
@@ -65,11 +64,14 @@ impl Replicas {
             .map(|(group, _)| group)
     }
 
-    /// Deletes a disk, unless the server has a seat in its group.
+    fn uses_disk(&self, group: Group) -> bool {
+        self.is_copying(group) || self.each().any(|(running, _)| running == group)
+    }
+
+    /// Deletes a disk, unless the server has a seat in its group, or is about to.
     pub(super) fn discard(&mut self, group: Group) {
         self.kept_since.remove(&group);
-        let in_use = self.each().any(|(running, _)| running == group);
-        if !in_use && self.disks.remove(&group) {
+        if !self.uses_disk(group) && self.disks.remove(&group) {
             probe::hit("node: discarded a disk");
             self.former_host.take_if(|_| group == Group::Coordinator);
             self.former_seat.take_if(|(id, _)| group == Group::Cell(*id));

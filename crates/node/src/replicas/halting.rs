@@ -25,6 +25,7 @@ impl Replicas {
         self.enrolment = enrolment;
         self.surveyed.retain(|_, found| found.is_some());
         (self.coordinator, self.former_host, self.former_seat) = (None, None, None);
+        self.understudy = None;
         // It stays open, since opening a large table takes long.
         if let Some(seat) = self.seat.take() {
             self.halted.insert((seat.id, seat.cell.into_replica())).1.halt(now);
@@ -71,7 +72,8 @@ impl Replicas {
     fn open_replica(&self, cell: CellId) -> Option<&Replica> {
         let seated = self.seat.iter().map(|seat| (seat.id, seat.cell.replica()));
         let others = self.former_seat.iter().chain(&self.halted).map(|(id, it)| (*id, it));
-        seated.chain(others).find(|&(id, _)| id == cell).map(|(_, replica)| replica)
+        let copy = self.understudy.iter().map(|(id, it)| (*id, it.replica()));
+        seated.chain(others).chain(copy).find(|&(id, _)| id == cell).map(|(_, replica)| replica)
     }
 
     fn survey_closed(

@@ -6,6 +6,7 @@
 //! the group's data on only two disks. A seat's former holder also keeps its replica until then, so
 //! that its successor can rely on that disk if another holder fails.
 
+mod copying;
 mod discarding;
 mod halting;
 mod new_cells;
@@ -18,7 +19,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_cell::{Cell, CellConfig};
 use huddle_coordinator::Coordinator;
-use huddle_replica::{Event, Replica};
+use huddle_replica::{Replica, Understudy};
 use huddle_wire::control::survey::{CellDisk, Enrolment, Source};
 use huddle_wire::coordination::Heartbeat;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
@@ -62,6 +63,8 @@ pub(crate) struct Replicas {
     pub former_host: Option<Replica>,
     /// The same for a cell.
     pub former_seat: Option<(CellId, Replica)>,
+    /// Its copy of the cell in which it is about to get a seat.
+    pub understudy: Option<(CellId, Understudy)>,
     pub storage: Box<dyn Storage>,
     /// Set once the cluster uses a format that this build lacks. No replica runs after that.
     pub unsupported_version: Option<FormatVersion>,
@@ -94,6 +97,7 @@ impl Replicas {
             coordinator: None,
             former_host: None,
             former_seat: None,
+            understudy: None,
             new_seats: storage.load_new_seats(),
             enrolment: storage.load_enrolment(),
             halted: None,
@@ -136,6 +140,7 @@ impl Replicas {
                 self.discard(group);
             }
         }
+        self.follow_succession(map);
         self.follow_former_seat(now, map);
         if let Some(id) = seated {
             self.follow_seat(now, id, map);
@@ -157,7 +162,7 @@ impl Replicas {
         if let Some(seat) = &mut self.seat {
             seat.cell.set_map(map.clone());
         } else {
-            let replica = self.open(now, Group::Cell(id), map.cells[usize::from(id.0)].seats);
+            let replica = self.open_seat(now, id, map.cells[usize::from(id.0)].seats);
             let (me, revocation_interval) =
                 (self.config.server.id, self.config.revocation_interval);
             let config = CellConfig { id, me, seed: self.random.random(), revocation_interval };
@@ -171,7 +176,9 @@ impl Replicas {
     fn follow_former_seat(&mut self, now: Time, map: &Map) {
         let (me, running) = (self.config.server.id, self.former_seat.take());
         let is_wanted = |&(id, entry): &(CellId, &CellEntry)| {
-            entry.seats.seat_left_by(me).is_some() && self.disks.contains(&Group::Cell(id))
+            entry.seats.seat_left_by(me).is_some()
+                && self.disks.contains(&Group::Cell(id))
+                && !self.is_copying(Group::Cell(id))
         };
         let left = map.live_cells().filter(|it| map.cell_of(me) != Some(it.0)).find(is_wanted);
         let Some((id, entry)) = left else { return };
@@ -190,7 +197,7 @@ impl Replicas {
 
     pub fn close(&mut self) {
         (self.seat, self.coordinator, self.former_host) = (None, None, None);
-        (self.former_seat, self.halted) = (None, None);
+        (self.former_seat, self.halted, self.understudy) = (None, None, None);
     }
 
     /// The configuration of the server's next incarnation in this process.
@@ -250,7 +257,8 @@ impl Replicas {
         }
     }
 
-    fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
+    /// Notes that a disk is about to be opened, and returns its replica's configuration.
+    fn prepare_to_open(&mut self, group: Group, seats: Seats) -> huddle_replica::Config {
         let is_new = self.had_map || self.new_seats.get(&group) == Some(&seats.generation);
         let config = huddle_replica::Config {
             is_new_holder: is_new && self.is_successor(group, seats),
@@ -260,6 +268,11 @@ impl Replicas {
         };
         self.disks.insert(group);
         self.surveyed.retain(|&(cell, _), _| Group::Cell(cell) != group);
+        config
+    }
+
+    fn open(&mut self, now: Time, group: Group, seats: Seats) -> Replica {
+        let config = self.prepare_to_open(group, seats);
         match self.charter_seed(group) {
             Some(seed) => self.open_seeded(now, group, config, &seed),
             None => Replica::new(config, self.storage.open(group), now),
@@ -321,7 +334,7 @@ impl Replicas {
         let from_cell = self.seat.as_mut().and_then(|seat| seat.cell.poll_output());
         from_cell
             .or_else(|| self.coordinator.as_mut()?.poll_output())
-            .or_else(|| self.poll_former_holders())
+            .or_else(|| self.poll_unseated())
     }
 
     /// Advances the replicas whose seats have gone to other servers. One that has heard from a peer
@@ -335,13 +348,16 @@ impl Replicas {
         self.former_seat.iter_mut().for_each(|(_, replica)| replica.advance(now));
     }
 
-    fn poll_former_holders(&mut self) -> Option<Output> {
-        if let Some((to, message)) = self.former_host.as_mut().and_then(next_message) {
+    fn poll_unseated(&mut self) -> Option<Output> {
+        if let Some((to, message)) = self.former_host.as_mut().and_then(Replica::poll_message) {
             return Some(Output::Peer(to, replica_message(Group::Coordinator, message)));
         }
-        let (cell, replica) = self.former_seat.as_mut()?;
-        let (to, message) = next_message(replica)?;
-        Some(Output::Peer(to, replica_message(Group::Cell(*cell), message)))
+        let (cell, (to, message)) = (self.former_seat.as_mut())
+            .and_then(|(cell, it)| Some((*cell, it.poll_message()?)))
+            .or_else(|| {
+                self.understudy.as_mut().and_then(|(cell, it)| Some((*cell, it.poll_message()?)))
+            })?;
+        Some(Output::Peer(to, replica_message(Group::Cell(cell), message)))
     }
 
     /// The replica that this server has kept running since it lost its seat in `group`.
@@ -368,6 +384,9 @@ impl Replicas {
 
     pub fn heartbeat_state(&self, now: Time) -> HeartbeatState {
         let caught_up = self.each().filter(|(_, it)| it.is_caught_up(now));
+        let copied = self.understudy.iter().filter(|(_, it)| it.is_ready(now));
+        let caught_up =
+            caught_up.chain(copied.map(|(cell, it)| (Group::Cell(*cell), it.replica())));
         let mut ready = caught_up.map(|(group, replica)| (group, replica.seats().generation));
         HeartbeatState {
             ready: [ready.next(), ready.next()],
@@ -409,13 +428,5 @@ pub(crate) fn replica_message(group: Group, message: ReplicaMessage) -> PeerMess
     match group {
         Group::Coordinator => PeerMessage::CoordinatorReplica(message),
         Group::Cell(cell) => PeerMessage::Cell { cell, message: CellMessage::Replica(message) },
-    }
-}
-
-fn next_message(replica: &mut Replica) -> Option<(ServerId, ReplicaMessage)> {
-    loop {
-        if let Event::Send(to, message) = replica.poll_event()? {
-            return Some((to, message));
-        }
     }
 }

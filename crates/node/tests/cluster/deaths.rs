@@ -126,7 +126,9 @@ fn a_former_holder_takes_another_seat_of_its_cell_just_as_a_server_dies() {
     shop.wait_until_ready();
 
     shop.loses = Box::new(move |packet| is_lost(packet, true));
-    order_replacement(&mut shop, second);
+    let (host, order) =
+        (shop.coordinator_leader().unwrap(), Order::ReplaceAtOnce(ServerId(second)));
+    shop.tell(host, Control::Order { id: RequestId(1), order });
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(first)).is_some());
     shop.kill(leader);
     shop.run(Duration::from_millis(200));

@@ -49,7 +49,10 @@ fn an_excluded_former_holder_and_two_empty_disks_lose_no_write() {
     assert!(tries.any(|it| matches!(it, Written::Applied { .. })), "set-up");
 
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::Replace(ServerId(FORMER)) });
+    shop.tell(
+        host,
+        Control::Order { id: RequestId(1), order: Order::ReplaceAtOnce(ServerId(FORMER)) },
+    );
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(SUCCESSOR)).is_some());
     shop.run(seconds(1));
     shop.kill(SOUND);

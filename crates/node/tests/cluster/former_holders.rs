@@ -33,7 +33,10 @@ fn set_faults(shop: &mut Shop, uninformed: &'static [u32], cuts: &'static [[u32;
 
 fn replace(shop: &mut Shop, server: u32) {
     let host = shop.coordinator_leader().unwrap();
-    shop.tell(host, Control::Order { id: RequestId(1), order: Order::Replace(ServerId(server)) });
+    shop.tell(
+        host,
+        Control::Order { id: RequestId(1), order: Order::ReplaceAtOnce(ServerId(server)) },
+    );
     shop.wait_until("the seat moves", |it| it.map().cell_of(ServerId(server)).is_none());
     shop.run(seconds(1));
     shop.notices.clear();

@@ -15,7 +15,7 @@ use crate::shop::{ITEMS, Shop};
 pub fn replace(cluster: &mut Cluster, server: u32) {
     let leads = |node: &huddle_node::Node| node.coordinator().is_some_and(|it| it.leads());
     let (host, _) = cluster.nodes().find(|(_, node)| leads(node)).unwrap();
-    let order = Order::Replace(ServerId(server));
+    let order = Order::ReplaceAtOnce(ServerId(server));
     cluster.tell(host, Control::Order { id: RequestId(1), order });
     cluster.wait_until("the seat moves", |it| it.map().cell_of(ServerId(server)).is_none());
 }

@@ -21,10 +21,13 @@ use crate::{Config, Seat};
 /// How long a transfer is kept without progress. Guessed: the peer may be syncing a large table.
 const QUIET_MAX: Duration = Duration::from_secs(30);
 
+/// Stands for a spare that copies the group before it gets a seat.
+pub(crate) const GUEST: Seat = 3;
+
 #[derive(Default)]
 pub(crate) struct Sender {
-    rebuilds: [Option<Rebuild>; 3],
-    last_begun: [Option<Begun>; 3],
+    rebuilds: [Option<Rebuild>; GUEST + 1],
+    last_begun: [Option<Begun>; GUEST + 1],
 }
 
 /// The last transfer that was begun for a peer.

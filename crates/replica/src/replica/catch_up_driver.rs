@@ -118,7 +118,7 @@ impl Replica {
         self.receiver.request_entries(self.now, source, source_applied);
     }
 
-    fn note_table_replaced(&mut self, applied: Position) {
+    pub(super) fn note_table_replaced(&mut self, applied: Position) {
         probe::hit("replica: a snapshot replaces the table");
         self.applied = applied;
         self.note_written();
@@ -158,7 +158,7 @@ impl Replica {
         }
     }
 
-    fn sender_and_source(&mut self) -> (&mut Sender, Source<'_>) {
+    pub(super) fn sender_and_source(&mut self) -> (&mut Sender, Source<'_>) {
         let source = Source {
             now: self.now,
             config: &self.config,

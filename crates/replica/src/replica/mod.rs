@@ -5,13 +5,14 @@
 //! `catch_up`, `read_checks`, `lineage` and `exclusion` each have a driver here, which connects that part to
 //! the rest of the replica. `succession` decides when a seat's new holder may be answered,
 //! `farewells` when its former holder's disk may be deleted, and `seeding`
-//! halts it, and starts it again from a seed.
+//! halts it, and starts it again from a seed. In `understudy` a spare copies the group, and `guests` serves it.
 
 mod catch_up_driver;
 mod exclusion_driver;
 mod farewells;
 mod follower;
 mod greetings;
+mod guests;
 mod lead_proofs;
 mod leader;
 mod lineage_driver;
@@ -22,6 +23,7 @@ mod read_check_driver;
 mod rejoining;
 mod seeding;
 mod succession;
+mod understudy;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -57,8 +59,10 @@ use crate::stragglers::Stragglers;
 use crate::{Config, Event, ReadCheck, Seat, peers_of};
 use farewells::Farewells;
 use follower::LeaderProgress;
+use guests::Guest;
 use seeding::Halt;
 use succession::FormerLives;
+pub use understudy::Understudy;
 
 /// A disk counts as slow while a log write or a read has taken this many ping intervals. Guessed.
 const SLOW_DISK_PINGS: u32 = 2;
@@ -118,6 +122,7 @@ pub struct Replica {
 
     receiver: Receiver,
     sender: Sender,
+    guest: Option<Guest>,
     throttle: Throttle,
     own_lag: OwnLag,
     /// Of use only while it leads.
@@ -169,6 +174,7 @@ impl Replica {
             election_timer: ElectionTimer::new(config.timing),
             resignation: Resignation::default(),
             sender: Sender::default(),
+            guest: None,
             throttle: Throttle::default(),
             own_lag: OwnLag::default(),
             laggards: [None; 3],
@@ -264,6 +270,7 @@ impl Replica {
         let (is_leader, knows_leader) = (self.is_leader(), self.leader().is_some());
         self.resignation.advance(now, self.config.timing, is_leader, knows_leader);
         self.advance_sender();
+        self.advance_guest();
         if !self.receiver.is_swapping_table() {
             let (log, table) = (self.consensus.log(), &mut *self.table);
             self.checkpoints.advance(now, &self.config, log, table, self.applied, &mut self.random);
@@ -420,7 +427,8 @@ impl Replica {
         let durable_index = self.checkpoints.durable_index().min(self.consensus.synced_index());
         let limit = durable_index.min(self.sender.pinned_after());
         let absent_bytes_max = self.config.absent_log_bytes_max(self.table_bytes);
-        let held_by_heard = self.held_by_heard_followers();
+        let held_by_all = held_by_all.min(self.guest_needs_after());
+        let held_by_heard = self.held_by_heard_followers().min(self.guest_needs_after());
         let log = self.consensus.log_mut();
         log.trim(limit.min(held_by_all), 0);
         log.trim(limit.min(held_by_heard), absent_bytes_max);

@@ -62,6 +62,10 @@ impl Replica {
             ReplicaMessage::Unseated(seats) => self.note_seats_saved(from, seats),
             ReplicaMessage::Farewell(standing) => self.handle_farewell(from, standing),
             ReplicaMessage::Release(standing) => self.handle_release(from, standing),
+            ReplicaMessage::Preparation(message) => {
+                self.handle_guest(from, *message);
+                return None;
+            }
             _ => {}
         }
         let peer = self.identify(from, &message)?;
@@ -86,7 +90,8 @@ impl Replica {
             }
             ReplicaMessage::Unseated(_)
             | ReplicaMessage::Farewell(_)
-            | ReplicaMessage::Release(_) => {}
+            | ReplicaMessage::Release(_)
+            | ReplicaMessage::Preparation(_) => {}
             ReplicaMessage::Hello { incarnation, token, .. } => {
                 self.handle_hello(peer, incarnation, token);
             }

@@ -36,6 +36,7 @@ impl Replica {
         self.leader_leases = None;
         self.follower_leases.drop_read_lease();
         self.sender.forget_all();
+        self.guest = None;
         self.receiver.stop(&mut *self.table);
     }
 

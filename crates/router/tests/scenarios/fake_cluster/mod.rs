@@ -129,6 +129,7 @@ impl FakeCluster {
             capacity_serial: 0,
             losses: Default::default(),
             ancestry: Default::default(),
+            seating: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let now = Time::ZERO + Duration::from_secs(100);
