@@ -25,4 +25,24 @@ and each round trip takes up to 40 ms while it is full. These are single runs on
 | writes at 1 Gbit/s: done; the small p99s | 15; 300 and 840 ms | 18; 260 and 610 ms |
 | reads at 1 Gbit/s: done; the small p99s | 26; 300 and 220 ms | 35; 110 and 60 ms |
 
-**What is left.** A log is one queue too. A small write waits until the long entry before it has reached a follower, and so do the readers of its key.
+## The log is one queue too
+
+Small writes still waited until the long entry before them had reached a follower, and so did the readers of their keys.
+
+| option | verdict |
+|---|---|
+| Cut a long command into many entries, between which others go | A checkpoint or a new leader could find half of them, so the table and the stored format would have to know of pieces. Not built. |
+| Send the string ahead as a *parcel*, and make the entry once a follower has it | Chosen (`crates/replica/src/parcels.rs`). The entry travels with a gap, which the follower fills. Nothing stored changes, and a lost parcel is a lost append. |
+
+A gateway's short commits also go between the pieces of its long one, and its reads prefer another replica meanwhile.
+
+| small writes' p99 beside 16 MiB | with pieces | and with parcels |
+|---|---|---|
+| at 1 Gbit/s | 610 ms | 160 ms |
+| at 400 Mbit/s | 1,480 ms | 430 ms |
+
+**A wrong guess.** We took a connection's commits to be free of any order. But a server ignores a commit whose id is below the last one's, as a repeat,
+so nearly every long write that had been overtaken ran out of time. It now keeps one such id for long commits, and one for short ones.
+
+**What is left.** A server still copies, syncs and applies the string on the path of other writes. A read that only the leader can answer waits for its own gateway's long request.
+A connection's second long reply holds up its short ones. Writes of over 16 KiB wait behind a parcel.

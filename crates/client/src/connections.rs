@@ -114,8 +114,7 @@ impl Connections {
 
     pub fn queue_request(&mut self, server: ServerId, request: Request) {
         let endpoint = (server, Port::Data);
-        let Some(link) = self.connections.get_mut(&endpoint).filter(|it| it.takes_requests())
-        else {
+        let Some(link) = self.connections.get_mut(&endpoint).filter(|it| it.takes(&request)) else {
             return self.unsent.push(request.id);
         };
         if !link.has_requests() {

@@ -3,7 +3,8 @@
 //! A read counts in fan-out once it is written, so it is written only if TCP will send it at once. Until
 //! then it is *held*, with the requests behind it, and doesn't count. To a server that has fallen silent,
 //! nothing is written that TCP would hold back. What isn't written or held is reported as unsent:
-//! only the rest of a request that has been begun is ever left waiting for the socket.
+//! only the rest of a request that has been begun is ever left waiting for the socket. But a long commit is sent
+//! in pieces, and the commits that go between those count as written at once.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -14,6 +15,8 @@ use huddle_base::Time;
 use huddle_net::{Connection, FrameWriter};
 use huddle_router::{Port, Router};
 use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::peer::Precedence;
 use huddle_wire::{RequestId, ServerId};
 
 /// The most messages taken from one connection before the others have a turn. Guessed.
@@ -23,6 +26,8 @@ const CONTROL_BYTES_MAX: usize = 1 << 20;
 /// A connection that has owed a reply for less than this isn't asked whether it is stuck, which spares
 /// most requests a system call. Guessed: above a usual round trip.
 const SILENCE_MIN: Duration = Duration::from_millis(2);
+/// The same while it sends a long request, and so always has a full window. Guessed: a piece at 10 Mbit/s.
+const BULK_SILENCE_MIN: Duration = Duration::from_millis(100);
 /// The most requests that one connection holds. Guessed: as many as a router takes calls.
 const HELD_MAX: usize = 1024;
 /// A long read is written if this much of it will leave. Derived: less than TCP's smallest usual segment.
@@ -68,8 +73,9 @@ impl Link {
         }
     }
 
-    pub fn takes_requests(&self) -> bool {
-        matches!(self.state, State::Open(_)) && !self.blocked && self.held < HELD_MAX
+    pub fn takes(&self, request: &Request) -> bool {
+        let State::Open(Connection { writer, .. }) = &self.state else { return false };
+        (!self.blocked || goes_between_pieces(writer, request)) && self.held < HELD_MAX
     }
 
     pub fn has_requests(&self) -> bool {
@@ -136,8 +142,10 @@ impl Link {
         unsent: &mut Vec<RequestId>,
         mut release: impl FnMut(RequestId) -> bool,
     ) -> bool {
-        let is_silent = self.silence(now) >= SILENCE_MIN;
+        let silence = self.silence(now);
         let State::Open(Connection { writer, .. }) = &mut self.state else { return true };
+        let is_silent =
+            silence >= if writer.outbox.has_bulk() { BULK_SILENCE_MIN } else { SILENCE_MIN };
         if self.awaited == 0 {
             self.silent_since = now;
         } else if is_silent && writer.is_stuck() {
@@ -145,20 +153,29 @@ impl Link {
             return true;
         }
         let (is_control, mut room_bytes) = (self.queued.is_empty(), None);
-        while !self.blocked
-            && let Some(request) = self.queued.front()
+        while let Some(request) = self.queued.front()
+            && (!self.blocked || goes_between_pieces(writer, request))
         {
             let is_alone = self.awaited == 0 && self.written.is_empty();
-            let Some(bytes) = push_if_fit(writer, request, is_alone, &mut room_bytes) else {
-                break;
-            };
-            if self.held == 0 || release(request.id) {
-                self.written.push((request.id, bytes));
-            } else {
-                writer.retract(bytes);
+            let mut is_wanted = || self.held == 0 || release(request.id);
+            if !matches!(&request.body, RequestBody::Commit(commit) if commit.is_long()) {
+                let Some(bytes) = push_if_fit(writer, request, is_alone, &mut room_bytes) else {
+                    break;
+                };
+                match is_wanted() {
+                    true => self.written.push((request.id, bytes)),
+                    false => writer.retract(bytes),
+                }
+            } else if is_wanted() {
+                let before = writer.queued_bytes();
+                writer.outbox.push(request, Precedence::Last);
+                self.written.push((request.id, writer.queued_bytes() - before));
             }
             self.held = self.held.saturating_sub(1);
             self.queued.pop_front();
+        }
+        if writer.outbox.has_bulk() {
+            self.awaited += self.written.drain(..).count();
         }
         let flushed = writer.poll_flush(&mut Context::from_waker(&self.waker));
         self.blocked = flushed.is_pending();
@@ -168,7 +185,8 @@ impl Link {
         }
         self.awaited += self.written.len();
         self.written.clear();
-        let is_backed_up = is_control && writer.queued_bytes() > CONTROL_BYTES_MAX;
+        let is_backed_up =
+            is_control && !writer.outbox.has_bulk() && writer.queued_bytes() > CONTROL_BYTES_MAX;
         !is_backed_up && !matches!(flushed, Poll::Ready(Err(_)))
     }
 
@@ -188,6 +206,12 @@ impl Link {
         let ids = self.queued.drain(..).map(|request| request.id).enumerate();
         unsent.extend(ids.filter(|&(place, id)| place >= held || release(id)).map(|(_, id)| id));
     }
+}
+
+fn goes_between_pieces(writer: &FrameWriter, request: &Request) -> bool {
+    matches!(request.body, RequestBody::Commit(_))
+        && writer.outbox.has_bulk()
+        && writer.queued_bytes() < FRAME_BYTES_MAX
 }
 
 /// Queues a request and returns its length, unless it is a read that TCP might hold back. One that

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes, BytesMut};
 use huddle_wire::codec::{LENGTH_BYTES, Malformed, Message};
 use huddle_wire::limits::FRAME_BYTES_MAX;
+use huddle_wire::peer::Precedence;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
@@ -241,7 +242,7 @@ pub struct FrameWriter {
 impl FrameWriter {
     /// Queues a message. Nothing is written until the next flush.
     pub fn push(&mut self, message: &impl Message) {
-        self.outbox.push(message);
+        self.outbox.push(message, Precedence::Urgent);
     }
 
     /// Bytes queued, of which none has been sent, even if the connection has failed.

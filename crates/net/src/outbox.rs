@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
+use huddle_wire::peer::Precedence;
 
 /// The flags in a frame's length.
 pub(crate) const PIECE: u32 = 1 << 31;
@@ -28,32 +29,28 @@ pub struct Outbox {
     /// Frames without their lengths. The first may have been begun.
     bulk: VecDeque<Bytes>,
     bulk_bytes: usize,
+    /// How many of them there are up to the last that keeps its order.
+    ordered_frames: usize,
 }
 
 impl Outbox {
-    /// Queues a message whole, ahead of any bulk.
-    pub fn push(&mut self, message: &impl Message) {
-        self.ready.push(message);
-    }
-
-    /// Queues a message that later ones may overtake if it is long.
-    pub fn push_unordered(&mut self, message: &impl Message) {
+    /// Queues a message. An urgent one is never cut into pieces.
+    #[inline]
+    pub fn push(&mut self, message: &impl Message, precedence: Precedence) {
         let before = self.ready.len();
         self.ready.push(message);
-        if self.ready.len() - before > PROMPT_BYTES_MAX {
+        let is_full = self.ready.len() > PROMPT_BYTES_MAX;
+        let is_bulk = match precedence {
+            Precedence::Urgent => false,
+            Precedence::Unordered => self.ready.len() - before > PROMPT_BYTES_MAX,
+            Precedence::InOrder => is_full || self.ordered_frames > 0,
+            Precedence::Last => is_full || !self.bulk.is_empty(),
+        };
+        if is_bulk {
             self.move_to_bulk(before, message);
-        }
-    }
-
-    /// Queues a message behind all others. It becomes bulk if much is waiting.
-    pub fn push_last(&mut self, message: &impl Message) {
-        if !self.bulk.is_empty() {
-            return self.add_bulk(message.to_bytes());
-        }
-        let before = self.ready.len();
-        self.ready.push(message);
-        if self.ready.len() > PROMPT_BYTES_MAX {
-            self.move_to_bulk(before, message);
+            if precedence != Precedence::Unordered {
+                self.ordered_frames = self.bulk.len();
+            }
         }
     }
 
@@ -72,6 +69,11 @@ impl Outbox {
         self.ready.len()
     }
 
+    /// Whether any bulk has yet to be written.
+    pub fn has_bulk(&self) -> bool {
+        !self.bulk.is_empty() || self.bytes_until_piece > 0
+    }
+
     /// What is left of the frame that is being sent in pieces.
     pub fn first_bulk_bytes(&self) -> usize {
         self.bulk.front().map_or(0, Bytes::len)
@@ -87,7 +89,7 @@ impl Outbox {
         });
     }
 
-    /// Takes back the last `count` bytes that [`Self::push`] has queued, which must be whole frames.
+    /// Takes back the last `count` bytes queued, which must be whole urgent frames.
     pub fn retract(&mut self, count: usize) {
         self.ready.retract(count);
     }
@@ -104,6 +106,7 @@ impl Outbox {
             let piece = frame.split_to(frame.len().min(PIECE_BYTES));
             let last = self.bulk.pop_front_if(|rest| rest.is_empty()).map_or(0, |_| LAST_PIECE);
             self.bulk_bytes -= piece.len();
+            self.ordered_frames = self.ordered_frames.saturating_sub(usize::from(last > 0));
             self.ready.put(&(PIECE | last | piece.len() as u32).to_le_bytes());
             self.ready.put_value(piece);
             self.bytes_until_piece = self.ready.len();
@@ -119,12 +122,11 @@ impl Outbox {
 
     /// `message` has just been queued, behind so many bytes.
     fn move_to_bulk(&mut self, before: usize, message: &impl Message) {
-        let frame = self.ready.split_off_copied(self.ready.len() - before - LENGTH_BYTES);
+        let bytes = self.ready.len() - before - LENGTH_BYTES;
+        // A short frame would keep a long buffer alive.
+        let frame = (bytes > PIECE_BYTES).then(|| self.ready.split_off_copied(bytes)).flatten();
+        let frame = frame.unwrap_or_else(|| message.to_bytes());
         self.ready.retract(self.ready.len() - before);
-        self.add_bulk(frame.unwrap_or_else(|| message.to_bytes()));
-    }
-
-    fn add_bulk(&mut self, frame: Bytes) {
         self.bulk_bytes += frame.len();
         self.bulk.push_back(frame);
     }
@@ -135,6 +137,7 @@ mod tests {
     use std::task::{Context, Poll, Waker};
 
     use huddle_wire::codec::Encoded;
+    use huddle_wire::peer::Precedence::{InOrder, Last, Unordered, Urgent};
     use tokio::io::{duplex, empty, sink};
 
     use super::*;
@@ -167,17 +170,27 @@ mod tests {
     #[test]
     fn a_short_frame_overtakes_bulk_that_has_been_begun_and_the_bulk_keeps_its_order() {
         let (mut outbox, mut ping) = (Outbox::default(), Some(frame(7)));
-        [1, 3 << 20, 2, 0, PIECE_BYTES, 3].iter().for_each(|&it| outbox.push_last(&frame(it)));
-        let lengths = deliver(outbox, |it| ping.take().into_iter().for_each(|ping| it.push(&ping)));
+        [1, 3 << 20, 2, 0, PIECE_BYTES, 3].iter().for_each(|&it| outbox.push(&frame(it), InOrder));
+        let lengths =
+            deliver(outbox, |it| ping.take().into_iter().for_each(|ping| it.push(&ping, Urgent)));
         assert_eq!(lengths, [1, 7, 3 << 20, 2, 0, PIECE_BYTES, 3]);
+    }
+
+    #[test]
+    fn frames_in_order_overtake_an_unordered_one_until_one_has_to_come_last() {
+        let mut outbox = Outbox::default();
+        for (bytes, precedence) in [(1 << 20, Unordered), (1, InOrder), (2, Last), (3, InOrder)] {
+            outbox.push(&frame(bytes), precedence);
+        }
+        assert_eq!(deliver(outbox, |_| {}), [1, 1 << 20, 2, 3]);
     }
 
     #[test]
     fn short_frames_that_fill_the_link_starve_no_long_one() {
         let (mut outbox, mut shorts) = (Outbox::default(), 0..200);
-        outbox.push_unordered(&frame(600_000));
+        outbox.push(&frame(600_000), Unordered);
         let lengths =
-            deliver(outbox, |it| _ = shorts.next().map(|_| it.push_unordered(&frame(50_000))));
+            deliver(outbox, |it| _ = shorts.next().map(|_| it.push(&frame(50_000), Unordered)));
         assert!(lengths.len() == 201 && lengths[..100].contains(&600_000));
     }
 

@@ -5,20 +5,23 @@
 
 use std::collections::BTreeMap;
 
+use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::{ConnectionId, RequestId};
 
-/// The last write seen on each open connection.
+/// The last short write seen on each open connection, and the last long one.
 #[derive(Default)]
-pub(crate) struct LastWrites(BTreeMap<ConnectionId, RequestId>);
+pub(crate) struct LastWrites(BTreeMap<ConnectionId, [Option<RequestId>; 2]>);
 
 impl LastWrites {
     /// Notes a write, and says whether it is seen for the first time.
-    pub fn is_new(&mut self, connection: ConnectionId, id: RequestId) -> bool {
-        let is_new = self.0.get(&connection).is_none_or(|&last| last < id);
-        if is_new {
-            self.0.insert(connection, id);
-        }
-        is_new
+    pub fn is_new(
+        &mut self,
+        connection: ConnectionId,
+        id: RequestId,
+        write: &CommitRequest,
+    ) -> bool {
+        let last = &mut self.0.entry(connection).or_default()[usize::from(write.is_long())];
+        std::mem::replace(last, Some(id).max(*last)) < Some(id)
     }
 
     pub fn forget(&mut self, connection: ConnectionId) {

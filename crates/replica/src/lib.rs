@@ -117,6 +117,7 @@
 //! | `election_timer`, `resignation` | when to campaign; how far a graceful stop has got |
 //! | `read_checks` | reads that rely on no clock, for which a peer vouches |
 //! | `stragglers` | how long followers take to sync, and whether one is late |
+//! | `parcels` | a long string that is sent ahead of its entry |
 //! | `fencing` | incarnations and tokens |
 //! | `lineage` | lives and eras, which show a superseded process and a revived old group |
 //! | `surveys`, `completeness` | what a recovery learns of disks, and which of them it may rely on |
@@ -138,6 +139,7 @@ mod fencing;
 mod leases;
 mod lineage;
 mod log;
+mod parcels;
 mod read_checks;
 mod replica;
 mod resignation;

@@ -48,7 +48,7 @@ const READS_ALLOWED_MIN: u32 = 4;
 /// A server in another domain ranks as if this many more reads were outstanding, so a queue at the
 /// near one spills over to it. Guessed: a few milliseconds of a server's work.
 const REMOTE_PENALTY_READS: u32 = 16;
-/// The same for a slow server. Derived: a healthy server in another domain comes first.
+/// The same for a slow server, or one with a long frame under way. Derived: a healthy server in another domain comes first.
 const SLOW_PENALTY_READS: u32 = 2 * REMOTE_PENALTY_READS;
 
 /// A leader ranks as if one more read were outstanding for this many of the router's writes. Guessed:
@@ -207,8 +207,9 @@ impl Server {
             }
             Need::Leader => self.refused_within(now, AVOIDANCE_MIN),
         };
+        let is_slow = self.slowness.is_avoided(now) || now - self.progressed_at < AVOIDANCE_MIN;
         let penalty = u32::from(self.is_remote) * REMOTE_PENALTY_READS
-            + u32::from(self.slowness.is_avoided(now)) * SLOW_PENALTY_READS
+            + u32::from(is_slow) * SLOW_PENALTY_READS
             + (self.others_awaited / WRITES_PER_PENALTY_READ).min(REMOTE_PENALTY_READS);
         Some(Rank {
             is_spared: need == Need::Follower && in_cell.leads,

@@ -223,12 +223,12 @@ impl Server {
         self.outbound.set_identity(me);
         let Some(address) = self.node.peer_address(to) else { return };
         let PeerMessage::Map(map) = message else {
-            return self.outbound.push(to, address, message, message.is_urgent());
+            return self.outbound.push(to, address, message, message.precedence());
         };
         if self.map_frame.0 != map.version {
             self.map_frame = (map.version, Encoded(message.to_bytes()));
         }
-        self.outbound.push(to, address, &self.map_frame.1, false);
+        self.outbound.push(to, address, &self.map_frame.1, message.precedence());
     }
 }
 

@@ -15,11 +15,12 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 
-use huddle_net::{FrameWriter, LossProbe, Outbox};
+use huddle_net::{FrameWriter, LossProbe};
 use huddle_wire::ConnectionId;
 use huddle_wire::codec::Message;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
 use huddle_wire::generation::Generation;
+use huddle_wire::peer::Precedence;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 
@@ -172,10 +173,10 @@ impl Inbound {
 
     /// Queues a message, unless the connection has been closed.
     pub fn push(&mut self, id: ConnectionId, message: &impl Message) {
-        self.push_with(id, |outbox| outbox.push(message));
+        self.push_with(id, message, Precedence::Urgent);
     }
 
-    fn push_with(&mut self, id: ConnectionId, push: impl FnOnce(&mut Outbox)) {
+    fn push_with(&mut self, id: ConnectionId, message: &impl Message, precedence: Precedence) {
         let Some(connection) = self.open.get_mut(&id) else { return };
         let before = connection.writer.queued_bytes();
         if before > QUEUED_BYTES_MAX {
@@ -184,7 +185,7 @@ impl Inbound {
         if !std::mem::replace(&mut connection.is_unflushed, true) {
             self.unflushed.push(id);
         }
-        push(&mut connection.writer.outbox);
+        connection.writer.outbox.push(message, precedence);
         let after = connection.writer.queued_bytes();
         self.totals.unsent.note(id, before, after);
         self.note_held(before, after);
@@ -203,7 +204,7 @@ impl Inbound {
                 reply.body = ReplyBody::Refused(Refusal::Overloaded);
             }
         }
-        self.push_with(id, |outbox| outbox.push_unordered(&reply));
+        self.push_with(id, &reply, Precedence::Unordered);
     }
 
     /// Writes what each socket will take of the messages queued since the last call.

@@ -92,22 +92,41 @@ pub struct TimeOfDay {
     pub agreed_micros: Option<i64>,
 }
 
+/// Where a message goes in a link's queue. That bears only on speed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    /// It is short, and its delay would pass for a fault. It overtakes all bulk.
+    Urgent,
+    /// It overtakes only what is [unordered](Self::Unordered).
+    InOrder,
+    /// If it is long, later messages may overtake it.
+    Unordered,
+    /// It overtakes nothing.
+    Last,
+}
+
 impl PeerMessage {
-    /// Whether it is short, and its delay would pass for a fault. It then overtakes a link's bulk.
-    pub fn is_urgent(&self) -> bool {
+    /// Where it goes in a link's queue.
+    pub fn precedence(&self) -> Precedence {
         match self {
-            Self::Cell { message: CellMessage::Replica(message), .. }
-            | Self::CoordinatorReplica(message) => !matches!(
-                message,
-                ReplicaMessage::Linked {
-                    body: Body::Raft(RaftMessage::Append { .. })
-                        | Body::Applied(_)
-                        | Body::Pulled(_),
-                    ..
+            Self::Cell {
+                message: CellMessage::Replica(ReplicaMessage::Linked { body, .. }),
+                ..
+            }
+            | Self::CoordinatorReplica(ReplicaMessage::Linked { body, .. }) => match body {
+                Body::Raft(RaftMessage::Append { .. }) | Body::Applied(_) | Body::Pulled(_) => {
+                    Precedence::InOrder
                 }
-            ),
-            Self::Heartbeat(_) | Self::AskTimeOfDay { .. } | Self::TimeOfDay(_) => true,
-            _ => false,
+                Body::Parcel { .. } => Precedence::Unordered,
+                Body::AppendParcel(_) => Precedence::Last,
+                _ => Precedence::Urgent,
+            },
+            Self::Cell { message: CellMessage::Replica(_), .. }
+            | Self::CoordinatorReplica(_)
+            | Self::Heartbeat(_)
+            | Self::AskTimeOfDay { .. }
+            | Self::TimeOfDay(_) => Precedence::Urgent,
+            _ => Precedence::InOrder,
         }
     }
 

@@ -250,6 +250,12 @@ pub enum Body {
     /// With a pong, from a follower that is behind: the last entry that it has applied. None once it
     /// is level again.
     Behind { applied_index: Option<u64> },
+    /// From the leader: a long string that an entry will soon hold. It replaces any earlier parcel.
+    Parcel { id: u64, bytes: Bytes },
+    /// The answer. It promises nothing.
+    HasParcel { id: u64 },
+    /// An append of one entry, whose command lacks that parcel.
+    AppendParcel(Box<ParcelAppend>),
     /// With a pong, from a follower whose checkpoint of many changes is slow: how long that has
     /// taken, and whether its table is half full.
     SlowCheckpoint { delay: Duration, is_crowded: bool },
@@ -269,6 +275,21 @@ pub enum RaftMessage {
     RequestVote { pre_vote: bool, last: Position },
     /// To a candidate.
     Vote { pre_vote: bool, granted: bool },
+}
+
+/// An entry that is sent without its long string.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ParcelAppend {
+    /// The entry before it.
+    pub after: Position,
+    /// Its own term.
+    pub term: u64,
+    /// The parcel.
+    pub id: u64,
+    /// What comes before the parcel in its command, and what follows.
+    pub around: [Bytes; 2],
+    /// As in [`RaftMessage::Append`].
+    pub committed: u64,
 }
 
 /// Consecutive entries of a log.

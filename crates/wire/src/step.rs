@@ -80,6 +80,15 @@ pub enum Limit {
 }
 
 impl Step {
+    /// The longest string that it carries, beside its key.
+    pub fn longest_word(&self) -> Option<&Bytes> {
+        match &self.action {
+            Action::Call(call) => call.words.iter().max_by_key(|word| word.len()),
+            Action::Put { stored, .. } => Some(stored),
+            Action::Delete => None,
+        }
+    }
+
     /// No less than its encoding takes.
     pub fn size_bytes(&self) -> usize {
         let action_bytes = match &self.action {

@@ -4,9 +4,10 @@
 //! So each write is weighed (`work`), and waits here, outside the log, while the log holds enough or
 //! the replica has no room. Light writes have a lane of their own, and within a lane the items take
 //! turns (`fair_queue`). So a flood of writes to one item keeps only that item's writers waiting.
+//! When the turn of a long string has come, it waits on while the replica sends it ahead.
 //!
 //! Invariants: this changes only the order of writes that overlap. A write
-//! waits at most [`WAIT_MAX`]. Nothing that waits has been proposed, so it can still be refused.
+//! waits at most [`WAIT_MAX`] for its turn. Nothing that waits has been proposed, so it can still be refused.
 
 mod fair_queue;
 mod settles;
@@ -15,9 +16,11 @@ mod work;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
+use huddle_wire::step::Step;
 
 use self::fair_queue::FairQueue;
 pub(crate) use self::settles::Settles;
@@ -41,6 +44,8 @@ const WAIT_MAX: Duration = Duration::from_millis(1500);
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// How often waiting writes are looked at when nothing else happens. Guessed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// A string of this length is sent ahead of its entry. Derived: at 1 Gbit/s, it would keep later entries waiting for 16 ms.
+const SENT_AHEAD_BYTES_MIN: usize = 1 << 20;
 
 const LIGHT: usize = 0;
 const HEAVY: usize = 1;
@@ -67,6 +72,9 @@ pub(crate) struct Backlog {
     /// This leader's unapplied writes, by index.
     logged: VecDeque<(u64, Work)>,
     growth: Growth,
+    /// The write whose string is being sent ahead. It still counts as waiting, first in its lane.
+    sent_ahead: Option<Weighed>,
+    sent_ahead_at: Time,
     /// The work of its unapplied Settles.
     pub settling_bytes: usize,
     retry_at: Time,
@@ -85,7 +93,10 @@ impl Backlog {
         let items = write.items();
         let work = Work::of(context, &self.growth, &write.share, &items);
         let (lane, request) = (lane_of(&work), Weighed { requester, write, items, work });
-        if self.lanes[lane].waiting.is_empty() && self.has_room(context, &request.work) {
+        if self.lanes[lane].waiting.is_empty()
+            && long_string(&request).is_none()
+            && self.has_room(context, &request.work)
+        {
             return Some(request);
         }
         probe::hit("cell: a write waited for room in the log");
@@ -112,22 +123,45 @@ impl Backlog {
                 self.refuse(context, overdue);
             }
         }
+        if let Some(overdue) = self.sent_ahead.take_if(|_| now - self.sent_ahead_at >= 2 * WAIT_MAX)
+        {
+            self.refuse(context, overdue);
+        }
         self.retry_at = now + RETRY_INTERVAL;
     }
 
     /// The next waiting request that may be proposed now. The lane with less in the log goes first.
     #[must_use]
-    pub fn take_next(&mut self, context: &Context) -> Option<Weighed> {
+    pub fn take_next(&mut self, now: Time, context: &mut Context) -> Option<Weighed> {
+        let replica = &context.replica;
+        let has_arrived = |it: &mut Weighed| {
+            !replica.is_sending_ahead(now) && !replica.is_too_busy_for(it.work.bytes)
+        };
+        let mut request = match self.sent_ahead.take_if(has_arrived) {
+            Some(request) => request,
+            None => {
+                let request = self.pop_next(context)?;
+                if let Some(string) = long_string(&request) {
+                    context.replica.send_ahead(now, string);
+                    (self.sent_ahead, self.sent_ahead_at) = (Some(request), now);
+                    return self.take_next(now, context);
+                }
+                request
+            }
+        };
+        self.note_left(&request);
+        // Its items may have grown meanwhile.
+        request.work = Work::of(context, &self.growth, &request.write.share, &request.items);
+        Some(request)
+    }
+
+    fn pop_next(&mut self, context: &Context) -> Option<Weighed> {
         let may_go = |lane: &&Lane| {
             lane.waiting.first().is_some_and(|first| self.has_room(context, &first.work))
         };
         let next = self.lanes.iter().filter(may_go).min_by_key(|lane| lane.logged_work_bytes)?;
         let lane = lane_of(&next.waiting.first()?.work);
-        let mut request = self.lanes[lane].waiting.pop_first()?;
-        self.note_left(&request);
-        // Its items may have grown meanwhile.
-        request.work = Work::of(context, &self.growth, &request.write.share, &request.items);
-        Some(request)
+        self.lanes[lane].waiting.pop_first()
     }
 
     /// The request has become the entry at `index`.
@@ -139,6 +173,9 @@ impl Backlog {
 
     /// This replica's time as leader has ended. The next begins with nothing unapplied.
     pub fn refuse_waiting(&mut self, context: &mut Context) {
+        if let Some(request) = self.sent_ahead.take() {
+            context.refuse(request.requester, Refusal::NotLeader);
+        }
         for mut lane in std::mem::take(self).lanes {
             while let Some(request) = lane.waiting.pop_first() {
                 context.refuse(request.requester, Refusal::NotLeader);
@@ -151,7 +188,7 @@ impl Backlog {
     }
 
     pub fn has_waiting_writes(&self) -> bool {
-        self.lanes.iter().any(|lane| !lane.waiting.is_empty())
+        self.sent_ahead.is_some() || self.lanes.iter().any(|lane| !lane.waiting.is_empty())
     }
 
     pub fn has_waiting_write_to(&self, item: KeyHash) -> bool {
@@ -165,6 +202,7 @@ impl Backlog {
     fn has_room(&self, context: &Context, work: &Work) -> bool {
         let settling_bytes = if lane_of(work) == HEAVY { self.settling_bytes } else { 0 };
         self.lanes[lane_of(work)].logged_work_bytes + settling_bytes < LANE_WORK_BYTES_MAX
+            && (lane_of(work) == LIGHT || self.sent_ahead.is_none())
             && !context.replica.is_too_busy_for(work.bytes)
     }
 
@@ -179,6 +217,11 @@ impl Backlog {
         lane.waiting_items.remove(&request.items);
         lane.waiting_bytes -= request.work.own_bytes;
     }
+}
+
+fn long_string(request: &Weighed) -> Option<&Bytes> {
+    let steps = (lane_of(&request.work) == HEAVY).then_some(&request.write.share.commit.steps)?;
+    steps.iter().filter_map(Step::longest_word).find(|it| it.len() >= SENT_AHEAD_BYTES_MIN)
 }
 
 fn lane_of(work: &Work) -> usize {

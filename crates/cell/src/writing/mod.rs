@@ -67,7 +67,7 @@ impl Writing<'_> {
         self.propose_settles();
         // Without a lease they stay here, where their outcome is still certain.
         while self.context.replica.may_read(now)
-            && let Some(request) = self.backlog.take_next(self.context)
+            && let Some(request) = self.backlog.take_next(now, self.context)
         {
             self.propose_writes(now, request);
         }

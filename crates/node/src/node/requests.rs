@@ -17,7 +17,9 @@ impl Node {
     /// Takes a request from the data port.
     pub fn handle_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         let is_write = matches!(request.body, RequestBody::Commit(_));
-        if is_write && !self.last_writes.is_new(connection, request.id) {
+        if let RequestBody::Commit(write) = &request.body
+            && !self.last_writes.is_new(connection, request.id, write)
+        {
             // Even a refusal would be wrong: the first copy may have been applied.
             return probe::hit("node: a repeated write was ignored");
         }

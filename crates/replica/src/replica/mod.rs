@@ -53,6 +53,7 @@ use crate::log::checkpoints::Checkpoints;
 use crate::log::memory_log::MemoryLog;
 use crate::log::recovery::{self, HardState, SavedState};
 use crate::log::writer::LogWriter;
+use crate::parcels::Parcels;
 use crate::read_checks::ReadChecks;
 use crate::resignation::Resignation;
 use crate::stragglers::Stragglers;
@@ -92,6 +93,7 @@ pub struct Replica {
     farewells: Farewells,
 
     consensus: Consensus,
+    parcels: Parcels,
     writer: LogWriter,
     /// The highest index that this process has synced, or named in a pong. It never falls.
     vouched_index: u64,
@@ -160,6 +162,7 @@ impl Replica {
             was_welcomed: false,
             has_known_leader: false,
             consensus: Consensus::new(&config, 0, recovered.log),
+            parcels: Parcels::default(),
             writer: LogWriter::new(disk.log, recovered.state_on_disk),
             table: disk.table,
             table_bytes: 0,
@@ -229,6 +232,12 @@ impl Replica {
             // The peer may take this replica for a process that has superseded it.
             _ if !self.fencing.is_answered(peer) => {}
             Body::Raft(message) => self.handle_raft(peer, term, message),
+            Body::Parcel { id, bytes } => self.handle_parcel(peer, term, id, bytes),
+            Body::HasParcel { id } => self.parcels.note_delivered(id),
+            Body::AppendParcel(append) => match self.parcels.fill_in(*append) {
+                Some(message) => self.handle_raft(peer, term, message),
+                None => probe::hit("replica: an entry is dropped for lack of its parcel"),
+            },
             Body::Ping(ping) => self.handle_ping(peer, term, ping),
             Body::Pong { sent, last, asked } => self.handle_pong(peer, term, sent, last, asked),
             Body::Behind { applied_index } => self.handle_behind(peer, term, applied_index),
@@ -255,6 +264,7 @@ impl Replica {
         self.completeness.advance(now, self.may_read_until(), self.config.timing.lease);
         self.advance_succession();
         self.advance_farewells();
+        self.parcels.forget_old(now);
         self.write_log();
         self.advance_receiver();
         self.advance_rejoin();
@@ -373,7 +383,8 @@ impl Replica {
         }
         for (peer, term, message) in self.consensus.take_messages() {
             let is_append = matches!(message, RaftMessage::Append { .. });
-            match self.address(peer, term, Body::Raft(message)) {
+            let body = self.parcels.leave_out(peer, message);
+            match self.address(peer, term, body) {
                 Some(event) if is_append => self.events.push_back(event),
                 Some(event) => self.writer.hold(event),
                 None => {}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
+use rand::Rng;
 
 use super::{Replica, SLOW_DISK_PINGS};
 use crate::catch_up::lag::{Laggard, patience};
@@ -34,9 +35,34 @@ impl Replica {
         if self.needs_throttle(work_bytes) {
             self.throttle.spend(self.now, work_bytes, self.config.log_bytes_max);
         }
+        self.parcels.note_proposed(&command);
         self.consensus.append(command);
         self.take_raft_output();
         Ok(self.log().last())
+    }
+
+    /// Sends the followers a long string that the next long command will hold. Other commands needn't wait for
+    /// it, if that one is proposed only once it is no longer [under way](Self::is_sending_ahead).
+    pub fn send_ahead(&mut self, now: Time, bytes: &Bytes) {
+        if self.takes_proposals() && !self.parcels.has(bytes) {
+            let id = self.random.random();
+            self.parcels.put(now, id, bytes.clone());
+            self.peers()
+                .into_iter()
+                .for_each(|it| self.send(it, Body::Parcel { id, bytes: bytes.clone() }));
+        }
+    }
+
+    /// Whether that string is still on its way to both followers.
+    pub fn is_sending_ahead(&self, now: Time) -> bool {
+        self.parcels.is_under_way(now)
+    }
+
+    pub(super) fn handle_parcel(&mut self, peer: Seat, term: u64, id: u64, bytes: Bytes) {
+        if term == self.state.term && !self.is_leader() {
+            self.parcels.put(self.now, id, bytes);
+            self.send(peer, Body::HasParcel { id });
+        }
     }
 
     /// Whether such a proposal would be refused as [`ProposeError::Busy`].

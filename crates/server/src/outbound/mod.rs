@@ -17,6 +17,7 @@ use std::rc::Rc;
 use huddle_net::{Caller, FrameWriter, Hello, Port, Security};
 use huddle_wire::codec::Message;
 use huddle_wire::founding::Sender;
+use huddle_wire::peer::Precedence;
 use huddle_wire::usage::Packets;
 use huddle_wire::{ConnectionId, KeyHash, ServerEntry, ServerId};
 use rustc_hash::FxHashMap;
@@ -103,7 +104,13 @@ impl Outbound {
     }
 
     /// Queues a message. It is written once the caller yields, with any others queued by then.
-    pub fn push(&mut self, to: ServerId, address: &str, message: &impl Message, is_urgent: bool) {
+    pub fn push(
+        &mut self,
+        to: ServerId,
+        address: &str,
+        message: &impl Message,
+        precedence: Precedence,
+    ) {
         if let Some(way_back) = self.take_way_back(to, address) {
             self.open.insert(to, self.share(way_back, address));
         } else if self.open.get(&to).is_none_or(|link| link.address != address) {
@@ -112,13 +119,13 @@ impl Outbound {
         self.sent += 1;
         let mut queue = self.open[&to].queue.borrow_mut();
         queue.is_used = true;
-        match &mut queue.frames {
-            frames if is_urgent && frames.prompt_bytes() <= QUEUED_BYTES_MAX => {
-                frames.push(message)
-            }
-            frames if frames.len() <= QUEUED_BYTES_MAX => frames.push_last(message),
-            _ => return self.dropped += 1,
+        let is_urgent = precedence == Precedence::Urgent;
+        let bytes = if is_urgent { queue.frames.prompt_bytes() } else { queue.frames.len() };
+        if bytes > QUEUED_BYTES_MAX {
+            self.dropped += 1;
+            return;
         }
+        queue.frames.push(message, precedence);
         if let Some(task) = queue.task.take() {
             task.wake();
         }

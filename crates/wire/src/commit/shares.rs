@@ -118,6 +118,17 @@ pub enum CommitRequest {
     Lock { keys: Vec<(Bytes, Option<MoveId>)>, rank: Rank, hold: Duration },
 }
 
+impl CommitRequest {
+    /// Derived: at 1 Gbit/s, it would keep later requests waiting for 8 ms.
+    const LONG_BYTES_MIN: usize = 1 << 20;
+
+    /// Whether short requests may overtake it on its connection. Each kind keeps its own order.
+    pub fn is_long(&self) -> bool {
+        matches!(self, Self::Decide { share, .. } | Self::Prepare { share, .. }
+            if share.commit.size_bytes() >= Self::LONG_BYTES_MIN)
+    }
+}
+
 /// A leader's answer to a [`CommitRequest`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommitReply {
