@@ -86,18 +86,51 @@ class AtomicCluster(Cluster):
                     self.expect(check, not errors, f"{event}: {event.commands[-1][0]!r} got {errors[:1]}")
 
 
-def atomic_copies(c: AtomicCluster) -> None:
+def own_clock(process: Process) -> None:
+    process.rate = 1
+
+
+def found_with_copies(c: AtomicCluster) -> None:
     """Transactions write lists of which gateways and mirrors hold copies."""
     gateways = ["", "--threads 2", "--copies 0 --mirrors on", ""]
-    c.found(12, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways)
+    c.found(12, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways, prepare=own_clock)
     c.fill(c.client("loader", c.gateways[-1]), load.REGISTERS + load.LOUD)
     c.open_accounts()
     client = c.recorder("starter", c.gateways[-1])
     client.pipeline(multi([("APPEND", key, client.unique()) for key in LOUD_LISTS]))
     for gateway in c.gateways[:3]:
         c.run_apart(atomic_load.loud_reader, gateway)
-    c.run_apart(atomic_load.appender, copies=2, is_loud=True)
+    c.run_apart(atomic_load.appender, is_loud=True)
+    c.run_apart(atomic_load.appender, c.gateways[-1], is_loud=True)
     time.sleep(15)
+
+
+def atomic_frozen(c: AtomicCluster) -> None:
+    """A gateway freezes with its clock, alone or with all leaders. It thaws cut off, or deaf to revocations."""
+    found_with_copies(c)
+    peer_ports = ", ".join(str(server.ports[1]) for server in c.servers)
+    for turn in range(12):
+        frozen = [c.gateways[turn % 3], *(c.cell(cell)[0] for cell in c.cell_numbers() if turn >= 6)]
+        c.log("freeze", frozen)
+        c.pause(*frozen)
+        start = now()
+        if turn % 2:
+            c.nft(f"add rule ip t cuts ct mark {frozen[0].group} tcp sport {{ {peer_ports} }} drop")
+        else:
+            c.cut(frozen, c.others(*frozen))
+        time.sleep(3)
+        for process in frozen:
+            c.set_faults(process, frozen=now() - start)
+        c.resume(*frozen)
+        time.sleep(0.7)
+        c.heal()
+        c.recover()
+        time.sleep(3)
+    c.finish()
+
+
+def atomic_copies(c: AtomicCluster) -> None:
+    found_with_copies(c)
     c.run_apart(atomic_load.scatterer)
     c.chaos("pause_gateway deaf_gateway cut_gateway kill_gateway split pause_leader_and_gateway kill one_way", 50, 5)
     c.finish()
@@ -171,5 +204,5 @@ def atomic_backups(c: AtomicCluster) -> None:
 BORROWED = ["tangle", "tangled_orders", "reshape", "disks", "crashes", "cuts", "power", "surge"]
 ALL: dict[str, Callable[[AtomicCluster], None]] = {
     **{f"atomic_{name}": getattr(scenarios, name) for name in BORROWED},
-    **{it.__name__: it for it in (atomic_copies, atomic_leaders, atomic_locks, atomic_backups)},
+    **{it.__name__: it for it in (atomic_copies, atomic_frozen, atomic_leaders, atomic_locks, atomic_backups)},
 }

@@ -7,6 +7,7 @@ import struct
 import time
 
 import load
+from atomic import own_clock
 from atomic_load import family, multi, set_all
 from cluster import Cluster, Process, within
 from record import Connection, failed, named
@@ -21,7 +22,7 @@ def set_clock_error(c: Cluster, process: Process, hours: int) -> None:
 
 def wrong_clock(c: Cluster) -> None:
     """One server's time of day is two hours off, as leader and as follower, beside keys that last an hour or 0.3 s."""
-    c.found(6, options="--placement hash", prepare=lambda process: setattr(process, "rate", 1))
+    c.found(6, options="--placement hash", prepare=own_clock)
     c.mixed_load(extras=False)
     keys = family(b"hour", 100)
     assert Connection(c.gateways[-1].port).pipeline([("SET", key, 1, "EX", 3600) for key in keys]) == ["OK"] * 100

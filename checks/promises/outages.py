@@ -12,15 +12,20 @@ from record import failed, now
 REPLACE_AFTER_SECONDS = 10
 
 
+def zone_of(number: int) -> int:
+    """Servers 0, 3 and 6 host the coordinator, so they too are in three zones."""
+    return (number + number // 3) % 3
+
+
 def found_in_zones(c: AtomicCluster) -> list[list[Process]]:
     """Each of three zones has three servers with seats, a spare, and last a gateway."""
 
     def name_zone(process: Process) -> None:
-        process.words += ["--domain", f"zone{int(process.name[1:]) % 3}"]
+        process.words += ["--domain", f"zone{zone_of(int(process.name[1:]))}"]
 
     c.found(9, spares=3, options=f"{scenarios.MANY_MOVES} --replace-after {REPLACE_AFTER_SECONDS}", prepare=name_zone)
     c.mixed_load(extras=False)
-    return [[*c.servers[zone::3], c.gateways[zone]] for zone in range(3)]
+    return [[*(it for it in c.servers if zone_of(it.id) == zone), c.gateways[zone]] for zone in range(3)]
 
 
 def seats(c: AtomicCluster) -> list[list[int]]:
@@ -35,7 +40,7 @@ def zone_away(c: AtomicCluster) -> None:
     """A zone's servers die, and stay away until their seats may be given to spares. Then another zone's die."""
 
     def is_spread() -> bool:
-        return all(len({server % 3 for server in servers}) == 3 for servers in seats(c)) and bool(c.healthy(1))
+        return all(len(set(map(zone_of, servers))) == 3 for servers in seats(c)) and bool(c.healthy(1))
 
     zones = found_in_zones(c)
     assert is_spread(), "the cells didn't begin in three zones"

@@ -17,7 +17,7 @@ import atomic_load
 import load
 import losses
 import recovering
-from atomic import AtomicCluster
+from atomic import AtomicCluster, own_clock
 from atomic_load import ACCOUNTS, Rests
 from cluster import HUDDLE, Cluster, Process, within
 from record import Recorder, failed, now
@@ -126,7 +126,7 @@ class Disaster:
 
 def lose(c: AtomicCluster, how: str, count: int, cell: int) -> None:
     """Two or three machines of a cell die, freeze with their clocks, or are cut off together with a gateway."""
-    disaster = Disaster(c, cell, lambda process: setattr(process, "rate", 1))
+    disaster = Disaster(c, cell, own_clock)
     gone, start = disaster.servers[:count], now()
     if count == 2:  # The survivor falls behind first, so that there is something to lose.
         c.cut(disaster.servers[2:], gone)

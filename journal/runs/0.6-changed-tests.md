@@ -79,3 +79,8 @@ Another model, which wrote none of these changes either, read every changed line
 | `TestCluster::restart` waits until a gateway listens | `948275bf` | As strict. It waits for a port, and not for readiness, so tests still meet a gateway that has no map. |
 | `a_locked_item_does_not_expire` | `bb0c0386` | The old one was wrong: it required a `PERSIST` that was decided after the expiry to save the key. Its successor plays that fault with the same timing and an exact outcome, and adds a late settlement, for which the key must stay. |
 | `abandoned_starts::` | `d7fd9512` | Stricter. Both expected failures pass with their 5 and 20 writes, the group's checker is on, and they have restarts and power cuts. The backup now has format 7's record, which is the only kind that an abandoned start can have left. |
+| `nor_do_changes_to_the_expiry_of_many_large_items` | `5701b6d7` | It has its first form again, without the wait that made it weaker. |
+| the tests of `SendBuffer`, and of the table's grouping | `40ecb43a`, `037b3e1b` | As strict. `append` is gone, and the same groups are now required of three commits. |
+| scripts and cases that replace a running server | `ead442df` | As strict. They give the order `NOW`, which does what `REPLACE` did, and four tests of `successors::` play both kinds. On real processes only `planned_replacement`, in the check of the promises, kills a server during the new kind. |
+| the simulation's replacements | `ead442df` | Its workload changed: half of the operator's orders, and 30% of the wide plots', are of the new kind, so the old kind comes that much less often. Its judges are stricter. |
+| four checks of the status's text | `ead442df` | As strict. They accept the new exit codes for a cell at risk, or down, which were 0 before. |

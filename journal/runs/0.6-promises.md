@@ -22,7 +22,7 @@ O7's row had been deleted, and is back as withdrawn. And `limits` accepts an err
 
 ## The promises of 0.6
 
-The list lacked 37, which now have the letters X, V, D and U. Their 26 scenarios leave the earlier ones' load as it was.
+The list lacked 38, which now have the letters X, V, D and U. Their 27 scenarios leave the earlier ones' load as it was.
 
 - **Transactions** need a judge of several keys at once. A search for an order, as the judge of one key makes, would be too slow. Appends of unique tokens reveal the order, so one search for a cycle
   judges 19,000 transactions of a run. Eight scenarios play the faults of the earlier ones under this load. A bank's total and three such rules cover the commands that can't append.
@@ -30,7 +30,7 @@ The list lacked 37, which now have the letters X, V, D and U. Their 26 scenarios
   So a salvaged write may seem to arrive late, and that isn't noticed. Transactions that span the struck cell aren't judged, since the plan promises nothing for them.
 - **Aims for rates and tails** under faults aren't in the list. They need a quiet machine, and the benchmarks measure them.
 
-On `a50734e`, the 18 scenarios that have faults of their own broke seven of these promises. All seven were known to be unbuilt.
+On `a50734e`, 18 of those scenarios broke seven of these promises. All seven were known to be unbuilt.
 
 | promise | what happened |
 |---|---|
@@ -57,3 +57,15 @@ We also expected a dead gateway's locks to cost a visible wait, and required one
 | `AbortShareOnTimeout` | `atomic_leaders` | `atomic`, `durable`, `serial`, `rules` |
 | `DecideCancelledCommit` | `atomic_locks` | `atomic`, `durable` |
 | `RepeatUnknownWrite` | `atomic_cuts` | `once`, `serial`, `rules`. `atomic_leaders`, which we tried first, missed it. |
+| `MixCopies` | `atomic_copies` | `no_part` |
+| `MixOwnersAnswers` | `atomic_locks` | `no_part`, `serial`, `rules` |
+| `UseUnconfirmedCopy` | `atomic_frozen` | `serial`. Two earlier forms missed it: a gateway that is cut off serves nothing, and one that hears all is told first. It must miss only its revocations. |
+
+## `7982882f`, seed 1: a wrong answer
+
+Bug 192 had just been fixed. We ran 14 scenarios, among them the eight that play the earlier ones' faults beside transactions.
+
+**X11 was still broken, in queries.** None of 1,686 writing transactions saw only some of its keys expired, but 24 of 879 that only read did. A plain `MGET` did too, and it took no fault.
+
+`zone_link` objected as well, by its own mistake: it had put all three of the coordinator's hosts in one zone, which the guide says not to do. With one in each, it passed here, and still failed on `a50734e`, as did `zone_away`.
+Nothing else was broken.
