@@ -114,10 +114,25 @@ Scripts had the same kind of leak. A turn ended only when a share of the script'
 An attempt now ends with a lock for no time on whatever its commit didn't cover, and doesn't wait for the answer. The simulation's scripts don't send that.
 
 A waiter for a key in doubt kept younger commits from all its other keys, though their cells were well, and they failed. It is now refused once the deciding cell has left three questions open, and its router tries again after a pause.
-A reader of such a key still keeps commits across cells from its other keys, for up to a second at a time.
 
 A plain `MGET` asked again only after joint writes, so it could see one of two keys that had expired together. An expiry now counts as a joint write. What that costs under heavy expiry has not been measured.
 A writing commit has the same fault, which [has its own page](one-time-for-a-commit.md).
+
+## When somebody falls silent
+
+A tester saw a paused gateway hold keys for 3 s. Its Prepares waited at the gate behind its own share, and each got a fresh patience of 1.5 s as it went in. A large commit's patience was up to 5.5 s anyway.
+Counting patience from a request's arrival would have cancelled live commits that had only waited long. So the cell now goes by when it last heard the *connection*: after 1.5 s of silence its shares are asked about,
+its turns end, and its waiting Prepares are refused. A router whose commit is slow asks for a mark every half second.
+
+A gateway that was paused past its deadline said `UNKNOWN`, since the pause had taken its time for cancelling. That time is now made up for, once. It is also a tenth of the *usual* deadline, and not of what the caller has left,
+so a write that couldn't be cancelled in time isn't sent.
+
+A pipeline waited three deadlines beside one dead cell. Only one was for that cell: the others were for a key that it had left locked in a healthy one. The leader now says which keys are *in doubt*, and a late pipeline gives those up at once.
+Such a reader no longer waits at the leader, so it keeps nobody from its other keys.
+
+After `UNKNOWN`, the rest of that pipeline's writes wait for the outcome, or fail, so a flag can't overtake its data. Commands that the client sends *after* it has heard can still overtake that write on other keys.
+That can't be closed. The Decide may be anywhere in the network, and only its silent cell can cancel it. An expiry time in the request would make order depend on clocks.
+And holding back everything would make one dead cell stop a pool's connections for the keys of all healthy ones.
 
 ## What went wrong
 

@@ -50,4 +50,17 @@ By its source, and untested, the negative cursors that a scan may give among col
 
 **Cost.** `redis-cli` and other plain clients lose their connection, and the error's text, when a lone scan fails.
 
-**What is left.** Release 5 reads any error of a pipelined `EXEC` as a count, Redis's own too. Only closing the connection would make it raise, which loses other clients their state. `a_failed_transaction_in_a_pipeline_raises` is the expected failure.
+## A failed transaction inside a pipeline
+
+Releases 5.3.7 and 6.2.0 read the reply to such an `EXEC` with `atol` on all but its first byte, and never look at that byte. We gave both every kind of reply from a mock, and then sent `ECHO` twice.
+
+| reply | 5.3.7 | 6.2.0 | other clients, which send the same bytes |
+|---|---|---|---|
+| An error, as now, or nil | `[]` | `[]` | They get the error. |
+| The error in place of `QUEUED` too, as Redis gives `OOM` | raises | raises, and then **answers each command with an earlier one's reply** | They get the error. |
+| An array of errors | raises | raises | An array means that the transaction ran. One that tests only for that loses a write unawares. |
+| An error that begins with a digit | raises, once its read has timed out | the same | The first word no longer says whether the write may have been applied. |
+| A broken connection (not run) | raises | raises | Some send the transaction again, and some lose their database. |
+
+So each reply that makes phpredis raise harms somebody more. Redis 7 gives 5.3.7 the same `[]` for an `EXECABORT`, and puts 6.2.0 out of step.
+`[]` is false in PHP, and no transaction that ran a command gives it. This is that client's limit, and the gateway's page says so. `.ci/stock/phpredis.php` checks that the result is false, and that the client stays in step.

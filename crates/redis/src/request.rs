@@ -178,7 +178,12 @@ impl Request {
 
     /// Its error, if it fails as a whole.
     pub fn error(&self, failure: Failure, reason: &str) -> String {
-        let keys = Vec::from_iter(self.keys().map(unqualified));
+        self.error_with(failure, &[], reason)
+    }
+
+    /// The same, with more keys after its own.
+    pub fn error_with(&self, failure: Failure, more: &[Bytes], reason: &str) -> String {
+        let keys = Vec::from_iter(self.keys().chain(more).map(unqualified));
         failure.for_all_within(keys.iter().map(|key| &key[..]), reason, self.error_bytes_max())
     }
 }

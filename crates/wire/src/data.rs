@@ -195,6 +195,8 @@ pub enum Answer {
     /// This follower holds a change to the key, which only the leader knows to be in force or not.
     /// Or the item's expiry has passed, and the leader has yet to delete it.
     AskLeader,
+    /// The key is locked for a commit whose deciding cell is silent.
+    InDoubt,
 }
 
 /// What a cell says about copying one item.

@@ -57,6 +57,7 @@ fn read_reply() -> Reply {
         Answer::Unchanged,
         Answer::Again,
         Answer::AskLeader,
+        Answer::InDoubt,
     ];
     let grant = Some(CopyStamp { term: 3, lease: 1, revocations: 8 });
     reply(ReplyBody::Read {

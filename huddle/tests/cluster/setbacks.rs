@@ -54,10 +54,11 @@ fn nothing_that_was_already_sent_overtakes_a_write_of_unknown_outcome() {
     let watched = "WATCH k, MULTI, SET k first, EXEC";
     assert_refused(&after_unknown(&cluster, &mut talk, watched, &["SET k second"])[0]);
 
-    let rest = ["SCRIPT FLUSH", "MGET other k", "SELECT 1", "SET k 1", "SELECT 0"];
+    let rest = ["SCRIPT FLUSH", "MGET other k", "SELECT 1", "GET k", "SET k 1", "SELECT 0"];
     let replies = after_unknown(&cluster, &mut talk, "SET k first", &rest);
     assert_refused(&replies[1]);
     assert!(!replies[3].ends_with(IN_DOUBT), "another database's key: {}", replies[3]);
+    assert_refused(&replies[4]);
     wait_until("the doubt has ended", || talk.ask("SET k third") == "+OK");
 }
 

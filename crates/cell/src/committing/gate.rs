@@ -14,11 +14,12 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::Rank;
+use huddle_wire::commit::shares::Outcome;
 use huddle_wire::data::Refusal;
 use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
 
 use super::holders::GRACE;
-use super::{Holders, LockRequest};
+use super::{Holders, LockRequest, reply};
 use crate::context::Context;
 use crate::proposal::{Requester, Role, ShareWrite};
 use crate::read_holds::ReadHolds;
@@ -201,7 +202,16 @@ impl Gate {
             });
             for place in Vec::from_iter(overdue.map(|(&place, _)| place)) {
                 probe::hit("cell: a commit that waited for a locked key was refused");
-                context.refuse(self.remove(place).0, Refusal::Overloaded);
+                match self.remove(place) {
+                    (requester, Wish::Share(ShareWrite { share, .. }))
+                        if share.commit.keys().any(|key| in_doubt.contains(key)) =>
+                    {
+                        let own =
+                            (0..).zip(share.commit.keys()).filter(|it| in_doubt.contains(it.1));
+                        reply(context, requester, Outcome::InDoubt(own.map(|it| it.0).collect()));
+                    }
+                    (requester, _) => context.refuse(requester, Refusal::Overloaded),
+                }
             }
         }
         let has_freed = std::mem::take(&mut holders.has_freed);

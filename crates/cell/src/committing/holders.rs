@@ -5,6 +5,9 @@
 //!
 //! A Settle waits for no write, so it may overtake its Prepare. Aborted shares are therefore remembered for
 //! a while, or that Prepare would hold its keys for nobody.
+//!
+//! Nobody holds a key for longer than [`SILENCE_MAX`] after its router was last heard, unless its deciding
+//! cell is silent too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,7 +16,7 @@ use bytes::Bytes;
 use huddle_base::{SeededMap, Time, backoff, probe};
 use huddle_wire::ConnectionId;
 use huddle_wire::commit::Rank;
-use huddle_wire::commit::shares::ShareId;
+use huddle_wire::commit::shares::{SILENCE_MAX, ShareId};
 
 use crate::state::{Locks, Sharing, State};
 
@@ -39,8 +42,24 @@ struct Holder {
     index: u64,
     connection: Option<ConnectionId>,
     since: Time,
+    /// When to ask about it, unless its router falls silent first.
     ask_at: Time,
     asks: u32,
+}
+
+/// When each router that is connected last made a request.
+#[derive(Default)]
+struct Heard(BTreeMap<ConnectionId, Time>);
+
+impl Heard {
+    fn silent_at(&self, connection: ConnectionId) -> Time {
+        self.0.get(&connection).map_or(Time::ZERO, |&at| at + SILENCE_MAX)
+    }
+
+    fn ask_at(&self, holder: &Holder) -> Time {
+        let router = holder.connection.filter(|_| holder.asks == 0);
+        router.map_or(holder.ask_at, |it| holder.ask_at.min(self.silent_at(it)))
+    }
 }
 
 struct Turn {
@@ -52,6 +71,7 @@ struct Turn {
 pub(crate) struct Holders {
     shares: BTreeMap<ShareId, Holder>,
     locks: Locks,
+    heard: Heard,
     turns: BTreeMap<Rank, Turn>,
     turn_keys: SeededMap<Bytes, Rank>,
     /// The shares that were aborted last, and the same with the oldest first.
@@ -73,6 +93,7 @@ impl Holders {
         Self {
             shares: shares.collect(),
             locks: Locks::clone(state.shares.locks()),
+            heard: Heard::default(),
             turns: BTreeMap::new(),
             turn_keys: SeededMap::default(),
             aborted: BTreeSet::new(),
@@ -113,7 +134,7 @@ impl Holders {
             Holder { rank, keys, index, connection, since: now, ask_at, asks: 0 }
         });
         (holder.index, holder.connection) = (index, connection);
-        self.due = self.due.min(ask_at);
+        self.due = self.due.min(self.heard.ask_at(holder));
     }
 
     /// A Settle of the share is in the log.
@@ -153,8 +174,9 @@ impl Holders {
         now: Time,
         rank: Rank,
         keys: impl Iterator<Item = &'k Bytes>,
-        until: Time,
+        (connection, span): (ConnectionId, Duration),
     ) {
+        let until = self.heard.silent_at(connection).min(now + span);
         let turn = self.turns.entry(rank).or_insert(Turn { keys: Vec::new(), since: now, until });
         turn.until = until;
         let new = keys.filter(|&key| self.turn_keys.insert(key.clone(), rank).is_none());
@@ -169,10 +191,18 @@ impl Holders {
         }
     }
 
+    pub fn hear(&mut self, now: Time, connection: ConnectionId) {
+        self.heard.0.insert(connection, now);
+    }
+
+    pub fn is_silent(&self, now: Time, connection: ConnectionId) -> bool {
+        self.heard.silent_at(connection) <= now
+    }
+
     /// A router has hung up, and has probably died.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
-        for holder in self.shares.values_mut().filter(|it| it.connection == Some(connection)) {
-            (holder.ask_at, self.due) = (Time::ZERO, Time::ZERO);
+        if self.heard.0.remove(&connection).is_some() {
+            self.due = Time::ZERO;
         }
     }
 
@@ -202,7 +232,7 @@ impl Holders {
     }
 
     /// The keys that may stay locked for long, since their share's deciding cell is silent.
-    pub(super) fn keys_in_doubt(&self) -> BTreeSet<&Bytes> {
+    pub fn keys_in_doubt(&self) -> BTreeSet<&Bytes> {
         let in_doubt = self.shares.values().filter(|holder| holder.asks >= ASKS_UNTIL_DOUBT);
         in_doubt.flat_map(|holder| &holder.keys).collect()
     }
@@ -216,13 +246,13 @@ impl Holders {
         }
         let ended = self.turns.iter().filter(|(_, turn)| turn.until <= now).map(|(&rank, _)| rank);
         Vec::from_iter(ended).into_iter().for_each(|rank| self.end_turn(rank));
-        for (&id, holder) in self.shares.iter_mut().filter(|(_, holder)| holder.ask_at <= now) {
+        for (&id, holder) in self.shares.iter_mut().filter(|(_, it)| self.heard.ask_at(it) <= now) {
             due.push((id, holder.asks));
             holder.asks = holder.asks.saturating_add(1);
             holder.ask_at = now + backoff(ASK_AGAIN.0, ASK_AGAIN.1, holder.asks);
         }
         let (asks, ends) = (self.shares.values(), self.turns.values());
-        let times = asks.map(|holder| holder.ask_at).chain(ends.map(|turn| turn.until));
+        let times = asks.map(|holder| self.heard.ask_at(holder)).chain(ends.map(|turn| turn.until));
         self.due = times.min().unwrap_or(Time::NEVER);
         due
     }

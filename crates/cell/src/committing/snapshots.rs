@@ -69,15 +69,16 @@ impl Committing {
             return context.refuse(requester, Refusal::Overloaded);
         }
         // Its own time begins with the answer.
-        self.hold(now, &lock, HOLD_MAX);
+        self.hold(now, requester, &lock, HOLD_MAX);
         let keys = lock.keys.iter().map(|(key, _)| &key[..]);
         let fetch = context.fetching.fetch(context.replica.table(), keys);
         self.snapshots.waiting.push_back(Waiting { requester, lock, index, fetch });
     }
 
-    fn hold(&mut self, now: Time, lock: &LockRequest, span: Duration) {
+    fn hold(&mut self, now: Time, requester: Requester, lock: &LockRequest, span: Duration) {
         if !lock.hold.is_zero() {
-            self.holders.begin_turn(now, lock.rank, lock.keys.iter().map(|it| &it.0), now + span);
+            let keys = lock.keys.iter().map(|it| &it.0);
+            self.holders.begin_turn(now, lock.rank, keys, (requester.connection, span));
         }
     }
 
@@ -94,7 +95,7 @@ impl Committing {
             let Waiting { requester, lock, .. } = waiting;
             // It may have had to give way meanwhile.
             if lock.keys.iter().all(|(key, _)| self.holders.turn_of(key) == Some(lock.rank)) {
-                self.hold(now, &lock, lock.hold.min(HOLD_MAX));
+                self.hold(now, requester, &lock, lock.hold.min(HOLD_MAX));
             }
             let outcome = Outcome::Seen(see_all(context, &lock, wall_time));
             bytes += outcome.size_bytes();

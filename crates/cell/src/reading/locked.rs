@@ -71,6 +71,9 @@ impl Reading<'_> {
         if !meets_lock(self.context.state.shares.locks(), read) || !self.locked_out.has_room() {
             return false;
         }
+        if !self.positions_in_doubt(read).is_empty() {
+            return false;
+        }
         probe::hit("cell: a read waited for a locked key");
         let wanted = self.committing.as_deref_mut().map(|committing| {
             let items = Vec::from_iter(read.lookups.iter().map(|it| KeyHash::of(&it.key)));
@@ -83,6 +86,16 @@ impl Reading<'_> {
         self.locked_out.bytes += bytes;
         self.locked_out.waiting.push(Waiting { question, bytes, index: 0, until, wanted });
         true
+    }
+
+    /// Those of a read's keys that the leader knows may stay locked for long.
+    pub(super) fn positions_in_doubt(&self, read: &Read) -> Vec<usize> {
+        let is_locked = |_: &_| meets_lock(self.context.state.shares.locks(), read);
+        let Some(committing) = self.committing.as_deref().filter(is_locked) else {
+            return Vec::new();
+        };
+        let in_doubt = committing.holders.keys_in_doubt();
+        (0..read.lookups.len()).filter(|&at| in_doubt.contains(&read.lookups[at].key)).collect()
     }
 
     /// Answers a question about all keys once the shares that are prepared now have been settled.

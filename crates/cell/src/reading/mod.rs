@@ -192,7 +192,10 @@ impl Reading<'_> {
             leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
-        let results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
+        let mut results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
+        for position in self.positions_in_doubt(read) {
+            results.answers[position] = Answer::InDoubt;
+        }
         let is_held = !results.due.is_empty()
             && self.leader.as_ref().is_some_and(|leader| {
                 !results

@@ -37,6 +37,7 @@ impl Writing<'_> {
     ) -> Result<(), Refusal> {
         let (context, asker) = (&mut *self.context, Asker::Router(requester));
         let committing = self.committing.as_deref_mut().ok_or(Refusal::NotLeader)?;
+        committing.holders.hear(now, requester.connection);
         // What has been applied is true for good, whoever leads.
         let known = match &request {
             CommitRequest::Mark => Some(Outcome::Noted),
@@ -171,6 +172,10 @@ impl Writing<'_> {
             Role::Prepare { id, .. } if committing.holders.is_aborted(id) => {
                 probe::hit("cell: a share was overtaken by its abort");
                 return reply(self.context, requester, Outcome::Cancelled);
+            }
+            Role::Prepare { .. } if committing.holders.is_silent(now, requester.connection) => {
+                probe::hit("cell: a share had waited until its router was silent");
+                return self.context.refuse(requester, Refusal::Overloaded);
             }
             Role::Prepare { id, sharing, patience } => {
                 let holding = Some((id, (distinct_keys(&share.commit), rank, sharing), patience));

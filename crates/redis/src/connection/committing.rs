@@ -59,6 +59,14 @@ impl Connection {
                 self.sizes.cut_at(running.kind, 1);
                 return true;
             }
+            // A script may have needed keys that it didn't declare.
+            Outcome::Uncommitted(Uncommitted::Unreachable { keys })
+                if running.commands == 1 && self.queue[0].request.may_touch_any_key() =>
+            {
+                let error = self.queue[0].request.error_with(Failure::Unavailable, &keys, "");
+                self.set_error(0, error.into());
+                return true;
+            }
             Outcome::Uncommitted(Uncommitted::Unreachable { keys }) => {
                 self.sizes.note_ended(running, 0, took, deadline);
                 let keys = SeededSet::from_iter(keys);

@@ -1,7 +1,8 @@
 //! The writes of one connection that ended as unknown, and may yet take effect.
 //!
 //! Invariant: no later command of that connection touches one of their keys until they are resolved. A command
-//! that could touch any key, such as a script or a scan, waits for all of them.
+//! that could touch any key, such as a script or a scan, waits for all of them. So does every write that may
+//! have been sent before the client heard of the doubt.
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
@@ -19,6 +20,8 @@ pub(super) struct Doubts {
     keys: SeededMap<u64, DoubtId>,
     /// Each, and whether it concerns every key.
     all: Vec<(DoubtId, bool)>,
+    /// The one that the client may not have heard of.
+    unheard: Option<DoubtId>,
 }
 
 impl Doubts {
@@ -28,13 +31,20 @@ impl Doubts {
             is_wide = *self.keys.entry(hash).or_insert(id) != id || self.keys.len() > KEYS_MAX;
         }
         self.all.push((id, is_wide));
+        self.unheard = Some(id);
     }
 
     pub fn add_for_all_keys(&mut self, id: DoubtId) {
         self.all.push((id, true));
     }
 
+    /// The client could now have every reply before it sends more.
+    pub fn note_heard(&mut self) {
+        self.unheard = None;
+    }
+
     pub fn resolve(&mut self, id: DoubtId) {
+        self.unheard.take_if(|unheard| *unheard == id);
         self.all.retain(|doubt| doubt.0 != id);
         self.keys.retain(|_, own| *own != id);
         self.keys.shrink_to_fit();
@@ -46,7 +56,9 @@ impl Doubts {
             self.keys.contains_key(&KeyHash::of(key).0) || self.all.iter().any(|doubt| doubt.1)
         };
         !self.all.is_empty()
-            && (request.may_touch_any_key() || request.touched_keys().any(is_doubted))
+            && (request.may_touch_any_key()
+                || self.unheard.is_some() && request.writes()
+                || request.touched_keys().any(is_doubted))
     }
 
     pub fn held_bytes(&self) -> usize {

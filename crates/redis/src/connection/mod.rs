@@ -326,6 +326,7 @@ impl Connection {
     /// The client could now have every reply before it sends more.
     pub fn note_caught_up(&mut self) {
         self.pipeline = Pipeline::default();
+        self.doubts.note_heard();
         self.fanout.end_query();
     }
 

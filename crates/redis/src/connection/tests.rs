@@ -303,12 +303,14 @@ fn no_reply_is_awaited_for_much_over_a_deadline_however_often_its_batch_goes_aga
 #[test]
 fn nothing_touches_the_keys_of_an_unknown_write_until_it_is_resolved() {
     let mut bench = Bench::new();
-    let replies = bench.ask("SET a 1, GET b, SET lost 1, DBSIZE, DEL a, SET b 2");
+    let replies = bench.ask("SET a 1, GET b, SET lost 1, DBSIZE, DEL a, SET b 2, GET b");
     let held = "(an earlier write of this connection may yet be applied)";
     let expected = format!(
-        "-UNKNOWN a -UNAVAILABLE b -UNKNOWN lost -UNAVAILABLE {held} -UNAVAILABLE a {held} +OK"
+        "-UNKNOWN a -UNAVAILABLE b -UNKNOWN lost -UNAVAILABLE {held} -UNAVAILABLE a {held} \
+         -UNAVAILABLE b {held} $-1"
     );
     assert_eq!(replies, expected);
+    assert_eq!(bench.ask("SET b 2"), "+OK");
     assert_eq!(bench.ask("GET a"), format!("-UNAVAILABLE a {held}"));
     assert_eq!(bench.batches, ["W1"]);
     assert_eq!(bench.longest_silence, DEADLINE);

@@ -69,6 +69,8 @@ pub(super) struct KeySearch {
     /// Whether the router has decided already to ask that cell for a copy.
     pub wants_copy: bool,
     pub is_in_crowd: bool,
+    /// Whether it was found locked for a commit whose deciding cell is silent.
+    pub is_in_doubt: bool,
     redirects: u8,
     failures: u8,
     /// Whether the hinted cell knew nothing of the key.
@@ -86,6 +88,7 @@ impl KeySearch {
             needs_leader: false,
             wants_copy: false,
             is_in_crowd: false,
+            is_in_doubt: false,
             redirects: 0,
             failures: 0,
             hint_was_wrong: false,

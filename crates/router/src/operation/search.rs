@@ -190,7 +190,11 @@ impl Search {
                 probe::hit("router: an operation failed fast");
             }
             let is_hasty = self.is_hasty && may_end && reason != Reason::Guess;
-            if fails_fast || is_hasty && shared.outages.gives_up(now, began_at, cell, service) {
+            if fails_fast
+                || is_hasty
+                    && (key_search.is_in_doubt
+                        || shared.outages.gives_up(now, began_at, cell, service))
+            {
                 key_search.stage = Stage::Done;
                 given_up.push(position);
             }

@@ -46,6 +46,7 @@ pub struct Router {
     to_advance: Vec<Ticket>,
     last_ticket: Ticket,
     keys_in_flight: usize,
+    advanced_at: Time,
     sweep_at: Time,
     /// Whether the last sweep ran late, and so left hedging to the next one.
     woke_late: bool,
@@ -88,6 +89,7 @@ impl Router {
             to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
+            advanced_at: Time::ZERO,
             sweep_at: Time::NEVER,
             woke_late: false,
         }
@@ -122,6 +124,7 @@ impl Router {
     pub fn advance(&mut self, now: Time) {
         self.follow_generation(now);
         self.shared.catch_up();
+        self.make_up_for_pause(now);
         if self.shared.signal.lower() {
             self.sweep_at = now;
         }
@@ -173,6 +176,17 @@ impl Router {
             Some(background) => background.advance(now, &mut self.shared),
             None if has_errands => self.shared.common.background.wake(),
             None => {}
+        }
+    }
+
+    fn make_up_for_pause(&mut self, now: Time) {
+        let gap = now - std::mem::replace(&mut self.advanced_at, now);
+        if gap > 2 * STARVED_SWEEP_INTERVAL {
+            for operation in self.operations.values_mut() {
+                if let Operation::Commit(commit) = operation {
+                    commit.note_pause(now, gap, &self.shared);
+                }
+            }
         }
     }
 

@@ -189,7 +189,7 @@ fn none_fails_for_a_slow_cell_while_one_can_be_asked_again_in_parts() {
 
 #[test]
 fn a_write_with_little_time_left_is_unknown_only_if_it_was_sent() {
-    for (left, outcome) in [(700, Written::Unknown), (0, Written::NotApplied)] {
+    for (left, outcome) in [(700, Written::Unknown), (100, Written::NotApplied)] {
         let (mut cluster, _, lost) = with_a_frozen_cell(plain());
         let (change, frozen) = (Change::set(lost, "1"), std::mem::take(&mut cluster.paused));
         cluster.write(vec![change.clone()]);

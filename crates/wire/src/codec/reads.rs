@@ -33,6 +33,7 @@ const ASK_LEADER: u8 = 7;
 const NOT_A_STRING: u8 = 8;
 const TOLD: u8 = 9;
 const UNCHANGED: u8 = 10;
+const IN_DOUBT: u8 = 11;
 
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
@@ -169,6 +170,7 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
         Answer::Unchanged => head.put_u8(UNCHANGED),
         Answer::Again => head.put_u8(AGAIN),
         Answer::AskLeader => head.put_u8(ASK_LEADER),
+        Answer::InDoubt => head.put_u8(IN_DOUBT),
     }
 }
 
@@ -186,6 +188,7 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
         UNCHANGED => return Ok(Answer::Unchanged),
         AGAIN => return Ok(Answer::Again),
         ASK_LEADER => return Ok(Answer::AskLeader),
+        IN_DOUBT => return Ok(Answer::InDoubt),
         _ => return Err(Malformed),
     };
     Ok(Answer::Value { value: frame.slice_ref(values.take(head.length()?)?), copy })

@@ -27,6 +27,9 @@ pub const SMALL_OUTCOME_BYTES_MAX: usize = 8 << 10;
 /// How long a router counts on what it has heard for [`CommitId::since`]. Derived: half of the time for
 /// which a cell keeps an outcome.
 pub const MARK_LIFETIME: Duration = Duration::from_secs(60);
+/// A router holds no key in a cell that has had no request from it for this long. Derived: an election
+/// takes less, and whoever waits for a router that has stalled keeps half of a deadline.
+pub const SILENCE_MAX: Duration = Duration::from_millis(1500);
 
 /// Whoever numbers a series of commits: a router, and its place among its siblings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -170,6 +173,9 @@ pub enum Outcome {
     Seen(Vec<Result<Seen, Redirect>>),
     /// The last share has no time in common with the others.
     Late,
+    /// The keys at these positions are locked for a commit whose deciding cell is silent. Like a refusal,
+    /// this says nothing of other copies of the request.
+    InDoubt(Vec<u32>),
 }
 
 impl Outcome {

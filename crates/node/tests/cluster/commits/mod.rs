@@ -5,6 +5,7 @@ mod contention;
 mod expiry;
 mod limits;
 mod once;
+mod silence;
 mod snapshots;
 
 use bytes::Bytes;

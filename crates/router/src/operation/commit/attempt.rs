@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, UnixMillis, probe};
-use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, Share, ShareId};
+use huddle_wire::commit::shares::{CommitId, CommitRequest, Prepared, SILENCE_MAX, Share, ShareId};
 use huddle_wire::commit::{Committed, Times};
 use huddle_wire::{CellId, RequestId};
 
@@ -19,11 +19,11 @@ use crate::operation::search::Search;
 use crate::shared::Shared;
 use crate::write_windows::SMALL_WRITE_BYTES_MAX;
 
-/// How long a small commit may hold its locks. Derived: an election takes less, and whoever waits for
-/// a router that has stalled keeps half of a deadline.
-const PATIENCE_MIN: Duration = Duration::from_millis(1500);
-/// A large one may hold them a second longer for each so many bytes. Guessed: a slow disk's rate.
+/// A commit may hold its locks for [`SILENCE_MAX`], and a second longer for each so many bytes.
+/// Guessed: a slow disk's rate.
 const BYTES_PER_SECOND: f64 = 16e6;
+/// A slow commit's cells hear from its router this often. Derived: two may be late.
+const REMINDER_INTERVAL: Duration = SILENCE_MAX.checked_div(3).unwrap();
 
 pub(super) enum Progress {
     Open,
@@ -74,7 +74,7 @@ impl Attempt {
             id: shared.lanes.begin(decider),
             shares: cuts.into_iter().map(share).collect(),
             cancel: Call::new(decider, PROMPT),
-            patience: PATIENCE_MIN + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
+            patience: SILENCE_MAX + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND),
             locked_at: None,
             time: None,
             is_large: false,
@@ -150,6 +150,12 @@ impl Attempt {
                 self.shares[number].call.send(now, (ticket, purpose), (server, request), links);
             if is_large {
                 shared.write_windows.note_sent(cell, id, bytes);
+            }
+        }
+        if now - search.began_at >= REMINDER_INTERVAL {
+            let Shared { lanes, cluster, in_flight, .. } = shared;
+            for share in &self.shares[..last] {
+                lanes.renew_mark(now, share.cut.cell, REMINDER_INTERVAL, (cluster, in_flight));
             }
         }
     }

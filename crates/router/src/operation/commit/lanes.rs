@@ -4,12 +4,11 @@
 //! mark. So a commit also knows by the marks that its cells are up, before it locks any key.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use huddle_base::Time;
 use huddle_wire::commit::Rank;
-use huddle_wire::commit::shares::{
-    CommitId, CommitReply, CommitRequest, Lane, MARK_LIFETIME, Writer,
-};
+use huddle_wire::commit::shares::{CommitId, CommitReply, CommitRequest, Lane, Writer};
 use huddle_wire::{CellId, RequestId};
 
 use super::call::{Call, PROMPT};
@@ -47,15 +46,16 @@ impl Lanes {
         Rank { clock: self.clock, tie: router.0.wrapping_add(sibling) }
     }
 
-    /// Whether the cell has a recent mark, and its leader seems well. If not, it is asked for one.
-    pub(super) fn is_marked(
+    /// Whether the cell has a mark below this age, and its leader seems well. If not, it is asked for one.
+    pub(super) fn renew_mark(
         &mut self,
         now: Time,
         cell: CellId,
+        age_max: Duration,
         (cluster, in_flight): (&mut Cluster, &mut InFlight),
     ) -> bool {
         let lanes = self.cells.entry(cell).or_default();
-        if lanes.mark.is_some_and(|(_, at)| now - at < MARK_LIFETIME)
+        if lanes.mark.is_some_and(|(_, at)| now - at < age_max)
             && cluster.pick_for_write(now, cell).is_some()
         {
             return true;

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, backoff, probe};
-use huddle_wire::commit::shares::{Outcome, SMALL_OUTCOME_BYTES_MAX};
+use huddle_wire::commit::shares::{CommitReply, MARK_LIFETIME, Outcome, SMALL_OUTCOME_BYTES_MAX};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
 use huddle_wire::step::Limit;
@@ -44,9 +44,11 @@ use crate::outages::Service;
 use crate::shared::Shared;
 use crate::{Output, Rejected, Ticket, Uncommitted};
 
-/// The last one of this many parts of its time is kept for cancelling. Guessed: by default that is
+/// The last one of this many parts of a deadline is kept for cancelling. Guessed: by default that is
 /// many times what an entry takes.
 const CANCEL_DIVISOR: u32 = 10;
+/// After a pause, it gets at most one part in this many of a deadline. Guessed: it may have to connect again.
+const OVERTIME_DIVISOR: u32 = 3;
 /// The first and the longest pause after an attempt that met a busy or a failing cell. Guessed.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(40));
 
@@ -59,6 +61,8 @@ pub(crate) struct Committing {
     next_at: Time,
     /// The cells that it last waited for in vain.
     blamed: Vec<CellId>,
+    /// Whether its deadline was put off, so that it may only learn its outcome.
+    is_overdue: bool,
     result: Option<Result<Committed, Uncommitted>>,
 }
 
@@ -74,8 +78,8 @@ impl Committing {
         search.consult_hints(shared);
         let result = commit.is_empty().then(|| Ok(Committed::default()));
         let cutter = Cutter::new(commit, &search.per_key)?;
-        let (attempt, setbacks, next_at, blamed) = Default::default();
-        Ok(Self { search, cutter, attempt, setbacks, next_at, blamed, result })
+        let (attempt, setbacks, next_at, blamed, is_overdue) = Default::default();
+        Ok(Self { search, cutter, attempt, setbacks, next_at, blamed, is_overdue, result })
     }
 
     /// How many distinct keys it has.
@@ -87,11 +91,28 @@ impl Committing {
         self.result.is_some() || self.search.deadline <= now
     }
 
+    fn is_nearly_over(&self, now: Time, shared: &Shared) -> bool {
+        self.search.deadline <= now + shared.options.deadline / CANCEL_DIVISOR
+    }
+
+    /// The router was kept from running for so long. If that took the time for cancelling, it is made up
+    /// for, once. Otherwise the outcome would be unknown although its cell is well.
+    pub fn note_pause(&mut self, now: Time, pause: Duration, shared: &Shared) {
+        let span = shared.options.deadline;
+        if pause >= span / CANCEL_DIVISOR / 2
+            && !self.is_overdue
+            && self.is_nearly_over(now, shared)
+        {
+            self.is_overdue = true;
+            self.search.deadline =
+                (self.search.deadline + pause).min(now + span / OVERTIME_DIVISOR);
+        }
+    }
+
     /// Sends whatever can be sent.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         shared.write_windows.leave(self.search.ticket);
-        let Search { began_at, deadline, .. } = self.search;
-        if deadline - now <= (deadline - began_at) / CANCEL_DIVISOR {
+        if self.is_overdue || self.is_nearly_over(now, shared) {
             return match &mut self.attempt {
                 Some(attempt) if attempt.is_in_doubt() => {
                     attempt.send_cancel(now, &self.search, shared)
@@ -141,8 +162,9 @@ impl Committing {
         }
         let Shared { lanes, cluster, in_flight, .. } = shared;
         let cells = keys.chunk_by(|left, right| left.0 == right.0).map(|keys| keys[0].0);
-        let unmarked =
-            Vec::from_iter(cells.filter(|&it| !lanes.is_marked(now, it, (cluster, in_flight))));
+        let lacks_mark =
+            |&it: &CellId| !lanes.renew_mark(now, it, MARK_LIFETIME, (cluster, in_flight));
+        let unmarked = Vec::from_iter(cells.filter(lacks_mark));
         match unmarked.is_empty() {
             true => {
                 self.attempt = Some(Attempt::new(self.cutter.cut(&keys), self.cutter.bytes, shared))
@@ -175,6 +197,14 @@ impl Committing {
         };
         match reply.body {
             _ if !matches!(share.progress, Progress::Open) => {}
+            ReplyBody::Commit(CommitReply { outcome: Outcome::InDoubt(positions), .. }) => {
+                for &position in
+                    positions.iter().filter_map(|&it| share.cut.positions.get(it as usize))
+                {
+                    self.search.per_key[cutter.first(position)].is_in_doubt = true;
+                }
+                attempt.handle_failure(now, (reply.id, part), Failure::Refused, shared);
+            }
             ReplyBody::Commit(reply) if is_sound(&reply.outcome) => {
                 // Another copy may have taken effect before that was forgotten.
                 let own_copies = u32::from(part != Part::Cancel);

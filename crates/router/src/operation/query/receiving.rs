@@ -136,6 +136,10 @@ impl Query {
                         }
                         Answer::Again => key_search.stage = Stage::NOW,
                         Answer::AskLeader => key_search.ask_leader(now),
+                        Answer::InDoubt => {
+                            key_search.is_in_doubt = true;
+                            key_search.ask_leader(now);
+                        }
                         _ => key_search.retry(now),
                     }
                     continue;
