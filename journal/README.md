@@ -42,6 +42,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [snapshots](snapshots.md) | How does a query, or a backup, see all keys at one instant without a clock? |
 | [commits](commits.md) | How does a write take effect whole and once, on any keys? |
 | [one-time-for-a-commit](one-time-for-a-commit.md) | By whose clock do keys expire in a commit across cells? |
+| [tags](tags.md) | How do keys with one `{tag}` start together, while stored keys are still found? |
 | [moving](moving.md) | How does an item change owner? |
 | [cheap-moves](cheap-moves.md) | How does a scattered item come to cost a fraction of a log entry? |
 | [loud-sets](loud-sets.md) | Why did the sets that are read most stay scattered? |

@@ -38,3 +38,6 @@ The first fix above was the attempt to go on, and it undid clients' writes. A so
 
 **Since [commits](../commits.md)** the gateway repeats a write until it hears the outcome, so an election leaves nothing in doubt.
 What is left needs the tool to lose its gateway, or a cell to stay down past the deadline.
+
+Three ways to close that were thought through, and none was built. To carry the version adds ten bytes to every moved item's record, which every read decodes.
+A receipt, written under another key by the same commit, makes every batch span two cells and need room. To raise the epoch's high bits at each write needs no space, but recoveries use those bits.

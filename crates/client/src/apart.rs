@@ -54,7 +54,8 @@ impl Client {
     }
 
     /// Each is about one share.
-    fn groups(&self, parts: Vec<Commit>) -> Vec<Vec<Run>> {
+    fn groups(&self, mut parts: Vec<Commit>) -> Vec<Vec<Run>> {
+        self.map().mark_tags(parts.iter_mut().flat_map(Commit::keys_mut));
         let (mut runs, mut places) = (Vec::<Run>::new(), SeededMap::default());
         for (position, part) in parts.into_iter().enumerate().filter(|(_, part)| !part.is_empty()) {
             let place = *places.entry(part.key(0).clone()).or_insert(runs.len());

@@ -69,6 +69,7 @@ impl Layout {
         founders: usize,
         coordinator: Seats,
         settings: Settings,
+        places_by_tag: bool,
     ) -> Self {
         let trios = seat_assignment::form_trios(&servers[..founders]);
         let homes =
@@ -94,6 +95,7 @@ impl Layout {
             promised,
             ancestry: Default::default(),
             seating: Default::default(),
+            places_by_tag,
         };
         Self {
             map: Arc::new(map),

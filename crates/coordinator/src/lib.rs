@@ -98,6 +98,8 @@ pub struct Config {
     pub founders: usize,
     /// The settings of the first map.
     pub settings: Settings,
+    /// As in the first map.
+    pub places_by_tag: bool,
     /// A server that stays silent this long loses its seats; none never replaces one.
     pub replace_after: Option<Duration>,
     /// Whether the caller makes the calls of [`Coordinator::poll_data_port_call`]. If not, data addresses are trusted.

@@ -24,6 +24,8 @@ pub struct Config {
     pub founders: usize,
     /// The settings of the first map. Later changes are orders.
     pub settings: Settings,
+    /// Whether keys with one `{tag}` are to start in one cell. It can't change after the founding.
+    pub places_by_tag: bool,
     /// A server that stays silent this long loses its seats to spares; none never replaces one.
     pub replace_after: Option<Duration>,
     // Gains notice of a server whose data port can't be reached; no speed was measured. Off because
@@ -52,6 +54,7 @@ impl Config {
             coordinators,
             founders,
             settings: Settings::default(),
+            places_by_tag: true,
             replace_after: Some(Self::REPLACE_AFTER_DEFAULT),
             calls_data_ports: false,
             timing: Timing::default(),

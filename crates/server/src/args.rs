@@ -45,6 +45,12 @@ pub struct Args {
     /// How many servers `huddle init` waits for; they form the first cells
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..))]
     pub founders: u32,
+    // Gains an even spread of keys that all have one tag. Off because a cart then costs several visits
+    // until it has gathered. Turn it on if one tag has over a cell's share of the data or the load. See
+    // journal/tags.md.
+    /// Spread keys that have one {tag} over all cells; it counts only when the cluster is founded
+    #[arg(long)]
+    pub ignore_tags: bool,
     /// What this server may fail together with, such as a rack; a cell avoids sharing one
     #[arg(long, value_parser = parse_name, value_name = "NAME")]
     pub domain: Option<String>,
@@ -213,6 +219,7 @@ impl Args {
         };
         let mut config = Config::new(server, coordinators, self.founders as usize, seed);
         config.calls_data_ports = true;
+        config.places_by_tag = !self.ignore_tags;
         config.settings = self.settings.settings();
         config.replace_after =
             (self.replace_after > 0).then(|| Duration::from_secs(self.replace_after));

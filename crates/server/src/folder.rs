@@ -536,6 +536,7 @@ mod tests {
             losses: Default::default(),
             ancestry: Default::default(),
             seating: Default::default(),
+            places_by_tag: false,
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let map = encode_stored(&map);

@@ -37,6 +37,7 @@ impl From<EarlierMap> for Map {
             losses: map.losses,
             ancestry: Ancestry::default(),
             seating: Default::default(),
+            places_by_tag: false,
         }
     }
 }

@@ -3,6 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::keyspace::marked_tag;
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($number:ty)) => {
@@ -53,7 +56,9 @@ impl KeyHash {
     /// Hashes a key. The function is part of the disk format and must never change.
     #[inline]
     pub fn of(key: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(key))
+        const SLOT_BITS: u64 = u64::MAX << 48;
+        let hash = xxh3_64(key);
+        Self(marked_tag(key).map_or(hash, |tag| xxh3_64(tag) & SLOT_BITS | hash & !SLOT_BITS))
     }
 
     /// The slot is the hash's top bits, so a table sorted by hash keeps each slot together.

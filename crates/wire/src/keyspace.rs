@@ -4,6 +4,9 @@
 //! key, so the usual case costs nothing. Any other gets a prefix of two bytes: 0xFF and the number of
 //! its database. So does a key of database 0 that starts with 0xFF, which no UTF-8 text does.
 //!
+//! Where the map says so, a router also *marks* each key that has a `{tag}`, by a prefix with 16 added to the
+//! number. A marked key's slot is that of its tag. The keys that earlier formats stored have no mark.
+//!
 //! Invariant: two different pairs of database and key never share a qualified key.
 
 use bytes::Bytes;
@@ -11,12 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::KeyHash;
 use crate::limits::KEY_BYTES_MAX;
+use crate::redis_cluster::in_braces;
 
 /// How many databases there are, as in Redis.
 pub const DATABASES: usize = 16;
 /// The length of a qualified key's prefix, if it has one.
 pub const PREFIX_BYTES: usize = 2;
 const PREFIX_START: u8 = 0xFF;
+const TAG_MARK: u8 = DATABASES as u8;
 
 /// One of the separate spaces of keys that `SELECT` chooses between.
 #[derive(
@@ -54,6 +59,32 @@ pub fn unqualified(qualified: &Bytes) -> Bytes {
     qualified.slice(split(qualified).1..)
 }
 
+/// Marks a qualified key, if it has a tag.
+#[inline]
+pub fn mark_tag(qualified: &mut Bytes) {
+    if in_braces(qualified).is_some() {
+        let (database, prefix_bytes) = split(qualified);
+        let prefix = [PREFIX_START, database.0 + TAG_MARK];
+        *qualified = [&prefix, &qualified[prefix_bytes..]].concat().into();
+    }
+}
+
+/// The qualified key without any mark.
+pub fn unmarked(qualified: &Bytes) -> Bytes {
+    let mut key = unqualified(qualified);
+    Database::of(qualified).qualify(&mut key);
+    key
+}
+
+/// The tag of a key that is marked.
+#[inline]
+pub(crate) fn marked_tag(qualified: &[u8]) -> Option<&[u8]> {
+    match qualified {
+        [PREFIX_START, number, key @ ..] if number / TAG_MARK == 1 => in_braces(key),
+        _ => None,
+    }
+}
+
 /// Whether a qualified key is within the limit, toward which its prefix doesn't count.
 #[inline]
 pub fn is_within_limit(qualified: &[u8]) -> bool {
@@ -63,8 +94,8 @@ pub fn is_within_limit(qualified: &[u8]) -> bool {
 /// A qualified key's database, and the length of its prefix.
 fn split(qualified: &[u8]) -> (Database, usize) {
     match *qualified {
-        [PREFIX_START, number, ..] if usize::from(number) < DATABASES => {
-            (Database(number), PREFIX_BYTES)
+        [PREFIX_START, number, ..] if number < 2 * TAG_MARK => {
+            (Database(number % TAG_MARK), PREFIX_BYTES)
         }
         _ => (Database(0), 0),
     }
@@ -158,13 +189,25 @@ mod tests {
 
     #[test]
     fn no_two_keys_share_a_qualified_key() {
-        let keys: [&[u8]; 7] =
-            [b"", b"a", b"\xff", b"\xff\x00", b"\xff\x00a", b"\xff\x01a", b"\xff\x10a"];
+        let keys: [&[u8]; 9] = [
+            b"",
+            b"{t}",
+            b"\xff\x10{t}",
+            b"a",
+            b"\xff",
+            b"\xff\x00",
+            b"\xff\x00a",
+            b"\xff\x01a",
+            b"\xff\x10a",
+        ];
         let mut seen = BTreeSet::new();
         for database in (0..DATABASES).filter_map(Database::new) {
             for key in keys {
                 let mut qualified = Bytes::from_static(key);
                 database.qualify(&mut qualified);
+                let plain = qualified.clone();
+                (0..2).for_each(|_| mark_tag(&mut qualified));
+                assert_eq!(unmarked(&qualified), plain);
                 assert_eq!(Database::of(&qualified), database);
                 assert_eq!(unqualified(&qualified), key);
                 assert!(seen.insert(qualified));

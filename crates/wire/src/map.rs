@@ -3,6 +3,7 @@
 //! The coordinator writes the map, and everybody else holds a version that may be old. An old map
 //! costs time but never an answer, because only a cell's own log says which slots it is home to.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::generation::{Ancestry, Generation};
@@ -41,6 +42,8 @@ pub struct Map {
     pub ancestry: Ancestry,
     /// The seats that are about to change hands.
     pub seating: Seating,
+    /// Whether a key's `{tag}` chooses its slot: see [`crate::keyspace`]. It is fixed at the founding.
+    pub places_by_tag: bool,
 }
 
 impl Map {
@@ -83,6 +86,14 @@ impl Map {
             Group::Cell(id) => {
                 self.cell(id).filter(|cell| cell.stage != CellStage::Removed).map(|cell| cell.seats)
             }
+        }
+    }
+
+    /// Turns qualified keys into the names under which this cluster stores them.
+    #[inline]
+    pub fn mark_tags<'a>(&self, keys: impl IntoIterator<Item = &'a mut Bytes>) {
+        if self.places_by_tag {
+            keys.into_iter().for_each(crate::keyspace::mark_tag);
         }
     }
 

@@ -1,15 +1,20 @@
-//! How Redis Cluster places keys. It decides nothing in Huddle, but its clients and captures follow it.
+//! How Redis Cluster places keys. Huddle has its own slots, but the same tags.
+
+use memchr::memchr;
 
 /// The number of Redis Cluster's slots.
 pub const REDIS_SLOTS: u16 = 16_384;
 
 /// The part of a key that Redis Cluster hashes: what is in its first braces, or else all of it.
 pub fn tag(key: &[u8]) -> &[u8] {
-    let in_braces = || {
-        let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-        Some(&rest[..rest.iter().position(|&byte| byte == b'}')?])
-    };
-    in_braces().filter(|tag| !tag.is_empty()).unwrap_or(key)
+    in_braces(key).unwrap_or(key)
+}
+
+/// What is in a key's first braces, unless that is nothing.
+#[inline]
+pub(crate) fn in_braces(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[memchr(b'{', key)? + 1..];
+    Some(&rest[..memchr(b'}', rest)?]).filter(|tag| !tag.is_empty())
 }
 
 /// A key's slot in Redis Cluster.

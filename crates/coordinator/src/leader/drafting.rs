@@ -41,8 +41,8 @@ impl Leader {
         if servers.iter().take(founders).any(is_unreachable) {
             return None;
         }
-        let settings = context.config.settings.clone();
-        complete.then(|| Layout::found(servers, founders, context.seats, settings))
+        let (settings, by_tag) = (context.config.settings.clone(), context.config.places_by_tag);
+        complete.then(|| Layout::found(servers, founders, context.seats, settings, by_tag))
     }
 
     pub(super) fn update_layout<'a>(

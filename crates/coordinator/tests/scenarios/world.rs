@@ -131,6 +131,7 @@ impl World {
         let (founders, settings) = (self.founders, self.settings.clone());
         let config = Config {
             me,
+            places_by_tag: true,
             founders,
             settings,
             replace_after: Some(REPLACE_AFTER),

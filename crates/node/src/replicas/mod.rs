@@ -243,6 +243,7 @@ impl Replicas {
         huddle_coordinator::Config {
             me: self.config.server.id,
             founders: self.config.founders,
+            places_by_tag: self.config.places_by_tag,
             settings: self.config.settings.clone(),
             replace_after: self.config.replace_after,
             calls_data_ports: self.config.calls_data_ports,

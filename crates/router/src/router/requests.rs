@@ -29,6 +29,7 @@ impl Router {
             return Err(Rejected::ValueTooLong);
         }
         let ticket = self.admit(request.keys.iter())?;
+        self.map().mark_tags(&mut request.keys);
         self.admission.push(WaitingQuery { ticket, arrived_at: now, request, is_hasty: false });
         self.begin_waiting_queries(now);
         Ok(ticket)
@@ -105,11 +106,17 @@ impl Router {
     }
 
     /// Begins a commit, which ends by `ends_by` if that is sooner than its own deadline.
-    pub fn commit(&mut self, now: Time, commit: Commit, ends_by: Time) -> Result<Ticket, Rejected> {
+    pub fn commit(
+        &mut self,
+        now: Time,
+        mut commit: Commit,
+        ends_by: Time,
+    ) -> Result<Ticket, Rejected> {
         if !commit.keys().all(|key| keyspace::is_within_limit(key)) {
             return Err(Rejected::KeyTooLong);
         }
         self.shared.catch_up();
+        self.map().mark_tags(commit.keys_mut());
         let commit =
             Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, &mut self.shared)?;
         let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
@@ -119,8 +126,9 @@ impl Router {
     }
 
     /// Begins a lock, likewise.
-    pub fn lock(&mut self, now: Time, lock: Lock, ends_by: Time) -> Result<Ticket, Rejected> {
+    pub fn lock(&mut self, now: Time, mut lock: Lock, ends_by: Time) -> Result<Ticket, Rejected> {
         let ticket = self.admit(lock.keys.iter())?;
+        self.map().mark_tags(&mut lock.keys);
         let lock = Locking::new(now, ticket, lock, &mut self.shared);
         self.begin(now, ticket, Operation::Lock(lock));
         self.end_by(ticket, ends_by);

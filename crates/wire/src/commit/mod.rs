@@ -89,6 +89,12 @@ impl Commit {
         (0..self.len()).map(|position| self.key(position))
     }
 
+    /// The same, to be changed.
+    pub fn keys_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        let steps = self.steps.iter_mut().map(|step| &mut step.key);
+        steps.chain(self.expected.iter_mut().map(|(key, _)| key)).chain(&mut self.watched)
+    }
+
     /// No less than what is at a position encodes to.
     pub fn bytes_at(&self, position: usize) -> usize {
         let step_bytes = self.steps.get(position).map(Step::size_bytes);

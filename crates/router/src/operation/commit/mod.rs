@@ -28,6 +28,7 @@ use huddle_base::{Time, backoff, probe};
 use huddle_wire::commit::shares::{CommitReply, MARK_LIFETIME, Outcome, SMALL_OUTCOME_BYTES_MAX};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Commit, Committed};
 use huddle_wire::data::{Reply, ReplyBody};
+use huddle_wire::keyspace::unmarked;
 use huddle_wire::step::Limit;
 use huddle_wire::{CellId, RequestId};
 
@@ -150,7 +151,7 @@ impl Committing {
     fn begin_attempt(&mut self, now: Time, shared: &mut Shared) {
         let down = self.search.give_up(now, Service::Writes, shared);
         if !down.is_empty() {
-            let keys = down.into_iter().map(|at| self.cutter.commit.key(at).clone()).collect();
+            let keys = down.into_iter().map(|at| unmarked(self.cutter.commit.key(at))).collect();
             self.result = Some(Err(Uncommitted::Unreachable { keys }));
             return;
         }
@@ -327,7 +328,7 @@ impl Committing {
     /// Those that it takes to be in some cells, each once.
     fn keys(&self, is_wanted: impl Fn(CellId) -> bool) -> Vec<Bytes> {
         let firsts = self.cutter.firsts().filter(|&at| is_wanted(self.search.per_key[at].cell));
-        firsts.map(|at| self.cutter.commit.key(at).clone()).collect()
+        firsts.map(|at| unmarked(self.cutter.commit.key(at))).collect()
     }
 
     /// Nobody is ever told that it took effect, since that may have been in a cell that was given up.

@@ -130,6 +130,7 @@ impl FakeCluster {
             losses: Default::default(),
             ancestry: Default::default(),
             seating: Default::default(),
+            places_by_tag: true,
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let now = Time::ZERO + Duration::from_secs(100);

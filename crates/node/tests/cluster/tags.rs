@@ -1,0 +1,74 @@
+//! Keys with one `{tag}` start in one cell, and are separate items all the same.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use huddle_router::{Found, Uncommitted, Want};
+use huddle_wire::keyspace::Database;
+use huddle_wire::{CellId, Settings};
+
+use crate::commits::on_all;
+use crate::harness::Cluster;
+use crate::seconds;
+use crate::shop::{Shop, hashed};
+
+fn open(settings: Settings) -> Shop {
+    let mut cluster = Cluster::unfounded(9, 9, settings);
+    cluster.places_by_tag = true;
+    for host in 0..3 {
+        cluster.kill(host);
+        cluster.start(host);
+    }
+    cluster.found();
+    Shop::empty(cluster)
+}
+
+fn tagged(tag: u32, count: u32) -> Vec<Bytes> {
+    (0..count).map(|item| format!("cart:{{{tag}}}:{item}").into()).collect()
+}
+
+fn owners(shop: &mut Shop, keys: &[Bytes]) -> BTreeSet<CellId> {
+    let owner = |found| if let Found::Present(cell) = found { cell } else { panic!("{found:?}") };
+    shop.query_keys(keys.to_vec(), Want::Presence).found.into_iter().map(owner).collect()
+}
+
+#[test]
+fn a_cart_costs_one_visit_from_its_first_read_and_carts_are_spread() {
+    let (mut shop, mut cells) = (open(hashed()), BTreeSet::new());
+    for tag in 0..20 {
+        let (mut keys, database) = (tagged(tag, 20), Database::new(tag as usize % 2).unwrap());
+        let mut commit = on_all("set", &keys, &["tea"]);
+        commit.keys_mut().chain(&mut keys).for_each(|key| database.qualify(key));
+        shop.commit(commit).unwrap();
+        shop.run(seconds(1) / 10);
+        assert_eq!(shop.query_keys(keys.clone(), Want::Values).fanout, 1);
+        cells.extend(owners(&mut shop, &keys));
+    }
+    assert_eq!(cells.len(), 3);
+}
+
+#[test]
+fn a_failed_commit_names_its_keys_as_they_were_given() {
+    let (mut shop, keys) = (open(hashed()), tagged(1, 2));
+    shop.commit(on_all("set", &keys, &["tea"])).unwrap();
+    let owner = owners(&mut shop, &keys).pop_first().unwrap();
+    shop.kill_cell(owner.0);
+    shop.run(seconds(1));
+    let ended = shop.commit(on_all("del", &keys, &[]));
+    assert_eq!(ended, Err(Uncommitted::Unreachable { keys }));
+}
+
+#[test]
+fn a_tag_can_outgrow_its_cell_as_its_items_cool() {
+    let settings = Settings { capacity_bytes: 400_000, ..Settings::default() };
+    let mut shop = open(settings);
+    let (keys, value, began) = (tagged(1, 600), "x".repeat(1000), shop.now);
+    for some in keys.chunks(1) {
+        while shop.commit(on_all("set", some, &[&value])).is_err() {
+            assert!(shop.now - began < seconds(1200), "no room was made for {some:?}");
+            shop.run(seconds(1) / 10);
+        }
+    }
+    assert!(owners(&mut shop, &keys).len() > 1);
+    assert!(shop.values(&keys).iter().all(|it| *it == value));
+}
