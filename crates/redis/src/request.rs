@@ -107,7 +107,9 @@ impl Request {
             },
             _ => (&[], &[], &[]),
         };
-        keys.iter().chain(steps.iter().map(|step| &step.key)).chain(parts.iter().flat_map(keys_of))
+        keys.iter()
+            .chain(steps.iter().map(|step| &step.key))
+            .chain(parts.iter().flat_map(Part::keys))
     }
 
     /// Those, and the ones that it depends on.
@@ -185,13 +187,6 @@ impl Request {
     pub fn error_with(&self, failure: Failure, more: &[Bytes], reason: &str) -> String {
         let keys = Vec::from_iter(self.keys().chain(more).map(unqualified));
         failure.for_all_within(keys.iter().map(|key| &key[..]), reason, self.error_bytes_max())
-    }
-}
-
-fn keys_of(part: &Part) -> &[Bytes] {
-    match part {
-        Part::Command(command) => command.keys(),
-        Part::Eval(eval) => eval.keys(),
     }
 }
 

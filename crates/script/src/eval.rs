@@ -9,6 +9,7 @@ use huddle_commands::words::{integer, is, unknown_subcommand};
 use huddle_commands::{Command, Error, Limit};
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX};
+use huddle_wire::step::Step;
 
 use crate::cache::{Cache, Origin};
 use crate::work::{Script, Task};
@@ -20,6 +21,8 @@ const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 pub enum Part {
     /// A data command.
     Command(Command),
+    /// A data command's work on one key.
+    Step(Step),
     /// A script.
     Eval(Eval),
 }
@@ -101,6 +104,7 @@ impl Part {
     pub fn keys(&self) -> &[Bytes] {
         match self {
             Self::Command(command) => command.keys(),
+            Self::Step(step) => std::slice::from_ref(&step.key),
             Self::Eval(eval) => eval.keys(),
         }
     }
@@ -109,6 +113,7 @@ impl Part {
     pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
         let Eval { mut words, keys, database, is_digest, may_write, counted } = match self {
             Self::Command(command) => return Task::Command(command),
+            Self::Step(step) => return Task::Step(step),
             Self::Eval(eval) => eval,
         };
         let found = if is_digest {

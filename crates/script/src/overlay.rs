@@ -7,7 +7,8 @@
 use bytes::Bytes;
 use huddle_base::Seeded;
 use huddle_commands::limits::COMMAND_KEYS_MAX;
-use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse};
+use huddle_commands::{Command, Error, Keys, Limit, Reply, TimeUse, growth_bytes_max};
+use huddle_wire::step::Step;
 use indexmap::IndexMap;
 
 use crate::work::{Ending, Work};
@@ -66,6 +67,18 @@ impl<'a> Overlay<'a> {
                 command.words().iter().map(|word| WORD_MEMORY_BYTES + word.len()).sum();
             self.made_bytes += item_bytes(&self.keys).saturating_sub(bytes_before).max(word_bytes);
         }
+        self.unless_too_much(reply)
+    }
+
+    /// The same for a step, whose key is always given.
+    pub fn run(&mut self, step: &Step) -> Result<Reply, Error> {
+        self.touched.insert(step.key.clone(), self.task);
+        self.made_bytes += growth_bytes_max(step);
+        let reply = Reply::decode(self.keys.run(step)?);
+        self.unless_too_much(reply)
+    }
+
+    fn unless_too_much(&self, reply: Reply) -> Result<Reply, Error> {
         if self.made_bytes > MADE_BYTES_MAX {
             return Err(format!(
                 "ERR the commands would write more than {} MiB",

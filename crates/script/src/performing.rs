@@ -28,6 +28,7 @@ pub fn perform(work: &Work, if_never_ending: &dyn Fn(Ending)) -> Ran {
         let mut notes = Notes::default();
         let reply = match task {
             Task::Command(command) => overlay.execute(command),
+            Task::Step(step) => overlay.run(step),
             Task::Script(script) => {
                 let micros = (usize::from(work.micros) + place).min(999) as u16;
                 lua::run(script, micros, &mut overlay, &mut notes)

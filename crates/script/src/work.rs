@@ -38,6 +38,8 @@ pub struct Script {
 pub enum Task {
     /// A data command.
     Command(Command),
+    /// A data command's work on one key.
+    Step(Step),
     /// A script.
     Script(Arc<Script>),
     /// Only finds out whether a script is valid.
@@ -113,6 +115,7 @@ impl Task {
     pub fn keys(&self) -> &[Bytes] {
         match self {
             Self::Command(command) => command.keys(),
+            Self::Step(step) => std::slice::from_ref(&step.key),
             Self::Script(script) => &script.keys,
             Self::Compile(_) | Self::Refused(_) => &[],
         }

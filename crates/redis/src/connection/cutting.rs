@@ -2,11 +2,12 @@
 //!
 //! - Consecutive reads are queries: one, unless the client means them to be several.
 //! - Consecutive writes are one commit, with any few reads that come between them.
-//! - Consecutive commands that run beside the gateway are one commit too.
+//! - Consecutive commands that run beside the gateway are one commit too, with any few writes that follow one of them.
 //! - A task, a `WATCH`, and a transaction that has a watch or a task, each run alone.
 
 use bytes::Bytes;
 use huddle_base::Time;
+use huddle_script::Part;
 use huddle_wire::commit::Commit;
 use huddle_wire::step::{Action, Call, Step};
 
@@ -22,6 +23,8 @@ const BYTES_MAX: usize = 2 << 20;
 /// Reads of more keys than this end a commit. Guessed: fewer teach placement little, and a query of their own
 /// would make the writes behind them wait for another sync.
 const JOINED_READ_KEYS_MAX: usize = 8;
+/// Writes of more keys than this end a batch that runs beside the gateway, which must first read their records. Guessed.
+const JOINED_WRITE_KEYS_MAX: usize = 16;
 /// A command that has lost its time to others gets one part in this many of a deadline more. Derived: by default,
 /// that is still within the 5 s that redis-py waits.
 const GRACE_DIVISOR: u32 = 3;
@@ -96,7 +99,7 @@ impl Connection {
         batch.work = Work::Task(task);
     }
 
-    /// How many of the oldest requests go together. The last of them is of the same kind as the first.
+    /// How many of the oldest requests go together. Only a batch of reads ends with a read.
     fn span(&self, first: Sharing) -> usize {
         let (keys_max, commands_max) = match first {
             Sharing::Read => (self.sizes.read_keys_max, usize::MAX),
@@ -114,13 +117,16 @@ impl Connection {
             }
             (commands, keys, bytes) = (commands + 1, keys + count, bytes + held_bytes);
             joined_keys = if own == first { 0 } else { joined_keys + count };
-            let may_join = (first, own) == (Sharing::Write, Sharing::Read)
-                && joined_keys <= JOINED_READ_KEYS_MAX
-                && !matches!(request, Request::Plain(Form::Fetch | Form::Locate, _));
+            let may_join = match (first, own, request) {
+                (.., Request::Plain(Form::Fetch | Form::Locate, _)) => false,
+                (Sharing::Write, Sharing::Read, _) => joined_keys <= JOINED_READ_KEYS_MAX,
+                (Sharing::Beside, Sharing::Write, _) => joined_keys <= JOINED_WRITE_KEYS_MAX,
+                _ => false,
+            };
             let fits = commands <= commands_max && keys <= keys_max && bytes <= BYTES_MAX;
             if !(fits && (own == first || may_join)) || self.doubts.hold_back(request) {
                 break;
-            } else if own == first {
+            } else if own == first || own == Sharing::Write {
                 span = place + 1;
             }
         }
@@ -141,11 +147,12 @@ impl Connection {
         batch.work = match (kind, &self.queue[0].request) {
             (Kind::Queries, _) => Work::Queries(queries(entries())),
             (Kind::Program, _) => {
-                let parts = entries().flat_map(|entry| match data(&entry.request) {
-                    Some(Data::Parts(parts)) => &parts[..],
-                    _ => &[],
-                });
-                Work::Program { parts: parts.cloned().collect(), expected: expected() }
+                let parts =
+                    entries().filter_map(|it| data(&it.request)).flat_map(|data| match data {
+                        Data::Parts(parts) => parts.clone(),
+                        Data::Steps(steps) => steps.iter().cloned().map(Part::Step).collect(),
+                    });
+                Work::Program { parts: parts.collect(), expected: expected() }
             }
             (_, first) => {
                 let (mut commit, reply_bytes_max) = (Commit::default(), batch.reply_bytes);
@@ -156,7 +163,8 @@ impl Connection {
                 Work::Commit(Commit { expected: expected(), reply_bytes_max, ..commit })
             }
         };
-        self.pipeline.has_written |= self.queue[0].request.writes();
+        self.pipeline.has_written |=
+            kind != Kind::Queries && entries().any(|it| it.request.writes());
     }
 }
 

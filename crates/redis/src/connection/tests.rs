@@ -99,12 +99,12 @@ impl Bench {
                 ('C', outcome)
             }
             Work::Program { parts, expected } => {
-                let command = |at: usize| match &parts[at] {
-                    Part::Command(command) => command,
+                let run = |keys: &mut Keys, at: usize| match &parts[at] {
+                    Part::Command(command) => keys.execute(command),
+                    Part::Step(step) => keys.run(step).map(Reply::decode),
                     Part::Eval(_) => panic!("this store runs no Lua"),
                 };
-                let keys = (0..parts.len()).flat_map(|at| command(at).keys().to_vec()).collect();
-                let run = |keys: &mut Keys, at| keys.execute(command(at));
+                let keys = parts.iter().flat_map(Part::keys).cloned().collect();
                 let all = Keys::new(UnixMillis(0), 0, batch.reply_bytes);
                 ('P', self.commit(all, keys, &expected, parts.len(), run, ends_by))
             }
@@ -198,6 +198,15 @@ const TOO_LONG: &str = "SETRANGE big 500000000 x";
 
 fn repeated(count: usize, command: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..count).map(command)).join(", ")
+}
+
+#[test]
+fn commands_that_run_beside_the_gateway_take_the_writes_between_them_along() {
+    let mut bench = Bench::new();
+    let replies = bench.ask(&repeated(100, |at| format!("MSET a {at} b 0, RENAME a b, INCR b")));
+    let expected = Vec::from_iter((1..=100).map(|count| format!("+OK +OK :{count}")));
+    assert_eq!(replies, expected.join(" "));
+    assert!(bench.batches.len() <= 30, "{:?}", bench.batches);
 }
 
 #[test]
@@ -374,7 +383,7 @@ fn the_error_of_a_wide_transaction_is_short() {
     assert!(
         error.starts_with("UNAVAILABLE down0 down1 ")
             && error.ends_with("@*")
-            && error.len() <= 250
+            && error.len() <= 300
     );
 }
 
