@@ -35,6 +35,14 @@ The commit's time is the latest of its cells', since a faster cell may already h
 
 A clock that is set back across an expiry can still show one of two twins, even within one cell. A cell could remember the latest expiry that it has deleted, but that is the second option again.
 
+## Queries
+
+We believed that queries were right already, since an expiry counts as a change and makes them ask again. An independent check found otherwise within minutes: 3% of reads near the expiry saw some twins only.
+The cell that was asked again said "unchanged" for an item that was due and not yet swept. Our test had delayed a cell for 300 ms, by which time the sweep had come, and the simulation's twins were read only by commits.
+
+Judging expiry before "unchanged" would mend that, but only among equal clocks, and a query on keys that keep expiring would then never end. So a read reports its times as a share does, and later rounds go by the query's time.
+Its own deletes don't move that time, and from the fourth round its holds keep the sweep away. It waits at most a second for a slower clock, and then answers as it is. Refusing would let one cell's wrong clocks stop reads of a whole cache.
+
 ## What went wrong
 
 The first draft ran a share again at the later of the commit's time and its own. That moved the commit's time, so two shares with dense expiries would have chased each other for ever.
@@ -42,4 +50,4 @@ A share whose keys are locked may run as of a time in its past, and now does.
 
 ## Checks
 
-`commits::expiry` in the node's tests has one key expire in each millisecond, with either cell 200 ms ahead. The simulation's `--workload expiries` keeps four *twins* under all faults, and catches both planted bugs.
+`commits::expiry` in the node's tests has one key expire in each millisecond, with either cell 200 ms ahead. The simulation's `--workload expiries` keeps four *twins* under all faults, and catches three planted bugs.

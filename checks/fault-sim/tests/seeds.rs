@@ -356,6 +356,7 @@ fn every_planted_bug_is_caught() {
             Bug::MixOwnersAnswers
             | Bug::JudgeByLaterNews
             | Bug::ExpireInMidCommit
+            | Bug::ExpireInMidQuery
             | Bug::LiveFromOwnShare
             | Bug::MixCopies
             | Bug::MixMirrorsCopies

@@ -70,7 +70,7 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
 }
 
 #[test]
-fn a_transaction_has_one_time_of_day() {
+fn a_transaction_or_a_query_has_one_time_of_day() {
     let probes = [
         "sim: a transaction found the twins gone",
         "sim: a transaction found the twins alive",
@@ -82,8 +82,8 @@ fn a_transaction_has_one_time_of_day() {
 
 #[test]
 #[cfg(debug_assertions)]
-fn planted_bugs_in_the_time_of_a_commit_are_caught() {
-    for bug in [Bug::ExpireInMidCommit, Bug::LiveFromOwnShare] {
+fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
+    for bug in [Bug::ExpireInMidCommit, Bug::ExpireInMidQuery, Bug::LiveFromOwnShare] {
         let options = Options {
             workload: Workload::Expiries,
             bug: Some(bug),

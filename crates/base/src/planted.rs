@@ -159,14 +159,17 @@ pub enum Bug {
     CutBesideShares,
     /// A share doesn't say when the keys that it relied on expire.
     ExpireInMidCommit,
+    /// Nor does a read.
+    ExpireInMidQuery,
     /// A time to live runs from its own share's time, and not from the commit's.
     LiveFromOwnShare,
 }
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 76] = [
+    pub const ALL: [Self; 77] = [
         Self::ExpireInMidCommit,
+        Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
         Self::CutBesideShares,
         Self::MixOwnersAnswers,

@@ -61,7 +61,7 @@ pub(crate) struct Expiry {
 #[derive(Debug)]
 pub(crate) struct HeldRead {
     /// The entry that deletes its due items.
-    entry: Position,
+    pub entry: Position,
     pub requester: Requester,
     pub read: Read,
     /// The read is judged by this time again, so that it finds no further items due.

@@ -3,12 +3,17 @@
 //! Each answer is dated by an entry of its cell's log. A router that had heard of that entry before
 //! it asked knows that the answer is no newer than its question. Otherwise it asks the other cells
 //! again, and they say what is unchanged.
+//!
+//! Keys also expire between two answers. So a query has one time of day, as a commit has: the latest of
+//! its answers'. One that shows an item which had expired by then is asked for again, as of that time.
 
 use std::time::Duration;
 
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::CellId;
+use crate::commit::Times;
 
 /// The longest that a [`Hold`] lasts. Guessed: several round trips of the widest network.
 pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
@@ -70,6 +75,8 @@ pub struct Dates {
     pub applied: u64,
     /// It leaves out those that are said to be unchanged.
     pub age: Age,
+    /// The times of day at which they held. Those that are unchanged count only toward the last.
+    pub times: Times,
 }
 
 /// The terms of a read whose query has been answered once already.
@@ -78,6 +85,8 @@ pub struct Repeat {
     /// The router has each key's answer as of this entry or a later one. One that no later entry has
     /// changed is only said to be unchanged.
     pub since: Option<u64>,
+    /// The query's time of day. No item need expire for it that lives until then.
+    pub time: Option<UnixMillis>,
     /// For a query that writes have overtaken again and again.
     pub hold: Option<Hold>,
 }

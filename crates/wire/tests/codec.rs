@@ -23,7 +23,7 @@ fn read_request() -> Request {
     let call = Call { command: CommandNumber(300), words: vec!["size".into()] };
     let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
     let read = Read {
-        repeat: Some(Box::new(Repeat { since: Some(300), hold: None })),
+        repeat: Some(Box::new(Repeat { since: Some(300), ..Repeat::default() })),
         router,
         mode: ReadMode::Checked,
         wants_values: true,
@@ -63,7 +63,7 @@ fn read_reply() -> Reply {
     reply(ReplyBody::Read {
         answers,
         grant,
-        dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 } },
+        dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 }, ..Dates::default() },
     })
 }
 

@@ -121,7 +121,11 @@ impl Transactions {
             Found::Absent(_) => Some((key, &[][..])),
             _ => None,
         });
-        let values = BTreeMap::from_iter(values);
+        let mut values = BTreeMap::from_iter(values);
+        let twins = values.split_off(&LISTS.end);
+        if twins.values().min() != twins.values().max() {
+            return Err(format!("the twins differ: {twins:?}"));
+        }
         let all = |keys: Range<usize>| keys.map(|key| values.get(&key)).collect::<Option<Vec<_>>>();
         let balance = |value: &&[u8]| String::from_utf8_lossy(value).parse().unwrap_or(0);
         if all(ACCOUNTS).is_some_and(|all| all.into_iter().map(balance).sum::<i64>() != 0) {
@@ -177,6 +181,9 @@ impl World {
         }
         let mut keys = Vec::from_iter(LISTS.filter(|_| self.random.random_bool(0.7)));
         keys.extend([ACCOUNTS, SEATS].into_iter().filter(|_| self.random.random()).flatten());
+        if self.transactions().has_twins {
+            keys.extend(LISTS.end..LISTS.end + twins::COUNT);
+        }
         // Some come in two halves, as from one connection's pipeline.
         let half = if self.random.random_bool(0.2) { keys.len() / 2 } else { 0 };
         let rest = keys.split_off(half);

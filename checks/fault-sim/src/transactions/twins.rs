@@ -1,5 +1,5 @@
 //! *Twins*: short-lived keys that are only ever set or renewed all together, by one time to live. So a
-//! transaction must find that all have the same expiry, or that all are gone.
+//! transaction must find that all have the same expiry, or that all are gone. A query must find all or none.
 
 use bytes::Bytes;
 use huddle_base::{Time, WallClock, probe};

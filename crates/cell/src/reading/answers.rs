@@ -9,7 +9,7 @@ use huddle_commands::{self as commands, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
-use huddle_wire::commit::{Seen, Version};
+use huddle_wire::commit::{Seen, Times, Version};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, Dates};
@@ -22,6 +22,10 @@ use crate::state::{
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
 /// routers have heard of it.
 const RECENT_ENTRIES: u64 = 1 << 14;
+
+/// A query doesn't wait for this replica's clock to reach its time, if that is further ahead than this.
+/// Guessed: a third of a deadline.
+const CLOCK_WAIT_MILLIS_MAX: i64 = 1000;
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
@@ -70,11 +74,18 @@ pub(super) struct ReadTime {
     /// Only items that had expired by then are due, so that a read is held at most once.
     pub arrived: UnixMillis,
     pub now: UnixMillis,
+    /// The entry that has deleted those for it, if it was held.
+    pub held_for: Option<u64>,
 }
 
 impl ReadTime {
     pub fn at(now: UnixMillis) -> Self {
-        Self { arrived: now, now }
+        Self { arrived: now, now, held_for: None }
+    }
+
+    /// A later round goes by its query's time, or a query might never catch up with keys that keep expiring.
+    fn no_later_than(self, time: Option<UnixMillis>) -> Self {
+        Self { arrived: time.map_or(self.arrived, |it| it.min(self.arrived)), ..self }
     }
 
     /// An item that expired while the read was held is seen in its last millisecond. Any other is seen
@@ -121,7 +132,13 @@ pub(super) fn look_up(
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
     let mut records = lend_changed(table, &keys, read, since).into_iter();
     let (remembered, mut age) = (LazyCell::new(|| changes.read()), Age::default());
+    let query_time = read.repeat.as_ref().and_then(|repeat| repeat.time);
+    let time = time.no_later_than(query_time);
+    let (mut from, mut until) = (time.arrived, UnixMillis::NEVER);
     let mut note_date = |item, changed: u64| {
+        if time.held_for != Some(changed) {
+            from = time.now;
+        }
         let is_recent = changed > age.joint && changed + RECENT_ENTRIES > applied;
         let joint = if is_recent { remembered.joint.date_of(item, changed) } else { changed };
         age = age.and(Age { changed, joint });
@@ -146,14 +163,15 @@ pub(super) fn look_up(
         let version = record.as_deref().and_then(Record::version);
         let index = version.unwrap_or(0);
         let date = || version.unwrap_or_else(|| remembered.unrecorded.date_of(key.hash, applied));
-        if is_unchanged(version, since) {
-            return Answer::Unchanged;
-        }
         let staged = |id| staged(id, key.bytes);
         let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
         let stored = match record.map(Record::into_value).transpose() {
             // The usual `MGET` takes a shorter way to the same answer.
-            Ok(Some(Some(stored))) if wants_strings && commands::is_plain_string(&stored) => {
+            Ok(Some(Some(stored)))
+                if wants_strings
+                    && commands::is_plain_string(&stored)
+                    && !is_unchanged(version, since) =>
+            {
                 reply_bytes += stored.len();
                 served.push(key.hash);
                 note_date(key.hash, index);
@@ -167,15 +185,18 @@ pub(super) fn look_up(
             Ok(stored) => stored.filter(|it| !commands::is_placeholder(it)),
             Err(redirect) => return Answer::Redirect(redirect),
         };
-        let date = date();
-        if is_unchanged(Some(date), since) {
-            return Answer::Unchanged;
-        }
         let wall_time = stored.as_deref().map_or(time.now, |it| time.of(it));
         let is_due = stored.take_if(|it| Stored::parse(it).is_due(wall_time)).is_some();
         if is_due && !planted::is_on(Bug::ExpireOnOwnClock) {
             due.push(position);
             return Answer::AskLeader;
+        }
+        if let Some(expires_at) = stored.as_deref().and_then(|it| Stored::parse(it).expires_at) {
+            until = until.min(expires_at);
+        }
+        let date = date();
+        if is_unchanged(Some(date), since) {
+            return Answer::Unchanged;
         }
         note_date(key.hash, date);
         let answer = match stored {
@@ -197,7 +218,18 @@ pub(super) fn look_up(
         }
         answer
     });
-    ReadResults { answers: answers.collect(), served, due, dates: Dates { applied, age } }
+    let answers = answers.collect();
+    if query_time > Some(time.now.plus(CLOCK_WAIT_MILLIS_MAX))
+        || planted::is_on(Bug::ExpireInMidQuery)
+    {
+        until = UnixMillis::NEVER;
+    }
+    ReadResults {
+        answers,
+        served,
+        due,
+        dates: Dates { applied, age, times: Times { from, until } },
+    }
 }
 
 fn is_unchanged(date: Option<u64>, since: Option<u64>) -> bool {

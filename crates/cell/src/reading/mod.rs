@@ -36,7 +36,7 @@ use crate::committing::Committing;
 use crate::context::Context;
 use crate::copies::Copies;
 use crate::evidence::Evidence;
-use crate::expiry::Expiry;
+use crate::expiry::{Expiry, HeldRead};
 use crate::hints::RecentItems;
 use crate::leader::Leader;
 use crate::meter::{Meter, value_bytes};
@@ -138,7 +138,7 @@ impl Reading<'_> {
         self.advance_waiting_reads(now);
         let term = self.leader.as_ref().map(|leader| leader.term);
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
-            self.read_again(now, held.wall_time, held.requester, &held.read);
+            self.read_again(now, &held);
         }
         if let Some(leader) = &self.leader {
             let is_frozen = |key: &[u8]| leader.in_flight.is_frozen(now, key);
@@ -210,9 +210,10 @@ impl Reading<'_> {
         }
     }
 
-    /// Answers a read that was held at `arrived`, as if it had only just come.
-    fn read_again(&mut self, now: Time, arrived: UnixMillis, requester: Requester, read: &Read) {
-        let time = ReadTime { arrived, now: self.wall_clock.at(now) };
+    /// Answers a read that was held, as if it had only just come.
+    fn read_again(&mut self, now: Time, held: &HeldRead) {
+        let &HeldRead { entry, requester, ref read, wall_time: arrived } = held;
+        let time = ReadTime { arrived, now: self.wall_clock.at(now), held_for: Some(entry.index) };
         let authority = ReadAuthority::of(&self.context.replica);
         let pending_keys =
             if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };

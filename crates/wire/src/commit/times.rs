@@ -14,13 +14,20 @@
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-/// The times of day at which some shares would do just what they did. There may be none.
+/// The times of day at which some shares or reads would do just what they did. There may be none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Times {
     /// The first: the time as of which they ran.
     pub from: UnixMillis,
     /// The last. After it a key that they relied on has expired, or a time that they told is wrong.
     pub until: UnixMillis,
+}
+
+/// All times since 1970.
+impl Default for Times {
+    fn default() -> Self {
+        Self { from: UnixMillis(0), until: UnixMillis::NEVER }
+    }
 }
 
 impl Times {

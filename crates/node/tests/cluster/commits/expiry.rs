@@ -87,7 +87,7 @@ fn set_ahead(shop: &mut Shop, cell: u16, millis: i64) {
 }
 
 #[test]
-fn commits_get_through_while_one_of_their_keys_expires_in_each_millisecond() {
+fn commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_millisecond() {
     for (fast_cell, ahead_millis) in [(0, 0), (0, 200), (1, 200)] {
         let mut shop = Shop::open(6, 6);
         set_ahead(&mut shop, fast_cell, ahead_millis);
@@ -100,6 +100,9 @@ fn commits_get_through_while_one_of_their_keys_expires_in_each_millisecond() {
         let lives = replies(shop.end(ticket));
         assert_eq!(lives[..1000], lives[1000..]);
         assert!(lives[0] == Reply::Integer(-2) && lives[999] != lives[0]);
+        let values = shop.values(&keys.concat());
+        assert_eq!(values[..1000], values[1000..]);
+        assert_eq!([&values[0], &values[999]], ["-", "1"]);
     }
 }
 

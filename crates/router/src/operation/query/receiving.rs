@@ -43,7 +43,7 @@ impl Query {
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_offers(now, &sent, &answers, (grant, origin), shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
-                self.rounds.begin_reply(round, origin, applied);
+                self.rounds.begin_reply(round, origin, applied, dates.times);
                 self.take_answers(now, (&sent, round), answers, shared);
             }
             _ => {

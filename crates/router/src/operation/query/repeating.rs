@@ -30,6 +30,8 @@ const HOLD_SPAN_MIN: Duration = Duration::from_millis(50);
 /// After this long, the keys that have answers no longer wait for the others before they are judged.
 /// They must go together even if those never come. Guessed: several hedges.
 const ROUND_PATIENCE: Duration = Duration::from_millis(80);
+/// The least pause before a cell whose clock is behind is asked again. Derived: expiries are in milliseconds.
+const CLOCK_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(super) struct Repeating {
@@ -88,6 +90,9 @@ impl Query {
                 copied.push(position as u32);
             }
             key_search.ask_again();
+            if self.rounds.awaits_clock(position) {
+                key_search.stage = Stage::Ready(now + CLOCK_PAUSE);
+            }
         }
         self.read_copies_again(now, &mut copied, shared);
         self.ask_mirror_again(copied);
@@ -113,13 +118,15 @@ impl Query {
         if hold.is_some() && !holders.contains(&(cell, server)) {
             holders.push((cell, server));
         }
-        Some(Box::new(Repeat { since: self.rounds.since(cell, positions), hold: *hold }))
+        let (since, time) = (self.rounds.since(cell, positions), self.rounds.time());
+        Some(Box::new(Repeat { since, time, hold: *hold }))
     }
 
     /// It tells only servers that the query has asked, and names no key.
     pub(super) fn end_hold(&mut self, now: Time, shared: &mut Shared) {
         let Some(hold) = self.repeating.hold.take() else { return };
-        let repeat = Repeat { since: None, hold: Some(Hold { span: Duration::ZERO, ..hold }) };
+        let repeat =
+            Repeat { hold: Some(Hold { span: Duration::ZERO, ..hold }), ..Repeat::default() };
         let Shared { id, cluster, in_flight, .. } = shared;
         for holder in self.repeating.holders.drain(..) {
             if cluster.server(holder.1).link == Link::Open {

@@ -7,12 +7,14 @@
 //!
 //! Two answers held together if they are of one part, or each was born by the round in which the other
 //! was asked. Each holds for one unbroken stretch of time, so if every two held together, all did. No
-//! clock is involved.
+//! clock is involved, except that no item may have expired by the latest time of day in any reply.
 //!
 //! A query that needn't be a snapshot dates its answers only by joint writes. Then whatever joint write
 //! one answer shows had taken effect before the others were asked, so it sees no part of one alone.
 
+use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
+use huddle_wire::commit::Times;
 use huddle_wire::snapshot::{Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
@@ -27,6 +29,8 @@ struct Part {
     born: Round,
     /// Its answers held at this entry. None for copies.
     held_at: Option<Entry>,
+    /// The first expiry of its items. A copy ends well before its own.
+    until: UnixMillis,
 }
 
 /// One key's latest answer.
@@ -53,6 +57,8 @@ pub(super) struct Rounds {
     has_met_change: bool,
     /// The same, by the dates that this query goes by.
     has_young_part: bool,
+    /// The times that all replies so far have in common.
+    times: Option<Times>,
 }
 
 impl Rounds {
@@ -63,6 +69,7 @@ impl Rounds {
         Self {
             is_snapshot,
             has_young_part,
+            times: None,
             at_first: heard.clone(),
             at_latest: heard,
             borders,
@@ -79,6 +86,24 @@ impl Rounds {
 
     pub fn round_of(&self, request: RequestId) -> Round {
         self.borders.partition_point(|&last| last < request) as Round
+    }
+
+    /// The query's time of day, once a cell has answered.
+    pub fn time(&self) -> Option<UnixMillis> {
+        self.times.map(|times| times.from)
+    }
+
+    fn has_expired(&self, part: &Part) -> bool {
+        Some(part.until) < self.time()
+    }
+
+    /// Whether the key was asked for again, and its cell's clock may not have reached the query's time.
+    pub fn awaits_clock(&self, position: usize) -> bool {
+        self.part_of(position).is_some_and(|part| part.asked > 0 && self.has_expired(part))
+    }
+
+    fn may_be_mixed(&self) -> bool {
+        self.has_young_part || self.times.is_some_and(Times::is_empty)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -128,14 +153,15 @@ impl Rounds {
     }
 
     /// Begins the part of a cell's reply, whose answers then go to [`Self::take`].
-    pub fn begin_reply(&mut self, asked: Round, origin: Origin, held_at: Entry) {
+    pub fn begin_reply(&mut self, asked: Round, origin: Origin, held_at: Entry, times: Times) {
+        self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
-        self.begin_part(Part { asked, born, held_at: Some(held_at) });
+        self.begin_part(Part { asked, born, held_at: Some(held_at), until: times.until });
     }
 
     fn begin_part(&mut self, part: Part) {
         self.has_young_part |= part.born > 0;
-        self.is_in_doubt = self.has_young_part;
+        self.is_in_doubt = self.may_be_mixed();
         self.parts.push(part);
     }
 
@@ -158,9 +184,9 @@ impl Rounds {
         let born = self.born(origin);
         let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
         if born > 0 || !self.parts.last().is_some_and(is_alike) {
-            self.begin_part(Part { asked, born, held_at: None });
+            self.begin_part(Part { asked, born, held_at: None, until: UnixMillis::NEVER });
         }
-        self.is_in_doubt = self.has_young_part;
+        self.is_in_doubt = self.may_be_mixed();
         self.take(position);
     }
 
@@ -179,8 +205,9 @@ impl Rounds {
         let Some(youngest) = parts().max_by_key(|&part| born(part)) else { return Vec::new() };
         let second_born = parts().filter(|&part| part != youngest).map(born).max().unwrap_or(0);
         let is_outrun = |&(_, part): &(usize, u32)| {
-            self.parts[part as usize].asked
-                < if part == youngest { second_born } else { born(youngest) }
+            let other_born = if part == youngest { second_born } else { born(youngest) };
+            let part = &self.parts[part as usize];
+            part.asked < other_born || self.has_expired(part)
         };
         standing().filter(is_outrun).map(|(position, _)| position).collect()
     }
@@ -218,7 +245,12 @@ mod tests {
         let entry = |index| Entry { cell: CellId(key), index };
         let applied = entry(changed.unwrap_or(0).max(20));
         progress.note(applied);
-        rounds.begin_reply(rounds.latest(), origin(key, changed.unwrap_or(0), 0), applied);
+        rounds.begin_reply(
+            rounds.latest(),
+            origin(key, changed.unwrap_or(0), 0),
+            applied,
+            Times::default(),
+        );
         match changed {
             Some(_) => rounds.take(key.into()),
             None => rounds.take_unchanged(key.into()),
