@@ -11,12 +11,27 @@ The options were weighed on paper, and only the first was built.
 |---|---|
 | **Each gateway is a cluster of one node** | A client's per-slot commands all come over one connection, where a pipeline is already a query. |
 | Gateways share the slots | Clients would cut every query into one part for each gateway, which is the fan-out that Huddle removes. |
-| Gateways list each other as replicas | It would give clients failover, but gateways don't know of each other. A load balancer and `--advertise` do that. |
+| Gateways list each other as replicas | It gives clients failover, and [came later](#when-a-gateway-dies). |
 
 We expected to change how pipelines are joined, since a multi-key read that arrives during an earlier one is a query of its own. It wasn't needed:
 redis-py, ioredis and node-redis all end with 100 keys on one cell and one server asked (`.ci/stock/run target/debug/huddle ClusterClients`).
 
 The node's address is the one that the client reached, so `--listen 0.0.0.0` needs no further option.
+
+## When a gateway dies
+
+redis-py was given two gateways, and failed for good once the one in use died. It replaces its seeds with the nodes that `CLUSTER SLOTS` names. ioredis and node-redis go back to their seeds, and survived.
+
+| option | why |
+|---|---|
+| Tell users to set `dynamic_startup_nodes=False`, or to list the other gateways in an option | They would learn of it from the outage. |
+| Keep gateways in the map | Every start of a gateway would send a map to every server, and need the coordinator's leader. |
+| All gateways agree on one primary | It would get all the load. |
+| Name the others as replicas to every client | Each gateway calls itself the primary. A client that refreshes from any node would change connections in good times, with commands in flight, and those could overtake each other. |
+| **Name them only to redis-py** | It has no command in flight when it changes. Gateways announce themselves to the coordinator's three hosts, which keep that in memory. |
+
+A dead gateway stays named for 30 s. Otherwise a client would forget it just as it turned to the other, and a rolling restart would strand it. redis-py before 5 gives no name, and so still needs its option.
+Clients in Java, Go and PHP weren't tried. The test is `.ci/stock/run target/debug/huddle LostGateways`.
 
 ## Tags
 

@@ -13,7 +13,7 @@ import unittest
 
 import redis
 import redis_suite
-from cluster_clients import ClusterClients  # noqa: F401 (unittest finds it here)
+from cluster_clients import ClusterClients, LostGateways  # noqa: F401 (unittest finds them here)
 from data_in_and_out import DataInAndOut  # noqa: F401 (unittest finds it here)
 from lab import wait_until
 from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run

@@ -1,6 +1,10 @@
 """Unmodified clients of Redis Cluster, against a gateway with `--cluster-mode`. See `run`."""
 
 import asyncio
+import contextlib
+import os
+import signal
+import subprocess
 
 import redis
 import redis.asyncio
@@ -67,3 +71,49 @@ class ClusterClients(ClusterTest):
         cli = ["env", "-u", "REDISCLI_AUTH", "redis-cli"]
         self.assertEqual(run(*cli, "-c", "-p", self.port, "set", "colour", "green"), "OK\n")
         self.assertIn("All 16384 slots covered", run(*cli, "--cluster", "check", f"127.0.0.1:{self.port}"))
+
+
+class LostGateways(ClusterTest):
+    """Each client is given two gateways. One dies and returns, and then the other dies."""
+
+    servers = 3
+    password = None
+
+    @classmethod
+    def options(cls):
+        return ["--gateway-arg=--cluster-mode", "--gateways", 2]
+
+    def test_every_client_goes_on(self):
+        ports = [int(gateway["address"].split(":")[1]) for gateway in self.cluster.gateways]
+
+        def names_both(port):
+            with contextlib.suppress(redis.ConnectionError), redis.Redis("127.0.0.1", port, retry=None) as plain:
+                return len(plain.execute_command("CLUSTER", "SLOTS")[0]) == 4 and plain.set("probe", 1)
+
+        wait_until(lambda: all(map(names_both, ports)), "the gateways to know each other")
+        runner = self.enterContext(asyncio.Runner())
+        plain, reader = (
+            self.enterContext(redis.RedisCluster(
+                startup_nodes=[redis.cluster.ClusterNode("127.0.0.1", port) for port in ports], **options))
+            for options in ({}, {"read_from_replicas": True}))
+        waiting = redis.asyncio.RedisCluster(
+            startup_nodes=[redis.asyncio.cluster.ClusterNode("127.0.0.1", port) for port in ports])
+        self.addCleanup(lambda: runner.run(waiting.aclose()))
+        node = self.enterContext(subprocess.Popen(["node", HERE / "lost_gateways.js", *map(str, ports)],
+                                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(node.kill)
+
+        def use_all(value):
+            self.assertTrue(plain.set("plain", value) and runner.run(waiting.set("async", value)))
+            for _ in range(4):
+                self.assertEqual([reader.get("plain"), reader.get("async")], [value.encode()] * 2)
+            print(value, file=node.stdin, flush=True)
+            self.assertEqual(node.stdout.readline().split(), [value] * 3)
+
+        use_all("both")
+        for port, gateway in zip(ports, self.cluster.gateways):
+            os.kill(gateway["pid"], signal.SIGKILL)
+            wait_until(lambda port=port: not names_both(port), "the gateway to die")
+            use_all(f"without-{port}")
+            self.cluster.restarted[gateway["address"]] = subprocess.Popen(gateway["command"])
+            wait_until(lambda: all(map(names_both, ports)), "the gateway to return")

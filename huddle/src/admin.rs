@@ -52,8 +52,12 @@ enum Order {
     Pause,
     /// Let moves begin again
     Resume,
-    /// Form a cell from three spares, and give it a fair share
-    AddCell,
+    /// Form cells from three spares each, and give each a fair share
+    AddCell {
+        /// How many cells
+        #[arg(default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+        count: u16,
+    },
     /// Empty a cell, move the coordinator off its servers, and then make spares of them
     Drain { cell: u16 },
     /// Make a draining cell active again, and give it back its share
@@ -88,7 +92,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
-        Order::AddCell => ("ADD-CELL", None, UNDER_WAY),
+        Order::AddCell { count } => ("ADD-CELL", Some(count.to_string()), UNDER_WAY),
         Order::Drain { cell } => ("DRAIN", Some(cell.to_string()), UNDER_WAY),
         Order::CancelDrain { cell } => ("CANCEL-DRAIN", Some(cell.to_string()), "done"),
         Order::WriteOff { .. } => {

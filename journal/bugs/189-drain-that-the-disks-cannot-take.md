@@ -14,9 +14,12 @@ So both became short of space (45). After the cancel, the source would have shru
 We undid that, because a tester of the fix found two stalls without any fault. `add-cell` no longer rescued full disks after deletes, since tombstones counted as left behind.
 And a draining cell kept its slots, and so grew, while new keys came faster than the move budget.
 
-**Still open.** The drain is accepted, its target answers `FULL` to new keys until there is room, and a cancel doesn't help. A refusal needs each disk's room in the cells' reports, and a forecast of what the items will take there. That hasn't been tried.
-The same tester saw one short target hold a drain up for over 200 s, though another had room. That wasn't traced.
+**The refusal.** Each heartbeat now says how much disk the server's table calls for, and how much more it may. A drain is refused unless the leaving tables fit in 90% of the room on the other cells' fullest disks.
+A cell whose disk couldn't take the largest table gets a smaller share, and a short one gets none. That also explains a drain that one short target held up for 200 s: shares went by capacity alone.
+In the setting above, the order now says that it needs 65 MB, and finds 17. It refused 150,000 items too, and drains of 110,000 to 130,000 ended with no failed write. Servers that share a file system each count all of its room.
 
-**Test.** `drains::a_drain_that_waits_for_disk_space_says_so_…`. `a_drain_that_the_other_disks_cannot_take_is_refused` and `a_cell_that_is_short_of_space_hands_over_slots_only_as_their_items_follow` are expected to fail.
+**Still open.** The source grows as its slots leave. If it becomes short, only the end of the drain helps, and a cancel doesn't. It could take slots back while it is short, but then so could a cell that they would fill.
+
+**Tests.** `drains::a_drain_that_the_other_disks_cannot_take_is_refused`, and the two beside it. `a_cell_that_is_short_of_space_hands_over_slots_only_as_their_items_follow` is expected to fail.
 
 **Cost.** During a drain, a status takes one more question for each server. At other times, only the coordinator's hosts show a short disk in the status; every server logs it.

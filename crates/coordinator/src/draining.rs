@@ -29,8 +29,38 @@ pub(crate) fn rooms<'a>(
     map: &Map,
     reports: impl IntoIterator<Item = &'a Report>,
 ) -> Vec<(CellId, u64)> {
-    let active = reports.into_iter().filter(|it| stage(map, it.cell) == Some(CellStage::Active));
-    active.map(|it| (it.cell, fill_bytes_max(map).saturating_sub(it.bytes))).collect()
+    let reports = Vec::from_iter(reports);
+    // A disk sets a limit only if it couldn't take the largest table whole.
+    let tables = reports.iter().filter_map(|it| Some((it.disk?.needed_bytes, it.bytes)));
+    let (needed_bytes, counted_bytes) = tables.max().unwrap_or_default();
+    let room = |report: &Report| {
+        let on_disk =
+            report.disk.filter(|it| it.room_bytes <= needed_bytes).map_or(u64::MAX, |it| {
+                (u128::from(it.room_bytes) * u128::from(counted_bytes)
+                    / u128::from(needed_bytes.max(1))) as u64
+            });
+        fill_bytes_max(map).saturating_sub(report.bytes).min(on_disk)
+    };
+    let active = reports.iter().filter(|it| stage(map, it.cell) == Some(CellStage::Active));
+    active.map(|it| (it.cell, room(it))).collect()
+}
+
+/// Whether the disks of the cells that stay can take `cell`, and those that are draining already.
+fn check_disks(map: &Map, reports: &[&Report], cell: CellId) -> Result<(), Refusal> {
+    let (mut needed, mut room) = (0, 0);
+    for report in reports {
+        match report.cell == cell || stage(map, report.cell) == Some(CellStage::Draining) {
+            true => needed += u128::from(report.disk.map_or(0, |it| it.needed_bytes)),
+            false => room += u128::from(report.disk.map_or(u64::MAX, |it| it.room_bytes)),
+        }
+    }
+    let room = room * DRAINED_FILL_PERCENT_MAX / 100;
+    if needed >= room {
+        return Err(Never(format!(
+            "the drain needs {needed} bytes of disk, and the other cells' disks have room for {room}"
+        )));
+    }
+    Ok(())
 }
 
 fn stage(map: &Map, cell: CellId) -> Option<CellStage> {
@@ -71,7 +101,9 @@ impl Observations<'_> {
             let reason = format!("the cells hold {held} bytes, and the rest have room for {room}");
             return Err(Never(reason));
         }
-        let rooms = rooms(&draft.map, reports.into_iter().filter(|report| report.cell != cell));
+        check_disks(&draft.map, &reports, cell)?;
+        let mut rooms = rooms(&draft.map, reports);
+        rooms.retain(|&(other, _)| other != cell);
         draft.to_mut().begin_drain(cell, &rooms);
         Ok(())
     }

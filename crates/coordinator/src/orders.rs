@@ -61,7 +61,8 @@ impl<'a> Observations<'a> {
             Order::SetReadLimit(limit) => draft.to_mut().map_mut().settings.read_limit = limit,
             Order::SetMovePrice(price) => draft.to_mut().map_mut().settings.move_price = price,
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
-            Order::AddCell => self.add_cell(draft)?,
+            Order::AddCell => self.add_cells(draft, 1)?,
+            Order::AddCells(count) => self.add_cells(draft, count.into())?,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,
@@ -115,13 +116,17 @@ impl<'a> Observations<'a> {
         cells.map(|(id, _)| report(id)).collect()
     }
 
-    fn add_cell(self, draft: &mut Draft<'_>) -> Result<(), Refusal> {
-        if draft.map.cells.len() >= usize::from(Losses::CELLS_MAX - 1) {
-            return Err(Never("every cell number has been used".into()));
+    fn add_cells(self, draft: &mut Draft<'_>, count: usize) -> Result<(), Refusal> {
+        if count == 0 {
+            return Err(Never("the number of cells can't be zero".into()));
+        }
+        if draft.map.cells.len() + count >= usize::from(Losses::CELLS_MAX) {
+            return Err(Never("too few cell numbers are left".into()));
         }
         self.check_no_cell_is_unknown(&draft.map)?;
-        let trio = self.assigner(draft).new_trio().map_err(NotYet)?;
-        draft.to_mut().add_cell(trio);
+        for trio in self.assigner(draft).new_trios(count).map_err(NotYet)? {
+            draft.to_mut().add_cell(trio);
+        }
         Ok(())
     }
 }

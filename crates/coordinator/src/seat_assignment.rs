@@ -146,8 +146,8 @@ impl<'a> SeatAssigner<'a> {
         std::iter::once(shortage).chain(reasons.take(REASONS_MAX)).collect()
     }
 
-    /// Three spares for a new cell, or why there are none.
-    pub fn new_trio(self) -> Result<[ServerId; 3], String> {
+    /// Three spares for each of `count` new cells, or why there are too few.
+    pub fn new_trios(self, count: usize) -> Result<Vec<[ServerId; 3]>, String> {
         let spares = self.spares(None);
         let unreplaced = spares.iter().copied().filter(|spare| !self.replaced.contains(&spare.id));
         let trios = [form_trios(unreplaced), form_trios(spares.iter().copied())];
@@ -155,10 +155,15 @@ impl<'a> SeatAssigner<'a> {
             let servers = spares.iter().filter(|spare| trio.contains(&spare.id));
             servers.map(|server| &server.domain).collect::<BTreeSet<_>>().len()
         };
-        let firsts = trios.iter().filter_map(|trios| trios.first().copied());
-        let count = spares.len();
-        (firsts.min_by_key(|trio| Reverse(domains(trio)))).ok_or_else(|| {
-            self.explain(format!("a cell needs 3 spare servers, and there are {count}"), None)
+        let firsts = trios.iter().filter_map(|trios| trios.get(..count));
+        let best = firsts.min_by_key(|trios| Reverse(trios.iter().map(domains).sum::<usize>()));
+        best.map(<[_]>::to_vec).ok_or_else(|| {
+            let need =
+                if count == 1 { "a cell needs".into() } else { format!("{count} cells need") };
+            self.explain(
+                format!("{need} {} spare servers, and there are {}", 3 * count, spares.len()),
+                None,
+            )
         })
     }
 

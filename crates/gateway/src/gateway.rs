@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use huddle_base::Time;
 use huddle_client::{Client, DATABASES, Error, KeyCount};
 use huddle_net::clock;
+use huddle_redis::cluster_mode::{Node, Standbys};
 use huddle_redis::{Bounds, Connection, Host};
 use huddle_script::{Note, Scripts};
 use tokio::sync::{Mutex, SetOnce, watch};
@@ -34,6 +35,7 @@ pub struct Gateway {
     pub monitors: Monitors,
     pub scripts: Scripts,
     pub sharing: Sharing,
+    pub standbys: Standbys,
     pub move_counts: huddle_admin::MoveCounts,
     pub slow_log: SlowLog,
     /// The router that does all the threads' background work, and takes no query.
@@ -85,6 +87,7 @@ impl Gateway {
             budget: Budget::new(args.buffer_bytes),
             strangers_budget: Budget::new(args.buffer_bytes / STRANGERS_MEMORY_DIVISOR / halves),
             overload: Overload::default(),
+            standbys: Standbys::default(),
             move_counts: Default::default(),
             metrics,
             connections: Connections::default(),
@@ -119,7 +122,10 @@ impl Gateway {
         let host = Host {
             connection_id: record.id,
             logins: self.passwords.clone(),
-            cluster_node: cluster_mode.then(|| advertise.clone().unwrap_or(record.local.into())),
+            cluster_node: cluster_mode.then(|| Node {
+                own: advertise.clone().unwrap_or(record.local.into()),
+                standbys: self.standbys.clone(),
+            }),
             has_tls: tls_certificate.is_some(),
         };
         Connection::new(

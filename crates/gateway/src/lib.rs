@@ -25,6 +25,7 @@ mod observe;
 mod passwords;
 mod records;
 mod serve;
+mod standbys;
 mod tasks;
 
 pub use args::Args;

@@ -25,7 +25,7 @@ use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login, Probing};
 use crate::gateway::{Gateway, Worker};
 use crate::passwords::Passwords;
 use crate::records::Record;
-use crate::{allocator, connection, observe};
+use crate::{allocator, connection, observe, standbys};
 
 /// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -89,7 +89,11 @@ async fn serve(
         bytes_max: gateway.strangers_tls_bytes(),
         timeout: LOGIN_TIMEOUT,
     };
-    let listener = Listener::new(huddle_net::listen(listen)?, tls.clone(), limits)?;
+    let socket = huddle_net::listen(listen)?;
+    if gateway.args.cluster_mode {
+        tokio::spawn(standbys::keep_current(gateway.clone(), socket.local_addr()?));
+    }
+    let listener = Listener::new(socket, tls.clone(), limits)?;
     if let Some(address) = http {
         let listener = huddle_net::http::listen(address, tls.clone())?;
         tokio::spawn(observe::serve(listener, gateway.clone()));

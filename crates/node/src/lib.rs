@@ -29,6 +29,7 @@
 mod agreed_time;
 mod config;
 mod duplicates;
+mod gateways;
 mod identity;
 pub mod init;
 mod last_writes;

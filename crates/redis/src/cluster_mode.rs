@@ -2,8 +2,12 @@
 //!
 //! Such a client then sends all its commands here, and is never redirected. Redis's slots decide
 //! nothing in Huddle, so a command may name keys of any slots.
+//!
+//! Most clients turn to the other addresses that they were given when their node fails. redis-py forgets
+//! those, and knows only the nodes that it is told of. So to it, other gateways are named as replicas.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use huddle_commands::words::{is, unknown_subcommand};
@@ -11,11 +15,42 @@ use huddle_commands::{Error, Reply};
 use huddle_wire::redis_cluster::{REDIS_SLOTS as SLOTS, redis_slot};
 
 use crate::resp::{map, text};
+use crate::settings::Library;
 
 pub(crate) const DISABLED: &str = "ERR This instance has cluster support disabled; \
     start the gateway with --cluster-mode, or use a standalone client";
 
-/// Where clients are told to find the one node.
+/// What one client is told of the cluster.
+#[derive(Clone)]
+pub struct Node {
+    /// This gateway.
+    pub own: Endpoint,
+    /// Those that could take its place.
+    pub standbys: Standbys,
+}
+
+/// Other gateways of the cluster, as last heard. All connections share the list.
+#[derive(Clone, Default)]
+pub struct Standbys(Arc<Mutex<Vec<Endpoint>>>);
+
+impl Standbys {
+    /// Replaces the list.
+    pub fn set(&self, standbys: Vec<Endpoint>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = standbys;
+    }
+
+    /// Every gateway calls itself the primary. A client that asked them in turn would change its connection
+    /// with commands in flight, and those could overtake each other. redis-py has none in flight then.
+    fn named_to(&self, library: &Library) -> Vec<Endpoint> {
+        let name = library.name.as_deref().unwrap_or_default();
+        match name.starts_with(b"redis-py") || name.starts_with(b"valkey-py") {
+            true => self.0.lock().unwrap_or_else(PoisonError::into_inner).clone(),
+            false => Vec::new(),
+        }
+    }
+}
+
+/// Where clients are told to find a gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Endpoint {
     host: String,
@@ -42,7 +77,17 @@ impl From<SocketAddr> for Endpoint {
     }
 }
 
+impl std::fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
 impl Endpoint {
+    fn is_loopback(&self) -> bool {
+        self.host.parse::<std::net::IpAddr>().is_ok_and(|it| it.is_loopback())
+    }
+
     /// Forty hexadecimal digits, which stay the same when the gateway restarts.
     fn node_id(&self) -> String {
         let hash = xxhash_rust::xxh3::xxh3_128(self.host.as_bytes());
@@ -56,9 +101,14 @@ pub fn redis_mode(is_cluster_mode: bool) -> &'static str {
 }
 
 /// `CLUSTER`
-pub(crate) fn run(arguments: &[Bytes], node: &Endpoint, has_tls: bool) -> Result<Reply, Error> {
+pub(crate) fn run(
+    arguments: &[Bytes],
+    Node { own: node, standbys }: &Node,
+    has_tls: bool,
+    library: &Library,
+) -> Result<Reply, Error> {
     Ok(match arguments {
-        [verb] if is(verb, "slots") => slots(node),
+        [verb] if is(verb, "slots") => slots(node, &standbys.named_to(library)),
         [verb] if is(verb, "shards") => shards(node, has_tls),
         [verb] if is(verb, "nodes") => nodes(node),
         [verb] if is(verb, "info") => info(),
@@ -73,14 +123,18 @@ fn slot_range() -> Vec<Reply> {
     vec![Reply::Integer(0), Reply::Integer((SLOTS - 1).into())]
 }
 
-fn slots(node: &Endpoint) -> Reply {
+fn slots(own: &Endpoint, standbys: &[Endpoint]) -> Reply {
+    let standbys =
+        standbys.iter().filter(|&it| it != own && (own.is_loopback() || !it.is_loopback()));
     let mut range = slot_range();
-    range.push(Reply::Array(vec![
-        Reply::bulk(node.host.clone()),
-        Reply::Integer(node.port.into()),
-        Reply::bulk(node.node_id()),
-        Reply::Map(Vec::new()),
-    ]));
+    range.extend([own].into_iter().chain(standbys).map(|node| {
+        Reply::Array(vec![
+            Reply::bulk(node.host.clone()),
+            Reply::Integer(node.port.into()),
+            Reply::bulk(node.node_id()),
+            Reply::Map(Vec::new()),
+        ])
+    }));
     Reply::Array(vec![Reply::Array(range)])
 }
 

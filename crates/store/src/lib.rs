@@ -31,6 +31,7 @@ mod worker;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use huddle_wire::coordination::DiskUse;
 
 pub use context::Options;
 pub use error::DiskError;
@@ -251,6 +252,10 @@ pub trait Table: Lookup {
     /// Whether the disk is so far from that, that the log may be kept longer than usual.
     fn has_space_to_spare(&self) -> bool {
         !self.is_short_of_space()
+    }
+    /// How far the disk is from being short, if that is known.
+    fn disk_use(&self) -> Option<DiskUse> {
+        self.is_short_of_space().then_some(DiskUse { needed_bytes: 0, room_bytes: 0 })
     }
 
     /// Where the table's file has the value of `key`, as of its last commit. It is for tests of packing.

@@ -37,6 +37,17 @@ pub struct Heartbeat {
     pub wants_reply: bool,
     /// Its latest reading of its CPU time, if it has a seat in a cell.
     pub usage: Option<Usage>,
+    /// The same of its disk, unless the file system doesn't say.
+    pub disk: Option<DiskUse>,
+}
+
+/// Bytes of a disk, counting the room that a table needs for checkpoints and for a copy of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskUse {
+    /// What the cell's table calls for.
+    pub needed_bytes: u64,
+    /// How much more it may call for, before the disk is short of space.
+    pub room_bytes: u64,
 }
 
 impl Heartbeat {
@@ -95,6 +106,8 @@ pub struct Report {
     pub slots: Vec<(SlotRange, u32)>,
     /// How far it has got, while it takes part in a recovery.
     pub recovery: Option<Progress>,
+    /// Of its disk with the least room. The coordinator fills this in, from heartbeats.
+    pub disk: Option<DiskUse>,
 }
 
 /// The coordinator's answer to a report. It describes committed state.
@@ -139,6 +152,8 @@ pub enum Order {
     PauseMoves(bool),
     /// Forms a cell from three spares, and gives it a fair share.
     AddCell,
+    /// The same for several cells: all of them, or none.
+    AddCells(u16),
     /// Empties a cell, moves the coordinator off its servers, and then makes spares of them.
     DrainCell(CellId),
     /// Makes a draining cell active again, and gives it back its slots.

@@ -149,6 +149,7 @@ impl Leader {
             demand,
             slots: context.state.slots.held().collect(),
             recovery: totals.recovery.progress,
+            disk: None,
         }
     }
 }

@@ -214,6 +214,8 @@ impl Leader {
             self.schedule_cycle_soon();
         }
         report.demand.load.utilization = self.bids.accounting.utilization(context.now, entry.seats);
+        let disks = entry.seats.servers.map(|it| self.liveness.alive(context.now, it)?.disk);
+        report.disk = disks.into_iter().flatten().min_by_key(|it| it.room_bytes);
         self.bids.record(context.now, from, report);
         context.outputs.extend(self.bids.answer(context.now, cell, state));
     }

@@ -1,6 +1,6 @@
 //! Founding, growing, shrinking and healing.
 
-use huddle_wire::coordination::Order;
+use huddle_wire::coordination::{DiskUse, Order};
 use huddle_wire::{CellId, CellStage, Group, ServerId, Slot, SlotRange};
 
 use crate::world::{REPLACE_AFTER, World, seconds};
@@ -100,6 +100,21 @@ fn a_drain_is_refused_if_the_other_cells_lack_room() {
     (0..2).for_each(|cell| world.cell(cell).bytes = half);
     world.run(seconds(2));
     assert!(world.order(Order::DrainCell(CellId(1))).unwrap_err().contains("have room for"));
+}
+
+#[test]
+fn a_drain_is_refused_if_the_fullest_disks_of_the_other_cells_together_lack_room() {
+    let mut world = World::founded(9, 9, 1000);
+    let disk = |room_bytes| DiskUse { needed_bytes: 1000, room_bytes };
+    world.disk_uses = (0..9).map(|server| (server, disk(600))).collect();
+    world.disk_uses.insert(4, disk(400));
+    world.run(seconds(3));
+    let reason = world.order(Order::DrainCell(CellId(2))).unwrap_err();
+    assert!(reason.contains("needs 1000 bytes of disk") && reason.ends_with("900"), "{reason}");
+
+    world.disk_uses.insert(4, disk(600));
+    world.run(seconds(3));
+    world.order(Order::DrainCell(CellId(2))).unwrap();
 }
 
 #[test]

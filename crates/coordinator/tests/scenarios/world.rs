@@ -9,7 +9,9 @@ use huddle_coordinator::{Config, Coordinator};
 use huddle_replica::Replica;
 use huddle_store::memory_disk::MemoryDisk;
 use huddle_wire::control::Notice;
-use huddle_wire::coordination::{Directive, Effect, Heartbeat, HeartbeatReply, Order, Report};
+use huddle_wire::coordination::{
+    Directive, DiskUse, Effect, Heartbeat, HeartbeatReply, Order, Report,
+};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::Demand;
 use huddle_wire::version::{FormatVersion, WIRE_VERSION};
@@ -66,6 +68,7 @@ pub struct World {
     pub lagging: BTreeSet<u32>,
     /// The disks that each server has had.
     pub disks: BTreeMap<u32, BTreeSet<Group>>,
+    pub disk_uses: BTreeMap<u32, DiskUse>,
     pub replies: BTreeMap<u32, HeartbeatReply>,
     pub cells: BTreeMap<CellId, FakeCell>,
     /// When items moved, by the true clock, and how many.
@@ -96,6 +99,7 @@ impl World {
             silent: BTreeSet::new(),
             lagging: BTreeSet::new(),
             disks: BTreeMap::new(),
+            disk_uses: BTreeMap::new(),
             replies: BTreeMap::new(),
             cells: BTreeMap::new(),
             moves: Vec::new(),
@@ -254,6 +258,7 @@ impl World {
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
             usage: None,
+            disk: self.disk_uses.get(&server).copied(),
             newest_version: FormatVersion(
                 WIRE_VERSION.0 + u16::from(self.upgraded.contains(&server)),
             ),
@@ -303,6 +308,7 @@ impl World {
                 demand: Demand::default(),
                 slots: fake_cell.slots.clone(),
                 recovery: None,
+                disk: None,
             };
             reports.push((entry.seats.servers[0], PeerMessage::Report(report)));
         }

@@ -40,6 +40,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
+        [verb, count] if is(verb, "add-cell") => Order::AddCells(number(count)?),
         [verb, cell] if is(verb, "drain") => Order::DrainCell(CellId(number(cell)?)),
         [verb, cell] if is(verb, "cancel-drain") => Order::CancelDrain(CellId(number(cell)?)),
         [verb, ..] if is(verb, "write-off") || is(verb, "rebuild-coordinator") => {
@@ -56,7 +57,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
-                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL, DRAIN cell, CANCEL-DRAIN cell \
+                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL [count], DRAIN cell, CANCEL-DRAIN cell \
                 or REPLACE server [NOW]"
                     .into(),
             );

@@ -35,6 +35,7 @@ use self::generations::Generations;
 use self::mirroring::Holders;
 use crate::agreed_time::AgreedTime;
 use crate::duplicates::Duplicates;
+use crate::gateways::Gateways;
 use crate::identity::Identity;
 use crate::last_writes::LastWrites;
 use crate::membership::{MapSync, Membership};
@@ -59,6 +60,7 @@ pub struct Node {
     inviting: Witnesses,
     generations: Generations,
     forwarding: Forwarding,
+    gateways: Gateways,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
     mirror: Mirror,
@@ -105,6 +107,7 @@ impl Node {
             inviting: Witnesses::default(),
             generations: Generations::default(),
             forwarding: Forwarding::default(),
+            gateways: Gateways::default(),
             refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),

@@ -170,6 +170,9 @@ impl Node {
             Control::Forward { id, order } => {
                 return self.forward_question(now, connection, id, order);
             }
+            Control::AnnounceGateway { address, has_tls } => {
+                Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))
+            }
             Control::Recover(request) => return self.handle_recover(now, connection, request),
             Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
                 Some(Notice::NotLeader { id: None, leader: None })

@@ -411,6 +411,7 @@ impl Replicas {
             vacated: heartbeat_state.vacated,
             wants_reply: membership.awaits_reply(),
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),
+            disk: self.seat.as_ref().and_then(|seat| seat.cell.replica().table().disk_use()),
         }
     }
 }

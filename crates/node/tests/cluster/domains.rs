@@ -89,3 +89,24 @@ fn no_seat_moves_where_that_cannot_help() {
         assert!(shop.map().cells.iter().all(|cell| cell.seats.generation == 0), "{domains}");
     }
 }
+
+#[test]
+fn one_order_adds_several_cells_in_all_domains_and_no_item_moves_twice() {
+    let mut shop = open("abcaaaabbbbcccc", 3);
+    let reason = shop.order(Order::AddCells(5)).unwrap_err();
+    assert_eq!(reason, "5 cells need 15 spare servers, and there are 12");
+    assert!(shop.order(Order::AddCells(0)).is_err());
+    assert_eq!(shop.map().cells.len(), 1);
+
+    shop.order(Order::AddCells(4)).unwrap();
+    shop.write(ITEMS);
+    shop.run(seconds(30));
+    assert_eq!(crowded(&shop), []);
+    for cell in (0..5).map(CellId) {
+        let share = crate::share_of_slots(&shop, cell);
+        assert!(share.abs_diff((1 << 16) / 5) < 5, "cell {cell} has {share} slots");
+    }
+    let stayed = shop.locate(ITEMS).into_iter().filter(|&cell| cell == CellId(0)).count();
+    assert!(stayed < 70 && shop.overview().unwrap().moved_total as usize <= ITEMS.len() - stayed);
+    shop.read(ITEMS);
+}

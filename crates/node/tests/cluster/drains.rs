@@ -335,8 +335,8 @@ fn a_drain_that_waits_for_disk_space_says_so_and_ends_once_there_is_some() {
             .flat_map(|(_, it)| it.waits(shop.now))
             .any(|it| it.cause.contains("short of space"))
     };
-    set_short_of_space(&shop, CellId(0), true);
     assert!(is_accepted(&mut shop, Order::DrainCell(CellId(1))));
+    set_short_of_space(&shop, CellId(0), true);
     shop.run(seconds(5));
     assert!(!shop.is_removed(CellId(1)) && says_so(&shop));
 
@@ -345,12 +345,21 @@ fn a_drain_that_waits_for_disk_space_says_so_and_ends_once_there_is_some() {
     assert!(!says_so(&shop));
 }
 
-/// Expected to fail: bug 189. Reports say nothing of disks.
 #[test]
-#[should_panic(expected = "the drain was accepted")]
 fn a_drain_that_the_other_disks_cannot_take_is_refused() {
     let mut shop = Shop::open(6, 6);
     set_short_of_space(&shop, CellId(0), true);
     shop.run(seconds(3));
     assert!(!is_accepted(&mut shop, Order::DrainCell(CellId(1))), "the drain was accepted");
+}
+
+#[test]
+fn a_drain_gives_nothing_to_a_cell_whose_disks_are_short_if_another_has_room() {
+    let mut shop = Shop::open(9, 9);
+    set_short_of_space(&shop, CellId(0), true);
+    shop.run(seconds(3));
+    let share = crate::share_of_slots(&shop, CellId(0));
+    assert!(is_accepted(&mut shop, Order::DrainCell(CellId(2))));
+    shop.wait_until("the cell is gone", |it| it.map().live_cells().count() == 2);
+    assert_eq!(crate::share_of_slots(&shop, CellId(0)), share);
 }

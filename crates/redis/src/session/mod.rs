@@ -20,7 +20,7 @@ use huddle_script::{Eval, Part};
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 
-use crate::cluster_mode::{self, Endpoint};
+use crate::cluster_mode;
 use crate::failure::Failure;
 use crate::request::{Form, Request, Task, Unit};
 use crate::resp::{Limits, Oversized, ProtocolError, Words};
@@ -49,7 +49,7 @@ pub struct Host {
     /// Who may do what.
     pub logins: Arc<dyn Logins>,
     /// In cluster mode, where this client is told to find the one node.
-    pub cluster_node: Option<Endpoint>,
+    pub cluster_node: Option<cluster_mode::Node>,
     /// Whether that node speaks TLS.
     pub has_tls: bool,
 }
@@ -231,7 +231,9 @@ impl Session {
             Own::Role => return Ok(handshake::role()),
             Own::Command => return handshake::command(words),
             Own::Function => return handshake::flush_functions(words),
-            Own::Cluster => return cluster_mode::run(words, node?, self.host.has_tls),
+            Own::Cluster => {
+                return cluster_mode::run(words, node?, self.host.has_tls, &self.settings.library);
+            }
             Own::Hello => return self.hello(words),
             Own::Client => return self.client(words),
             Own::Reset => return Ok(self.reset()),

@@ -328,6 +328,10 @@ impl Table for FileTable {
         self.space().is_some_and(Space::is_short)
     }
 
+    fn disk_use(&self) -> Option<crate::DiskUse> {
+        self.space().map(Space::disk_use)
+    }
+
     fn has_space_to_spare(&self) -> bool {
         self.space().is_none_or(Space::has_spare)
     }

@@ -6,6 +6,8 @@
 
 use std::fs::File;
 
+use huddle_wire::coordination::DiskUse;
+
 use super::lmdb_format::Meta;
 use crate::error::FULL_BELOW_BYTES;
 
@@ -74,11 +76,27 @@ impl Space {
         self.free >= self.needed() + SPARE_BYTES_MIN
     }
 
+    /// The file's unused pages take more of the table, but none of its copy, which is up to half of the need.
+    pub fn disk_use(self) -> DiskUse {
+        let spare = self.free.saturating_sub(self.needed());
+        let unused = self.file.saturating_sub(self.table() + self.old_pages());
+        DiskUse {
+            needed_bytes: 2 * self.table() + self.old_pages(),
+            room_bytes: spare + unused.min(spare),
+        }
+    }
+
+    fn table(self) -> u64 {
+        self.tree + self.packs + STORED_PER_CHANGED_BYTE * self.changes
+    }
+
+    fn old_pages(self) -> u64 {
+        OLD_TREES * self.tree.min(CHANGED_TREE_BYTES_MAX) + self.packs.min(OLD_PACK_BYTES_MAX)
+    }
+
     fn needed(self) -> u64 {
-        let table = self.tree + self.packs + STORED_PER_CHANGED_BYTE * self.changes;
-        let old_pages =
-            OLD_TREES * self.tree.min(CHANGED_TREE_BYTES_MAX) + self.packs.min(OLD_PACK_BYTES_MAX);
-        let file_growth = (table + old_pages).saturating_sub(self.file);
+        let table = self.table();
+        let file_growth = (table + self.old_pages()).saturating_sub(self.file);
         let log = LOG_BYTES.min(self.disk / LOG_SHARE_MAX);
         file_growth + table + log
     }
@@ -103,6 +121,15 @@ mod tests {
         assert!(Space { changes: 16 * MIB, ..space(384, 60, 60, 0) }.is_short());
         assert!(!space(70_000, 30_000, 1_000, 27_000).is_short());
         assert!(space(70_000, 35_000, 1_000, 34_000).is_short());
+    }
+
+    #[test]
+    fn a_disk_takes_another_table_if_its_room_is_above_that_ones_need() {
+        for (tree, packs) in (1..60).flat_map(|it| [(it, 0), (1, 3 * it)]) {
+            let needed = space(384, tree + packs, tree, packs).disk_use().needed_bytes;
+            let fits = space(384, 30, 30, 0).disk_use().room_bytes >= needed;
+            assert_eq!(fits, !space(384, 30 + tree + packs, 30 + tree, packs).is_short());
+        }
     }
 
     #[test]

@@ -81,6 +81,8 @@ pub enum Control {
     UsesRelay,
     /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost.
     LeaderLosesPackets { leader: ServerId },
+    /// Tells any server of a gateway in cluster mode, and asks for its [`Notice::Gateways`].
+    AnnounceGateway { address: String, has_tls: bool },
     /// Asks a leader for a step of a backup.
     Backup { id: RequestId, backup: BackupId, request: BackupRequest },
 }
@@ -150,6 +152,8 @@ pub enum Notice {
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
     /// one comes every second.
     Relayed(Arc<[News]>),
+    /// The addresses of a few other gateways of that kind, which have lately announced themselves.
+    Gateways(Vec<String>),
     /// The answer to a step of a backup.
     Backup { id: RequestId, reply: BackupReply },
 }
