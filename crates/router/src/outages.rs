@@ -4,6 +4,8 @@
 //! Operations then *fail fast*, or they would fill their clients' pools of connections. Each still asks
 //! whichever of the cell's servers might answer, so the first after the cell's return succeeds. It gives up
 //! once all three have refused it or are out of reach, and at the latest after a short *trial*.
+//! But what the router knows of them may be seconds old. So an operation that finds the router idle, and thus
+//! keeps nobody waiting, has its whole time.
 //!
 //! A caller whose pipeline has already waited out one deadline makes its later operations *hasty*. They
 //! give up their keys without asking. So do wide ones, while others wait for their memory.
@@ -46,11 +48,15 @@ pub(crate) struct Outages {
     /// By cell, and then by service.
     records: Vec<[Record; 2]>,
     any_dead_until: Time,
+    /// When the router last woke from a pause, in which it could hear no cell.
+    woke_at: Time,
+    swept_at: Time,
 }
 
 impl Outages {
     pub fn new(deadline: Duration) -> Self {
-        Self { deadline, records: Vec::new(), any_dead_until: Time::ZERO }
+        let (records, any_dead_until, woke_at, swept_at) = Default::default();
+        Self { deadline, records, any_dead_until, woke_at, swept_at }
     }
 
     /// A reply has come that isn't a refusal.
@@ -62,9 +68,16 @@ impl Outages {
     pub fn note_miss(&mut self, now: Time, began_at: Time, cell: CellId, service: Service) {
         if self.is_silent(now, cell, service) {
             self.record_mut(cell, service).down_until = now + self.deadline;
-            if now - began_at >= self.deadline / SILENCE_DIVISOR {
+            if now - began_at.max(self.woke_at) >= self.deadline / SILENCE_DIVISOR {
                 self.note_dead(now, cell, service);
             }
+        }
+    }
+
+    /// A router that has operations sweeps many times a second, unless it is paused.
+    pub fn note_sweep(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.swept_at, now) >= self.deadline / DEAD_DIVISOR {
+            self.woke_at = now;
         }
     }
 

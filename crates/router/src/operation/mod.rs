@@ -59,6 +59,11 @@ impl Operation {
         }
     }
 
+    /// It waits even for a dead cell, as `outages` explains.
+    pub fn note_idle_router(&mut self) {
+        self.search().found_router_idle = true;
+    }
+
     pub fn hasten(&mut self) {
         self.search().is_hasty = true;
     }

@@ -39,6 +39,7 @@ pub(super) struct Search {
     pub deadline: Time,
     /// As `outages` explains.
     pub is_hasty: bool,
+    pub found_router_idle: bool,
     /// The keys whose values are still views of the replies that they came in.
     pub sharing: Vec<u32>,
     fall_back_at: Time,
@@ -87,6 +88,7 @@ impl Search {
             began_at,
             deadline,
             is_hasty,
+            found_router_idle: false,
             sharing: Vec::new(),
             fall_back_at,
             contacted,
@@ -172,6 +174,7 @@ impl Search {
             // Not in its first turn, since an answer of the cell's may lie unread.
             let fails_fast = may_end
                 && began_at < now
+                && !self.found_router_idle
                 && reason != Reason::Copy
                 && shared.outages.is_dead(now, cell, service)
                 && (shared.outages.is_trial_over(now, began_at)

@@ -48,6 +48,8 @@ pub struct Router {
     keys_in_flight: usize,
     advanced_at: Time,
     sweep_at: Time,
+    /// When an operation last ended.
+    ended_at: Time,
     /// Whether the last sweep ran late, and so left hedging to the next one.
     woke_late: bool,
 }
@@ -91,6 +93,7 @@ impl Router {
             keys_in_flight: 0,
             advanced_at: Time::ZERO,
             sweep_at: Time::NEVER,
+            ended_at: Time::ZERO,
             woke_late: false,
         }
     }
@@ -132,6 +135,7 @@ impl Router {
         self.shared.guard.review(now, &mut self.to_advance);
         let sweeping = self.sweep_at <= now;
         if sweeping {
+            self.shared.outages.note_sweep(now);
             self.shared.cluster.is_crowded = self.admission.is_crowded(now);
             // A router that was kept from running may not have read replies that came long ago.
             self.woke_late = !self.woke_late && now - self.sweep_at > SWEEP_INTERVAL / 2;
@@ -236,6 +240,7 @@ impl Router {
 
     fn end(&mut self, now: Time, ticket: Ticket, operation: Operation) {
         self.keys_in_flight -= operation.len();
+        self.ended_at = now;
         self.shared.guard.end(ticket);
         if let Operation::Query(query) = &operation {
             self.admission.finish(now, ticket, query.sample());

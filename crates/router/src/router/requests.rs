@@ -3,6 +3,8 @@
 //! Each is checked against the limits, and is then rejected or
 //! given a ticket. A write or a scan begins at once. A query first waits for `overload` to admit it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::ask::Ask;
@@ -17,6 +19,8 @@ use crate::{OPERATION_KEYS_MAX, Output, QueryRequest, Rejected, Ticket, Want};
 
 /// Operations of fewer keys never make way. Guessed: they hold next to no memory.
 const WIDE_KEYS_MIN: usize = 16;
+/// A router is idle once it has had no operation for this long. Guessed: a client that has another command waiting sends it sooner.
+const IDLE_AFTER: Duration = Duration::from_millis(20);
 
 impl Router {
     /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
@@ -163,7 +167,10 @@ impl Router {
         Ok(self.last_ticket)
     }
 
-    fn begin(&mut self, now: Time, ticket: Ticket, operation: Operation) -> Ticket {
+    fn begin(&mut self, now: Time, ticket: Ticket, mut operation: Operation) -> Ticket {
+        if self.operations.is_empty() && now - self.ended_at >= IDLE_AFTER {
+            operation.note_idle_router();
+        }
         // For reads on leases, it is enough that half of the cells have answered lately.
         if !(self.shared.options.trusts_clocks && matches!(operation, Operation::Query(_))) {
             self.shared.guard.begin(ticket);

@@ -91,6 +91,30 @@ fn a_caller_that_had_little_time_makes_nobody_else_fail_in_an_election() {
 }
 
 #[test]
+fn an_operation_that_finds_the_router_idle_waits_for_a_dead_cells_return() {
+    let (mut cluster, _, key) = with_a_frozen_cell(plain());
+    assert!(read_timed(&mut cluster, &[&key]).1 > 2900);
+    cluster.wait(millis(100));
+    let first = cluster.begin_read(std::slice::from_ref(&key), Want::Values);
+    assert!(read_timed(&mut cluster, &[&key]).1 <= 320);
+    cluster.wait(millis(1000));
+    cluster.paused.clear();
+    assert_ne!(cluster.end_read(first).found, [Found::Unreachable]);
+}
+
+#[test]
+fn a_router_that_was_paused_takes_no_cell_for_dead() {
+    let (mut cluster, _, key) = with_a_frozen_cell(plain());
+    let overslept = cluster.begin_read(std::slice::from_ref(&key), Want::Values);
+    cluster.now = cluster.now + millis(4000);
+    assert_eq!(cluster.end_read(overslept).found, [Found::Unreachable]);
+    let next = cluster.begin_read(&[key], Want::Values);
+    cluster.wait(millis(1000));
+    cluster.paused.clear();
+    assert_ne!(cluster.end_read(next).found, [Found::Unreachable]);
+}
+
+#[test]
 fn an_item_that_left_a_cell_before_its_death_is_found_despite_the_hint() {
     let (mut cluster, well, lost) = with_a_frozen_cell(plain());
     let (moved, frozen) = (&well[..1], std::mem::take(&mut cluster.paused));
