@@ -29,5 +29,5 @@ Every command that didn't name a dead key was answered.
 - At first a command failed in its first turn. A scripted test then failed for a cell whose answers lay unread. It now fails at the next sweep, which also slows a client that retries in a loop.
 - The breaker first stayed open for a whole deadline after the last failure. A client that asked every 1.5 s then never waited for a slow handshake. It now closes after a second without a failure.
 - A hint may name the dead cell for an item that has left it. Failing at once would have made that item unreadable for as long as the cell was down. So such keys go to their homes first, within the usual budget.
-- We took "each command still asks" to mean that none fails once the cell is back. In four of about 8,000 simulated runs, the last read did. In the one that we traced, the router had been paused, blamed the cells for that,
+- We took "each command still asks" to mean that none fails once the cell is back. In three of CI's simulated runs, the last read did. In the one that we traced, the router had been paused, blamed the cells for that,
   and then found all three connections closed. A router's own pause no longer counts. And a command that finds its router idle for 20 ms has its whole time, which holds at most one connection of each thread.

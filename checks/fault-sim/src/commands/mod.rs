@@ -332,6 +332,12 @@ impl World {
     /// With the cluster quiescent, every router must reach every key. Then the histories are
     /// checked.
     pub fn conclude_commands(&mut self) -> Checked {
+        // A real connection waits a deadline for its doubts to be resolved. These only pretend to.
+        for _ in 0..30 {
+            if self.commands().idle.values().flatten().any(|client| !client.doubts.is_empty()) {
+                self.run_for(100 * MILLISECOND)?;
+            }
+        }
         self.commands().keys_unreachable = 0;
         for router in 0..self.routers.len() {
             self.send_reads(router, (0..self.clients.keys.len()).collect())?;

@@ -44,13 +44,15 @@ pub(super) struct Client {
     /// How many of the oldest requests its running batch is for, if that is a commit.
     committing: usize,
     database: Database,
+    /// Its commits whose outcome is still unknown.
+    pub doubts: Vec<Ticket>,
 }
 
 impl Client {
     fn new() -> Self {
         let logins = Arc::new(Right::Client);
         let host = Host { connection_id: 0, logins, cluster_node: None, has_tls: false };
-        let (outbox, awaited, written, committing, database) = Default::default();
+        let (outbox, awaited, written, committing, database, doubts) = Default::default();
         Self {
             connection: Connection::new(host, BOUNDS),
             outbox,
@@ -58,6 +60,7 @@ impl Client {
             written,
             committing,
             database,
+            doubts,
         }
     }
 
@@ -67,6 +70,7 @@ impl Client {
 
     pub fn resolve(&mut self, ticket: Ticket) {
         self.connection.resolve(DoubtId(ticket.0));
+        self.doubts.retain(|&it| it != ticket);
     }
 
     fn push(&mut self, mut words: Vec<Bytes>, request: Request) {
@@ -207,6 +211,9 @@ impl World {
             unreachable!()
         };
         let now = self.give_router(router, |_, now| now).expect("it has just given an output");
+        if let Outcome::Unknown(DoubtId(id)) = outcome {
+            client.doubts.push(Ticket(id));
+        }
         client.connection.finish(now, outcome, &mut client.outbox);
         self.read_replies(&mut client, Some((start, started_at)));
         self.begin_batch(router, client);
