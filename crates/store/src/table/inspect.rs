@@ -20,6 +20,7 @@ use super::lmdb_format::{
     newest_meta, nodes, number,
 };
 use super::page_checksums::ExpectedPage;
+use super::tree::Page;
 use crate::DiskError;
 use crate::error::{damaged, require};
 
@@ -178,7 +179,9 @@ impl Pages {
                 )?;
                 if height == 0 {
                     nodes.iter().try_for_each(|node| visit(self, node))?;
-                    leaves.push(ExpectedPage::leaf(subtree.page as u32, &page));
+                    let number = subtree.page as u32;
+                    leaves
+                        .push(ExpectedPage::leaf(number, Page::parse(page.into(), number, true)?));
                 } else {
                     level.extend(subtree.children(&nodes));
                 }

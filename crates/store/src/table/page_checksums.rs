@@ -9,44 +9,74 @@
 //! not get in that way. So the pages that a commit replaced must still match their checksums, and
 //! the pairs in its new leaves must differ from those in the old ones as the table's digest does.
 //!
-//! It takes 24 bytes for each page of the tree. Commits share the subtrees that they have in common.
+//! The branches, and the leaves that say where packs lie, are kept whole, so a search copies only one
+//! page. They are about a fiftieth of the tree. Commits share the subtrees that they have in common.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use twox_hash::XxHash3_64;
 
+use super::format::Space;
 use super::lmdb_format::DEPTH_MAX;
 use super::pages::Pages;
 use super::tree::Page;
 use crate::DiskError;
 use crate::error::require;
 
+/// A leaf with fewer packs isn't kept, since it has the values of small ones. Guessed.
+const KEPT_PACKS_MIN: usize = 16;
+
 /// What a page of the tree must hold.
 #[derive(Clone)]
 pub(super) struct ExpectedPage {
     pub number: u32,
     checksum: u32,
-    /// None for a leaf.
-    children: Option<Arc<[ExpectedPage]>>,
+    kept: Option<Arc<KeptPage>>,
+}
+
+/// The copy from which a page's checksum was taken.
+struct KeptPage {
+    page: Page,
+    children: Box<[ExpectedPage]>,
 }
 
 impl ExpectedPage {
-    pub fn leaf(number: u32, bytes: &[u8]) -> Self {
-        Self { number, checksum: checksum(bytes), children: None }
+    fn new(number: u32, page: Page, children: Box<[Self]>) -> Self {
+        let checksum = checksum(&page.bytes);
+        let is_kept = !children.is_empty()
+            || page.node_count() >= KEPT_PACKS_MIN && page.starts_in(Space::Packs);
+        Self { number, checksum, kept: is_kept.then(|| Arc::new(KeptPage { page, children })) }
+    }
+
+    pub fn leaf(number: u32, page: Page) -> Self {
+        Self::new(number, page, Box::default())
     }
 
     /// Empty for a leaf.
     pub fn children(&self) -> &[Self] {
-        self.children.as_deref().unwrap_or(&[])
+        self.kept.as_ref().map_or(&[], |kept| &kept.children)
     }
 
     pub fn is_leaf(&self) -> bool {
-        self.children.is_none()
+        self.children().is_empty()
     }
 
-    /// A copy of the page, which has been compared with its checksum.
+    /// None for a leaf.
+    pub fn branch(&self) -> Option<&Page> {
+        self.kept.as_ref().filter(|kept| !kept.children.is_empty()).map(|kept| &kept.page)
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.kept.is_some()
+    }
+
+    /// A copy of the page, which has its checksum.
     pub fn read_checked(&self, pages: &Pages) -> Result<Page, DiskError> {
+        self.kept.as_ref().map_or_else(|| self.check_file(pages), |kept| Ok(kept.page.clone()))
+    }
+
+    fn check_file(&self, pages: &Pages) -> Result<Page, DiskError> {
         let page = Page::copy(pages, self.number, self.is_leaf())?;
         require(checksum(&page.bytes) == self.checksum, "a page doesn't match its checksum")?;
         Ok(page)
@@ -96,29 +126,32 @@ impl Earlier<'_> {
             self.subtrees = by_number.into_values().collect();
             self.descend()?;
         }
-        let (mut written, mut child_numbers) = (Vec::new(), Vec::new());
+        let (mut written, mut branches, mut child_numbers) = (Vec::new(), Vec::new(), Vec::new());
         for (&number, _) in numbers.iter().zip(&kept).filter(|(_, kept)| kept.is_none()) {
             let page = Page::copy(pages, number, height == 0)?;
-            written.push((number, checksum(&page.bytes), page.node_count()));
             if height == 0 {
                 self.digest = self.digest.wrapping_add(page.digest()?);
+                written.push(ExpectedPage::leaf(number, page));
             } else {
                 page.append_children(&mut child_numbers)?;
+                branches.push((number, page));
             }
         }
-        let below = height.checked_sub(1).map(|it| self.match_level(pages, it, &child_numbers));
-        let mut below = below.transpose()?.map(Vec::into_iter);
-        let mut written = written.into_iter().map(|(number, checksum, node_count)| {
-            let children = below.as_mut().map(|below| below.take(node_count).collect());
-            ExpectedPage { number, checksum, children }
-        });
+        if height > 0 {
+            let mut below = self.match_level(pages, height - 1, &child_numbers)?.into_iter();
+            for (number, page) in branches {
+                let children = below.by_ref().take(page.node_count()).collect();
+                written.push(ExpectedPage::new(number, page, children));
+            }
+        }
+        let mut written = written.into_iter();
         Ok(kept.into_iter().filter_map(|kept| kept.or_else(|| written.next())).collect())
     }
 
     /// Replaces the subtrees, whose roots the new tree lacks, with their children.
     fn descend(&mut self) -> Result<(), DiskError> {
         for replaced in std::mem::take(&mut self.subtrees) {
-            let page = replaced.read_checked(self.pages)?;
+            let page = replaced.check_file(self.pages)?;
             if replaced.is_leaf() {
                 self.digest = self.digest.wrapping_sub(page.digest()?);
             }

@@ -2,8 +2,8 @@
 //!
 //! LMDB's own cursors don't say which page they will touch next, so they can't be kept from waiting
 //! for the disk. They also trust their pages, and each belongs to one thread. This one checks every
-//! bound, so a bad page is reported as damage. It takes page numbers from `page_checksums`, copies each
-//! page, and compares the copy with its checksum there. `view` compares those of values.
+//! bound, so a bad page is reported as damage. It takes the branches from `page_checksums`, copies each
+//! leaf, and compares the copy with its checksum there. `view` compares those of values.
 //!
 //! Like `lmdb_format`, it knows version 1 of LMDB's format, without duplicates or named trees.
 
@@ -83,9 +83,12 @@ impl Page {
     }
 
     pub fn copy(pages: &Pages, number: u32, is_leaf: bool) -> Result<Self, DiskError> {
-        let (span, kind) =
-            (Self::span(pages, number), if is_leaf { LEAF_PAGE } else { BRANCH_PAGE });
-        let (bytes, start) = (pages.copy(span)?, span.start);
+        Self::parse(pages.copy(Self::span(pages, number))?, number, is_leaf)
+    }
+
+    pub fn parse(bytes: Bytes, number: u32, is_leaf: bool) -> Result<Self, DiskError> {
+        let kind = if is_leaf { LEAF_PAGE } else { BRANCH_PAGE };
+        let start = u64::from(number) * bytes.len() as u64;
         let field = |at: usize| u16::from_ne_bytes([bytes[at], bytes[at + 1]]);
         let node_count = bytes.get(PAGE_HEADER_BYTES..field(12).into()).unwrap_or(&[]).len() / 2;
         let is_sound = bytes[..8] == u64::from(number).to_ne_bytes() && field(10) == kind;
@@ -130,6 +133,10 @@ impl Page {
         self.node_count
     }
 
+    pub fn starts_in(&self, space: Space) -> bool {
+        self.parts(0).is_ok_and(|(_, name, _)| name.first() == Some(&(space as u8)))
+    }
+
     /// Adds the page numbers in a branch to `numbers`.
     pub fn append_children(&self, numbers: &mut Vec<u32>) -> Result<(), DiskError> {
         for place in 0..self.node_count() {
@@ -156,8 +163,8 @@ impl Page {
 
 /// Which child of a branch a search goes to. A branch's first name is empty, and stands for
 /// everything below its second.
-fn child_place(pages: &Pages, branch: &ExpectedPage, sought: &Sought) -> Result<usize, DiskError> {
-    Ok(branch.read_checked(pages)?.search(1, sought, Ordering::is_le)? - 1)
+fn child_place(branch: &Page, sought: &Sought) -> Result<usize, DiskError> {
+    Ok(branch.search(1, sought, Ordering::is_le)? - 1)
 }
 
 /// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
@@ -170,17 +177,15 @@ pub(super) fn is_search_cached(
     is_cached: &mut impl FnMut(Span) -> bool,
 ) -> Result<bool, DiskError> {
     let sought = Sought::new(space, key);
-    let mut is_cached = |page: &ExpectedPage| is_cached(Page::span(pages, page.number));
+    let mut is_cached =
+        |page: &ExpectedPage| page.is_kept() || is_cached(Page::span(pages, page.number));
     let (mut page, mut siblings, mut place) = (root, &[][..], 0);
-    loop {
-        if !is_cached(page) {
-            return Ok(false);
-        }
-        if page.is_leaf() {
-            break;
-        }
-        (siblings, place) = (page.children(), child_place(pages, page, &sought)?);
+    while let Some(branch) = page.branch() {
+        (siblings, place) = (page.children(), child_place(branch, &sought)?);
         page = &siblings[place];
+    }
+    if !is_cached(page) {
+        return Ok(false);
     }
     let leaf = page.read_checked(pages)?;
     let beside = match leaf.search(0, &sought, Ordering::is_lt)? {
@@ -201,8 +206,8 @@ impl<'a> Cursor<'a> {
     ) -> Result<Self, DiskError> {
         let sought = Sought::new(space, key);
         let (mut path, mut page, mut level) = ([0; DEPTH_MAX], root, 0);
-        while !page.is_leaf() {
-            let place = child_place(pages, page, &sought)?;
+        while let Some(branch) = page.branch() {
+            let place = child_place(branch, &sought)?;
             (path[level], page, level) = (place as u16, &page.children()[place], level + 1);
         }
         let leaf = page.read_checked(pages)?;
