@@ -1,17 +1,19 @@
-//! One write transaction: it changes pairs, fills packs with their values, and cleans old packs.
+//! One write transaction: it changes pairs, fills packs with their values, cleans old packs, and moves
+//! the sweep on.
 //!
-//! Invariants: a stored pack never changes; it is deleted only when no locator points to it; and
-//! the digest is the sum of the checksums of all keys and values, wherever those lie.
+//! Invariants: a stored pack never changes; it is deleted only when no locator in force points to it;
+//! and the digest is the sum of the checksums of the tree's keys and values, wherever those lie.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, RwTxn};
-use huddle_base::SeededSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::deferred::{self, Deferred};
 use super::format::{
     Entry, Frame, Kind, LEAF_VALUE_BYTES_MAX, Locator, Space, TRAILER_BYTES, checksum, trailer,
 };
@@ -19,7 +21,8 @@ use super::layer::Change;
 use super::lmdb_format::PAGE_HEADER_BYTES;
 use super::packs::Packs;
 use super::pages::read_ahead;
-use super::residency::{KEYS_PER_FETCH, fetch_if_cold};
+use super::residency::{KEYS_PER_FETCH, fetch_if_cold, read_leaves_ahead};
+use super::sweep::{Sweep, deferred_bytes_max};
 use super::view::View;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
@@ -40,6 +43,7 @@ pub(super) type HashedKeys = Vec<(u64, Box<[u8]>)>;
 pub(super) struct Contents {
     pub digest: u64,
     pub packs: Packs,
+    pub sweep: Sweep,
 }
 
 /// A transaction under way. If it fails, the contents are wrong, and the file must be closed.
@@ -52,8 +56,9 @@ pub(super) struct Commit<'f> {
     hole_bytes: usize,
     /// The last commit, unless this is the file's first.
     before: Option<&'f View>,
-    /// The hashes of the keys that this one has deleted.
-    deleted: SeededSet<u64>,
+    /// What this one stores under each name that it has changed: nothing, if it has deleted it.
+    entries: BTreeMap<Vec<u8>, Vec<u8>>,
+    deferred_bytes_max: usize,
     /// The keys whose old frames in packs have become holes.
     outdated: HashedKeys,
     /// It shows another thread that this one is busy, and not stuck.
@@ -75,10 +80,16 @@ impl<'f> Commit<'f> {
             filling: None,
             hole_bytes: 0,
             before,
-            deleted: SeededSet::default(),
+            entries: BTreeMap::new(),
+            deferred_bytes_max: before.map_or(0, |it| deferred_bytes_max(&it.pages.meta)),
             outdated: Vec::new(),
             steps,
         }
+    }
+
+    /// Has every entry reach the tree with this commit.
+    pub fn defer_nothing(&mut self) {
+        self.deferred_bytes_max = 0;
     }
 
     /// Sets or deletes each key.
@@ -105,44 +116,103 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable, with the keys that the location cache must drop.
-    pub fn finish(mut self, commits: Commits) -> Result<HashedKeys, DiskError> {
+    /// Returns once the changes are durable, with the entries that the tree lacks, and the keys that the
+    /// location cache must drop.
+    pub fn finish(mut self, commits: Commits) -> Result<(Deferred, HashedKeys), DiskError> {
         self.clean()?;
         self.store_filling()?;
         self.delete_empty_packs()?;
-        let transaction = self.transaction.id() as u64;
-        let summary =
-            encode_numbers(&[commits.log, commits.table, transaction, self.contents.digest]);
-        self.store(Space::Summary, &[], Kind::Plain, &summary)?;
+        let deferred = self.fold_and_defer()?;
+        let (transaction, runs_digest) =
+            (self.transaction.id() as u64, self.contents.sweep.digest());
+        let summary = encode_numbers(&[
+            commits.log,
+            commits.table,
+            transaction,
+            self.contents.digest,
+            runs_digest,
+        ]);
+        self.store(Space::Summary, &[], &summary)?;
         self.transaction.commit()?;
-        Ok(self.outdated)
+        Ok((deferred, self.outdated))
+    }
+
+    fn fold_and_defer(&mut self) -> Result<Deferred, DiskError> {
+        let entries = std::mem::take(&mut self.entries);
+        let new = Vec::from_iter(entries.iter().map(|(name, stored)| Frame { name, stored }));
+        let mut deferred = self.before.map(|it| it.deferred.clone()).unwrap_or_default().with(&new);
+        let new_bytes = new.iter().map(Frame::length).sum();
+        let swept = self.contents.sweep.advance(&mut deferred, new_bytes, self.deferred_bytes_max);
+        let deletions = new.iter().copied().filter(|frame| frame.stored.is_empty());
+        let folded =
+            Vec::from_iter(deletions.chain(swept.iter().flat_map(|it| deferred::frames(it))));
+        folded.chunks(KEYS_PER_FETCH).try_for_each(|frames| self.fold(frames))?;
+        while let Some(run) = self.contents.sweep.take_passed_run() {
+            self.tree.delete(&mut self.transaction, &Space::Runs.name(&run.to_be_bytes()))?;
+        }
+        if deferred.bytes() > 0 {
+            self.store_runs(&new)?;
+        }
+        Ok(deferred)
+    }
+
+    /// Brings the tree up to date with these entries. One commit does so only once for each key.
+    fn fold(&mut self, frames: &[Frame]) -> Result<(), DiskError> {
+        if let Some(before) = self.before {
+            read_leaves_ahead(before, frames.iter().map(Frame::key))?;
+            // LMDB's own search checks nothing, so damage may hide a pair from it.
+            for key in frames.iter().map(Frame::key) {
+                let old = before.find_in_tree(key, xxh3_64(key))?;
+                let checksum = old.map_or(0, |(_, entry)| entry.value_checksum());
+                self.contents.digest = self.contents.digest.wrapping_sub(checksum);
+            }
+        }
+        for &Frame { name, stored } in frames {
+            self.steps.fetch_add(1, Ordering::Relaxed);
+            if stored.is_empty() {
+                self.tree.delete(&mut self.transaction, name)?;
+            } else {
+                self.tree.put(&mut self.transaction, name, stored)?;
+                let checksum = Entry::claimed_value_checksum(stored)?;
+                self.contents.digest = self.contents.digest.wrapping_add(checksum);
+            }
+        }
+        Ok(())
+    }
+
+    /// They are no longer than packs, so that each can take the other's pages.
+    fn store_runs(&mut self, frames: &[Frame]) -> Result<(), DiskError> {
+        let (mut frames, mut run) = (frames.iter().peekable(), Vec::new());
+        while frames.peek().is_some() {
+            while let Some(frame) = frames.next_if(|it| run.len() + it.length() <= PACK_BYTES_MAX) {
+                frame.append_to(&mut run);
+            }
+            let number = self.contents.sweep.next_number();
+            let checksum = self.store(Space::Runs, &number.to_be_bytes(), &run)?;
+            self.contents.sweep.note_run(number, checksum, run.len());
+            run.clear();
+        }
+        Ok(())
     }
 
     fn replace(&mut self, key: &[u8], value: Option<&[u8]>, packs: bool) -> Result<(), DiskError> {
-        let (name, key_hash) = (Space::Pairs.name(key), xxh3_64(key));
-        if let Some(old) = self.entry(&name, key_hash)? {
-            self.contents.digest = self.contents.digest.wrapping_sub(old.value_checksum());
-            if let Entry::Locator(Locator { pack, head: Head { value_bytes, .. }, .. }) = old {
-                self.drop_frame(key, key_hash, pack, value_bytes)?;
-            }
-        } else if let Some(before) = self.before.filter(|_| !self.deleted.contains(&key_hash)) {
-            // LMDB's search checks nothing, so damage may hide a pair from it.
-            require(before.head(key, key_hash)?.is_none(), "the table's tree has lost a key")?;
+        let key_hash = xxh3_64(key);
+        if let Some(Entry::Locator(Locator { pack, head, .. })) = self.entry(key, key_hash)? {
+            self.drop_frame(key, key_hash, pack, head.value_bytes)?;
         }
-        let checksum = match value {
-            None => {
-                self.deleted.insert(key_hash);
-                self.steps.fetch_add(1, Ordering::Relaxed);
-                return Ok(self.tree.delete(&mut self.transaction, &name).map(drop)?);
-            }
+        match value {
+            None => _ = self.entries.insert(Space::Pairs.name(key), Vec::new()),
             Some(value) if packs => {
-                let checksum = checksum(Kind::Plain, key_hash, value);
-                self.add_to_pack(key, value, checksum).map(|()| checksum)?
+                self.add_to_pack(key, value, checksum(Kind::Plain, key_hash, value))?;
             }
-            Some(value) => self.store(Space::Pairs, key, Kind::Plain, value)?,
-        };
-        self.contents.digest = self.contents.digest.wrapping_add(checksum);
+            Some(value) => self.set_entry(key, Kind::Plain, value),
+        }
         Ok(())
+    }
+
+    fn set_entry(&mut self, key: &[u8], kind: Kind, body: &[u8]) {
+        let stored = [body, &trailer(kind, checksum(kind, xxh3_64(key), body))].concat();
+        self.entries.insert(Space::Pairs.name(key), stored);
     }
 
     fn drop_frame(
@@ -177,7 +247,8 @@ impl<'f> Commit<'f> {
         } else {
             self.store_pack(pack, &frames)?;
         }
-        self.store(Space::Pairs, key, Kind::Locator, &locator.encode()).map(drop)
+        self.set_entry(key, Kind::Locator, &locator.encode());
+        Ok(())
     }
 
     fn store_filling(&mut self) -> Result<(), DiskError> {
@@ -186,20 +257,14 @@ impl<'f> Commit<'f> {
 
     fn store_pack(&mut self, pack: u64, frames: &[u8]) -> Result<(), DiskError> {
         self.contents.packs.note_stored(pack, pack_disk_bytes(frames.len()));
-        self.store(Space::Packs, &pack.to_be_bytes(), Kind::Plain, frames).map(drop)
+        self.store(Space::Packs, &pack.to_be_bytes(), frames).map(drop)
     }
 
     /// Returns the body's checksum.
-    fn store(
-        &mut self,
-        space: Space,
-        key: &[u8],
-        kind: Kind,
-        body: &[u8],
-    ) -> Result<u64, DiskError> {
+    fn store(&mut self, space: Space, key: &[u8], body: &[u8]) -> Result<u64, DiskError> {
         self.steps.fetch_add(1 + (body.len() >> 10) as u64, Ordering::Relaxed);
-        let checksum = checksum(kind, xxh3_64(key), body);
-        let (name, trailer) = (space.name(key), trailer(kind, checksum));
+        let checksum = checksum(Kind::Plain, xxh3_64(key), body);
+        let (name, trailer) = (space.name(key), trailer(Kind::Plain, checksum));
         self.tree.put_reserved(
             &mut self.transaction,
             &name,
@@ -239,15 +304,14 @@ impl<'f> Commit<'f> {
         // Each value that is kept is checked, so the pack's own checksum needn't be.
         let frames = stored[..stored.len().saturating_sub(TRAILER_BYTES)].to_vec();
         let (mut keys, mut offset) = (Vec::new(), 0);
-        while offset < frames.len() {
-            let frame = Frame::parse(&frames[offset..])?;
+        for frame in Frame::parse_all(&frames) {
+            let frame = frame?;
             keys.push((Space::split(frame.name)?.1, offset));
             offset += frame.length();
         }
         self.fetch_leaves(keys.iter().map(|(key, _)| *key))?;
         for (key, offset) in keys {
-            if let Some(Entry::Locator(locator)) =
-                self.entry(&Space::Pairs.name(key), xxh3_64(key))?
+            if let Some(Entry::Locator(locator)) = self.entry(key, xxh3_64(key))?
                 && (locator.pack, usize::from(locator.offset)) == (pack, offset)
             {
                 let (value, checksum) =
@@ -260,9 +324,13 @@ impl<'f> Commit<'f> {
         Ok(frames.len())
     }
 
-    fn entry(&self, name: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
-        let stored = self.tree.get(&self.transaction, name)?.map(Bytes::copy_from_slice);
-        stored.map(|stored| Entry::check_owned(key_hash, &stored)).transpose()
+    fn entry(&self, key: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
+        self.steps.fetch_add(1, Ordering::Relaxed);
+        match self.entries.get(&Space::Pairs.name(key)) {
+            Some(stored) if stored.is_empty() => Ok(None),
+            Some(stored) => Ok(Some(Entry::check(key_hash, stored)?.copied())),
+            None => self.before.map_or(Ok(None), |before| before.find(key, key_hash)),
+        }
     }
 
     fn stored_pack(&self, pack: u64) -> Result<&[u8], DiskError> {

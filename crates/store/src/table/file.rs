@@ -18,10 +18,12 @@ use heed::{Database, Env, EnvFlags, EnvOpenOptions, MdbError, WithoutTls};
 use rustix::io::Errno;
 
 use super::commit::{Commit, Contents, HashedKeys};
+use super::deferred::Deferred;
 use super::inspect::inspect;
 use super::location_cache::LocationCache;
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
+use super::replay::replay;
 use super::view::View;
 use crate::DiskError;
 use crate::context::{Commits, Context, decode_numbers};
@@ -47,6 +49,8 @@ pub(super) struct TableFile {
     steps: Arc<AtomicU64>,
     /// The last commit. There is one once the file has been created or opened.
     view: Option<View>,
+    /// Those of the commit before, so that it is seldom a reader that has to free them.
+    former_deferred: Option<Arc<Deferred>>,
 }
 
 impl TableFile {
@@ -58,10 +62,18 @@ impl TableFile {
 
     pub fn open(context: &Context, manifest: Manifest) -> Result<(Self, Commits), DiskError> {
         let path = manifest.table_path(&context.current);
-        let found = inspect(&path)?;
-        let ([log, table, transaction, digest], _) = decode_numbers(&found.summary)?;
+        let mut found = inspect(&path)?;
+        let ([log, table, transaction, digest], rest) = decode_numbers(&found.summary)?;
+        // Up to format 7 there are no runs, and a summary ends here.
+        let [runs_digest] = if rest.is_empty() { [0] } else { decode_numbers(rest)?.0 };
+        let mut runs = Vec::new();
+        for (number, (frames, checksum)) in found.runs {
+            found.contents.sweep.note_run(number, checksum, frames.len());
+            runs.push(frames);
+        }
+        let found_digests = [found.contents.digest, found.contents.sweep.digest()];
         require(
-            found.contents.digest == digest && found.transaction == transaction,
+            found_digests == [digest, runs_digest] && found.transaction == transaction,
             "the table doesn't match its digest",
         )?;
         // After a kill, a power loss could still bring back a manifest that names another table.
@@ -70,7 +82,9 @@ impl TableFile {
         let mut file = Self::map(context, manifest, found.contents)?;
         let pages = file.last_pages()?;
         let earlier = Earlier { subtrees: found.leaves, height: 0, pages: &pages, digest };
-        file.view = Some(file.view_of(&pages, earlier)?);
+        let tree = file.view_of(&pages, earlier, Deferred::default())?;
+        let deferred = Arc::new(replay(&runs, &tree, &mut file.contents.packs)?);
+        file.view = Some(View { deferred, ..tree });
         // After a kill, what was just read may be only in the kernel's cache.
         file.environment.force_sync()?;
         crate::context::sync_folder(&context.current)?;
@@ -109,6 +123,7 @@ impl TableFile {
             location_cache,
             steps: context.table_steps.clone(),
             view: None,
+            former_deferred: None,
         })
     }
 
@@ -144,7 +159,7 @@ impl TableFile {
         let mut commit =
             Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps);
         make_changes(&mut commit)?;
-        let mut outdated = commit.finish(commits)?;
+        let (deferred, mut outdated) = commit.finish(commits)?;
         let pages = self.last_pages()?;
         let earlier = Earlier {
             subtrees: before.iter().map(|view| view.root.clone()).collect(),
@@ -152,7 +167,8 @@ impl TableFile {
             pages: before.map_or(&pages, |view| &view.pages),
             digest,
         };
-        self.view = Some(self.view_of(&pages, earlier)?);
+        let view = self.view_of(&pages, earlier, deferred)?;
+        self.former_deferred = self.view.replace(view).map(|view| view.deferred);
         self.location_cache.advance(pages.meta.transaction, &mut outdated);
         Ok(outdated)
     }
@@ -166,9 +182,19 @@ impl TableFile {
         Pages::of_last_commit(&self.environment, self.tree, &self.file).map(Arc::new)
     }
 
-    fn view_of(&self, pages: &Arc<Pages>, earlier: Earlier) -> Result<View, DiskError> {
+    fn view_of(
+        &self,
+        pages: &Arc<Pages>,
+        earlier: Earlier,
+        deferred: Deferred,
+    ) -> Result<View, DiskError> {
         let root = page_checksums::after_commit(pages, self.contents.digest, earlier)?;
-        Ok(View { pages: pages.clone(), root, location_cache: self.location_cache.clone() })
+        Ok(View {
+            pages: pages.clone(),
+            root,
+            deferred: Arc::new(deferred),
+            location_cache: self.location_cache.clone(),
+        })
     }
 
     /// Views of the file go on working. Its space is freed with the last of them.

@@ -5,6 +5,7 @@
 //! 1, key          a small value, or the locator of a value that is in a pack
 //! 2               the summary of the last commit
 //! 3, pack number  a pack: the frames of many values, end to end
+//! 4, run number   a run: the frames of entries that the tree may lack; one that stores nothing deletes
 //! ```
 //!
 //! Each body is stored with a trailer: a checksum of it and its key, and a byte for its kind. A
@@ -31,6 +32,7 @@ pub(super) enum Space {
     /// It follows every pair, so it ends every scan.
     Summary = 2,
     Packs = 3,
+    Runs = 4,
 }
 
 impl Space {
@@ -44,6 +46,7 @@ impl Space {
             [1, key @ ..] => Ok((Self::Pairs, key)),
             [2] => Ok((Self::Summary, &[])),
             [3, key @ ..] => Ok((Self::Packs, key)),
+            [4, key @ ..] => Ok((Self::Runs, key)),
             _ => Err(damaged("the table has an unknown key")),
         }
     }
@@ -92,6 +95,15 @@ impl<'a> Entry<&'a [u8]> {
         match split_trailer(stored)? {
             (Kind::Plain, _, claimed) => Ok(claimed),
             (Kind::Locator, body, _) => Ok(Locator::decode(body)?.checksum),
+        }
+    }
+
+    pub fn copied(self) -> Entry<Bytes> {
+        match self {
+            Self::Plain { value, checksum } => {
+                Entry::Plain { value: Bytes::copy_from_slice(value), checksum }
+            }
+            Self::Locator(locator) => Entry::Locator(locator),
         }
     }
 
@@ -182,13 +194,17 @@ impl<'a> Frame<'a> {
     }
 
     pub fn append(pack: &mut Vec<u8>, key: &[u8], value: &[u8], checksum: u64) {
-        pack.extend_from_slice(&((value.len() + TRAILER_BYTES) as u32).to_ne_bytes());
-        pack.extend_from_slice(&[0; 2]);
-        pack.extend_from_slice(&(1 + key.len() as u16).to_ne_bytes());
+        NodeHeader::append(pack, 1 + key.len(), value.len() + TRAILER_BYTES);
         pack.push(Space::Pairs as u8);
         pack.extend_from_slice(key);
         pack.extend_from_slice(value);
         pack.extend_from_slice(&trailer(Kind::Plain, checksum));
+    }
+
+    pub fn append_to(&self, frames: &mut Vec<u8>) {
+        NodeHeader::append(frames, self.name.len(), self.stored.len());
+        frames.extend_from_slice(self.name);
+        frames.extend_from_slice(self.stored);
     }
 
     /// The frame with which `bytes` start.
@@ -199,6 +215,22 @@ impl<'a> Frame<'a> {
             Some(Self { name, stored: rest.get(..header.size as usize)? })
         });
         parts.ok_or_else(|| damaged("a value runs off its page"))
+    }
+
+    /// The frames that lie end to end in `bytes`.
+    #[inline]
+    pub fn parse_all(mut bytes: &'a [u8]) -> impl Iterator<Item = Result<Self, DiskError>> {
+        std::iter::from_fn(move || {
+            let frame = (!bytes.is_empty()).then(|| Self::parse(bytes))?;
+            bytes = frame.as_ref().map_or(&[], |frame| &bytes[frame.length()..]);
+            Some(frame)
+        })
+    }
+
+    /// The name, without its space.
+    #[inline]
+    pub fn key(&self) -> &'a [u8] {
+        self.name.get(1..).unwrap_or_default()
     }
 
     #[inline]
@@ -221,6 +253,12 @@ pub(super) struct NodeHeader {
 }
 
 impl NodeHeader {
+    fn append(frames: &mut Vec<u8>, name_bytes: usize, stored_bytes: usize) {
+        frames.extend_from_slice(&(stored_bytes as u32).to_ne_bytes());
+        frames.extend_from_slice(&[0; 2]);
+        frames.extend_from_slice(&(name_bytes as u16).to_ne_bytes());
+    }
+
     #[inline]
     pub fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (size, rest) = bytes.split_first_chunk()?;

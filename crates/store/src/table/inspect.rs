@@ -7,6 +7,7 @@
 //!
 //! `lmdb_format` parses each page.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -34,6 +35,8 @@ pub(super) struct Found {
     pub transaction: u64,
     pub contents: Contents,
     pub summary: Vec<u8>,
+    /// By their numbers, each with its checksum.
+    pub runs: BTreeMap<u64, (Vec<u8>, u64)>,
     pub leaves: Vec<ExpectedPage>,
 }
 
@@ -81,18 +84,17 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
     found.leaves =
         pages.walk(meta.pairs, |_, node| match (Space::split(&node.key)?, &node.value) {
             ((space, key), Value::Inline(stored)) => found.count(space, key, stored),
-            ((Space::Packs, key), &Value::Overflow { page, bytes }) => {
-                large.push((page, bytes, pack_number(key)?));
+            ((space @ (Space::Packs | Space::Runs), key), &Value::Overflow { page, bytes }) => {
+                large.push((page, bytes, space, number_in(key)?));
                 Ok(())
             }
             _ => Err(damaged("a pair is outside its leaf")),
         })?;
-    large.sort_unstable();
-    for (page, bytes, pack) in large {
+    large.sort_unstable_by_key(|(page, ..)| *page);
+    for (page, bytes, space, number) in large {
         let stored = &pages.overflow(page, bytes)?[PAGE_HEADER_BYTES..];
-        found.count(Space::Packs, &pack.to_be_bytes(), stored)?;
+        found.count(space, &number.to_be_bytes(), stored)?;
     }
-    found.contents.packs.check()?;
     // The values of a large table have pushed its tree out of the cache. A query can ask for all its
     // values at once, but would wait for each of its leaves in turn.
     pages.walked.iter().for_each(|page| pages.read_ahead(*page));
@@ -102,12 +104,16 @@ pub(super) fn inspect(path: &Path) -> Result<Found, DiskError> {
 impl Found {
     /// Checks what one node stores, and adds it to the totals.
     fn count(&mut self, space: Space, key: &[u8], stored: &[u8]) -> Result<(), DiskError> {
-        let (entry, Contents { digest, packs }) =
+        let (entry, Contents { digest, packs, .. }) =
             (Entry::check(xxh3_64(key), stored)?, &mut self.contents);
         match space {
             Space::Summary => self.summary = entry.plain()?.0.to_vec(),
             Space::Packs => {
-                packs.note_stored(pack_number(key)?, pack_disk_bytes(entry.plain()?.0.len()));
+                packs.note_stored(number_in(key)?, pack_disk_bytes(entry.plain()?.0.len()));
+            }
+            Space::Runs => {
+                let (frames, checksum) = entry.plain()?;
+                self.runs.insert(number_in(key)?, (frames.to_vec(), checksum));
             }
             Space::Pairs => {
                 *digest = digest.wrapping_add(entry.value_checksum());
@@ -120,8 +126,8 @@ impl Found {
     }
 }
 
-fn pack_number(key: &[u8]) -> Result<u64, DiskError> {
-    key.try_into().map(u64::from_be_bytes).map_err(|_| damaged("a pack has a bad number"))
+fn number_in(key: &[u8]) -> Result<u64, DiskError> {
+    key.try_into().map(u64::from_be_bytes).map_err(|_| damaged("a pack or a run has a bad number"))
 }
 
 /// Each record lists the pages that one commit freed: a count, then their numbers, descending.

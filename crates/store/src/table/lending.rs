@@ -5,8 +5,6 @@
 //! copied in the order in which they lie in the file, each while later ones are being fetched.
 //! It is the copies that are checked, since the file may go bad at any time.
 
-#![allow(unsafe_code, reason = "prefetching is a processor intrinsic")]
-
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,9 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame};
 use super::grouping::{Grouping, SCATTERED_MIN, ScatteredValue, Source};
-use super::pages::Span;
+use super::pages::{Span, prefetch, prefetch_all};
 use super::residency::{self, Residency};
-use super::view::{Place, View};
+use super::view::{Location, Place, View};
 use crate::context::Context;
 use crate::error::require;
 use crate::{DiskError, Fetch, Head, LazyKeys};
@@ -26,7 +24,6 @@ use crate::{DiskError, Fetch, Head, LazyKeys};
 const FETCH_AHEAD_VALUES: usize = 2;
 /// Past this many bytes of a value, the processor's own prefetcher takes over. Guessed.
 const FETCH_AHEAD_BYTES_MAX: usize = 4096;
-const CACHE_LINE_BYTES: usize = 64;
 /// Values lie together if no more than this many of their length would fit between them. Guessed.
 const GAP_VALUES_MAX: u64 = 4;
 /// This many values that lie together aren't scattered, and nor are fewer with this many bytes.
@@ -56,7 +53,7 @@ pub(super) struct Lender<'a, Changes> {
 /// A key of a batch that has a value.
 #[derive(Clone, Copy)]
 struct Wanted {
-    /// Where it is in the file; nowhere if it is among the recent changes.
+    /// Where it is in the file; nowhere if it is in memory.
     frame: Span,
     /// The checksum that the frame must have.
     checksum: u64,
@@ -67,9 +64,11 @@ struct Wanted {
 
 /// A batch whose keys have been looked for.
 struct Located {
-    /// So far, only the values that are among the recent changes.
+    /// So far, only the values that are in memory.
     values: Vec<Option<Bytes>>,
     changed: Vec<Wanted>,
+    /// Small values that are deferred.
+    at_hand: Vec<Wanted>,
     /// In the file's order.
     stored: Vec<Wanted>,
 }
@@ -136,41 +135,45 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         let cached_locations = self.view.cached_locations(&key_hashes);
         let (mut values, mut stored) =
             (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
-        let (mut changed, mut searched, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut changed, mut at_hand) = (Vec::new(), Vec::new());
+        let (mut searched, mut bytes) = (Vec::new(), 0);
         for (position, (key, &key_hash)) in keys.iter().zip(&key_hashes).enumerate() {
             if bytes >= bytes_max {
                 break;
             }
             let change = (self.changes)(key, key_hash);
             values.push(change.flatten().cloned());
+            let in_memory = Wanted { frame: Span::default(), checksum: 0, key_hash, position };
             if let Some(value) = change {
                 bytes += value.map_or(0, Bytes::len);
-                changed.extend(value.map(|_| Wanted {
-                    frame: Span::default(),
-                    checksum: 0,
-                    key_hash,
-                    position,
-                }));
+                changed.extend(value.map(|_| in_memory));
                 continue;
             }
             let Place { frame, checksum, .. } = match cached_locations[position] {
                 Some(place) => place,
-                None => {
-                    let Some(place) = self.view.locate(key, key_hash)? else { continue };
-                    searched.push((key_hash, place));
-                    place
-                }
+                None => match self.view.locate(key, key_hash)? {
+                    Some(Location::InFile(place)) => {
+                        searched.push((key_hash, place));
+                        place
+                    }
+                    Some(Location::AtHand(value)) => {
+                        bytes += values[position].insert(value).len();
+                        at_hand.push(in_memory);
+                        continue;
+                    }
+                    None => continue,
+                },
             };
             bytes += frame.bytes().saturating_sub(Frame::bytes(key.len(), 0));
             stored.push(Wanted { frame, checksum, key_hash, position });
         }
         self.view.remember(&searched);
         stored.sort_unstable_by_key(|wanted| wanted.frame.start);
-        Ok(Located { values, changed, stored })
+        Ok(Located { values, changed, at_hand, stored })
     }
 
     fn note_scattered(&self, keys: &[&[u8]], located: &Located, source: Source) {
-        let Located { values, changed, stored } = located;
+        let Located { values, changed, at_hand, stored } = located;
         let clusters = stored.chunk_by(|left, right| {
             right.frame.start <= left.frame.end + GAP_VALUES_MAX * left.frame.bytes() as u64
         });
@@ -178,7 +181,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             let bytes = cluster.iter().map(|wanted| wanted.frame.bytes() as u64);
             cluster.len() < CLUSTER_VALUES_MIN && bytes.sum::<u64>() < CLUSTER_BYTES_MIN
         };
-        let scattered = clusters.filter(is_small).flatten().chain(changed);
+        let scattered = clusters.filter(is_small).flatten().chain(changed).chain(at_hand);
         let count = scattered.clone().count();
         if count < SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE) {
             return;
@@ -209,8 +212,7 @@ fn check_all(
     for Wanted { frame, .. } in wanted {
         if let Some(later) = later.next() {
             let bytes = view.pages.read(later.frame)?;
-            let bytes = &bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)];
-            bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
+            prefetch_all(&bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)]);
         }
         copies.extend_from_slice(view.pages.read(*frame)?);
     }
@@ -251,13 +253,3 @@ fn copy_misplaced(
     values.truncate(position);
     Ok(())
 }
-
-#[cfg(target_arch = "x86_64")]
-fn prefetch(byte: &u8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: every x86-64 processor has the instruction, and it changes nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-fn prefetch(_: &u8) {}

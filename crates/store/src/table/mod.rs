@@ -9,6 +9,7 @@
 //! | `format` | what is stored in LMDB: small values, packs of other values, and locators |
 //! | `file`, `inspect`, `lmdb_format` | open the file, after checking all of it |
 //! | `writer`, `commit`, `packs` | write it, and reclaim the holes in packs |
+//! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
 //! | `page_checksums` | what each page of that commit's tree must hold |
 //! | `lending`, `location_cache` | read a batch into one buffer, mostly without the tree |
@@ -21,6 +22,7 @@
 //! | `freeing` | a thread that frees large layers |
 
 mod commit;
+mod deferred;
 mod file;
 mod format;
 mod freeing;
@@ -34,9 +36,11 @@ mod location_cache;
 mod packs;
 mod page_checksums;
 mod pages;
+mod replay;
 mod residency;
 mod snapshot;
 mod space;
+mod sweep;
 mod tree;
 mod view;
 mod writer;
@@ -337,7 +341,7 @@ impl Table for FileTable {
     }
 
     fn file_offset(&self, key: &[u8]) -> Option<u64> {
-        let place = self.shared.context.or_stop(self.view.locate(key, xxh3_64(key)))?;
+        let place = self.shared.context.or_stop(self.view.locate(key, xxh3_64(key)))?.in_file()?;
         Some(place.frame.start)
     }
 

@@ -94,7 +94,9 @@ impl Packs {
     }
 
     /// After a whole file has been counted: every locator must have its pack.
-    pub fn check(&self) -> Result<(), DiskError> {
+    pub fn check(&mut self) -> Result<(), DiskError> {
+        // The tree's outdated locators may have named packs that are gone.
+        self.usage.retain(|_, usage| usage.live_bytes > 0 || usage.disk_bytes > 0);
         let is_whole = self.usage.values().all(|usage| usage.live_bytes <= usage.disk_bytes);
         require(is_whole, "a pack is missing")
     }

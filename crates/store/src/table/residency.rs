@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Frame;
 use super::pages::{Pages, Span};
-use super::view::View;
+use super::tree::leaf_of;
+use super::view::{Location, View};
 use crate::{DiskError, HEADS_ONLY};
 
 /// Guessed: it adds about a tenth of a system call to a key.
@@ -93,6 +94,19 @@ pub(super) fn fetch_if_cold(
     }
 }
 
+/// Has the disk begin to read the leaves where these keys belong, unless a sample of them is cached.
+pub(super) fn read_leaves_ahead<'k>(
+    view: &View,
+    keys: impl Iterator<Item = &'k [u8]> + Clone,
+) -> Result<(), DiskError> {
+    let leaf = |key| leaf_of(&view.pages, &view.root, key);
+    let is_cold = |leaf: Span| view.pages.cached_pages(leaf).contains(&false);
+    if keys.clone().step_by(WRITER_SAMPLE_INTERVAL_KEYS).any(|key| leaf(key).is_ok_and(is_cold)) {
+        keys.map(leaf).try_for_each(|leaf| leaf.map(|leaf| view.pages.read_ahead(leaf)))?;
+    }
+    Ok(())
+}
+
 /// What a read of these keys would wait for first, in the file's order: pages of the tree, and the
 /// frames of those keys whose search needs no more of it.
 fn uncached<'k>(
@@ -140,7 +154,7 @@ fn locate_if_cached<'k>(
     {
         if place.is_none()
             && view.is_search_cached(key, key_hash, &mut is_cached)?
-            && let Some(found) = view.locate(key, key_hash)?
+            && let Some(found) = view.locate(key, key_hash)?.and_then(Location::in_file)
         {
             searched.push((key_hash, found));
             place = Some(found);

@@ -167,6 +167,15 @@ fn child_place(branch: &Page, sought: &Sought) -> Result<usize, DiskError> {
     Ok(branch.search(1, sought, Ordering::is_le)? - 1)
 }
 
+/// Where the leaf is in which a pair's search ends.
+pub(super) fn leaf_of(pages: &Pages, root: &ExpectedPage, key: &[u8]) -> Result<Span, DiskError> {
+    let (sought, mut page) = (Sought::new(Space::Pairs, key), root);
+    while let Some(branch) = page.branch() {
+        page = &page.children()[child_place(branch, &sought)?];
+    }
+    Ok(Page::span(pages, page.number))
+}
+
 /// Whether `is_cached` holds for each page that a search would read, and for the leaf beside the
 /// last if the search ends at its edge. No page is touched before `is_cached` has accepted it.
 pub(super) fn is_search_cached(

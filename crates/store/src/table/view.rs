@@ -8,11 +8,13 @@
 //! of it, since a damaged branch leaves a search between the wrong two. A neighbour is a small value
 //! or a locator, so that is cheap.
 
+use std::iter::Peekable;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::deferred::{self, Deferred};
 use super::format::{Entry, Frame, Locator, Space};
 use super::location_cache::LocationCache;
 use super::page_checksums::ExpectedPage;
@@ -26,6 +28,8 @@ use crate::{DiskError, Head};
 pub(super) struct View {
     pub pages: Arc<Pages>,
     pub root: ExpectedPage,
+    /// They take the place of what the tree has under their keys.
+    pub deferred: Arc<Deferred>,
     pub location_cache: Arc<LocationCache>,
 }
 
@@ -39,6 +43,19 @@ pub(super) struct Place {
     pub stays: bool,
 }
 
+/// Where a value is to be had.
+pub(super) enum Location {
+    InFile(Place),
+    /// A small value that hasn't reached its leaf.
+    AtHand(Bytes),
+}
+
+impl Location {
+    pub fn in_file(self) -> Option<Place> {
+        if let Self::InFile(place) = self { Some(place) } else { None }
+    }
+}
+
 /// A pair's node, and what it stores.
 type Found = (Node, Entry<Bytes>);
 /// A key, and what is stored under it.
@@ -49,27 +66,37 @@ pub(super) struct Entries<'a> {
     view: &'a View,
     cursor: Cursor<'a>,
     previous_key: Bytes,
+    next_in_tree: Option<Pair>,
+    deferred: Peekable<deferred::Entries<'a>>,
 }
 
 impl View {
     pub fn get(&self, key: &[u8], key_hash: u64) -> Result<Option<Bytes>, DiskError> {
-        self.find(key, key_hash)?.map(|(_, entry)| self.value(key, &entry)).transpose()
+        self.find(key, key_hash)?.map(|entry| self.value(key, &entry)).transpose()
     }
 
     pub fn head(&self, key: &[u8], key_hash: u64) -> Result<Option<Head>, DiskError> {
-        Ok(self.find(key, key_hash)?.map(|(_, entry)| entry.head()))
+        Ok(self.find(key, key_hash)?.map(|entry| entry.head()))
     }
 
     /// Searches the tree, and doesn't touch a packed value.
-    pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Place>, DiskError> {
-        let place = |(node, entry): Found| match entry {
-            Entry::Locator(locator) => self.place_in_pack(key, &locator),
-            Entry::Plain { checksum, .. } => {
-                let frame = Span { start: node.start, end: node.stored.end };
-                Ok(Place { frame, checksum, stays: false })
-            }
-        };
-        self.find(key, key_hash)?.map(place).transpose()
+    pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Location>, DiskError> {
+        let locator =
+            match self.deferred.get(key).map(|it| Entry::check(key_hash, it)).transpose()? {
+                Some(Entry::Locator(locator)) => locator,
+                Some(Entry::Plain { value, .. }) => {
+                    return Ok(Some(Location::AtHand(Bytes::copy_from_slice(value))));
+                }
+                None => match self.find_in_tree(key, key_hash)? {
+                    Some((_, Entry::Locator(locator))) => locator,
+                    Some((node, Entry::Plain { checksum, .. })) => {
+                        let frame = Span { start: node.start, end: node.stored.end };
+                        return Ok(Some(Location::InFile(Place { frame, checksum, stays: false })));
+                    }
+                    None => return Ok(None),
+                },
+            };
+        Ok(Some(Location::InFile(self.place_in_pack(key, &locator)?)))
     }
 
     /// The place that the location cache has under each hash. It may be that of another key.
@@ -92,10 +119,12 @@ impl View {
         key_hash: u64,
         is_cached: &mut impl FnMut(Span) -> bool,
     ) -> Result<bool, DiskError> {
-        if !tree::is_search_cached(&self.pages, &self.root, Space::Pairs, key, is_cached)? {
+        if self.deferred.get(key).is_none()
+            && !tree::is_search_cached(&self.pages, &self.root, Space::Pairs, key, is_cached)?
+        {
             return Ok(false);
         }
-        let Some((_, Entry::Locator(locator))) = self.find(key, key_hash)? else { return Ok(true) };
+        let Some(Entry::Locator(locator)) = self.find(key, key_hash)? else { return Ok(true) };
         tree::is_search_cached(
             &self.pages,
             &self.root,
@@ -121,10 +150,21 @@ impl View {
         let mut cursor = Cursor::seek(&self.pages, &self.root, Space::Pairs, from)?;
         // The search for the start can be misled like any other.
         entry_at(&mut cursor, from, xxh3_64(from))?;
-        Ok(Entries { view: self, cursor, previous_key: Bytes::new() })
+        let (previous_key, deferred) = (Bytes::new(), self.deferred.entries_from(from).peekable());
+        let mut entries =
+            Entries { view: self, cursor, previous_key, next_in_tree: None, deferred };
+        entries.step_in_tree().map(|_| entries)
     }
 
-    fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<Found>, DiskError> {
+    pub fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
+        match self.deferred.get(key) {
+            Some(stored) => Ok(Some(Entry::check(key_hash, stored)?.copied())),
+            None => Ok(self.find_in_tree(key, key_hash)?.map(|(_, entry)| entry)),
+        }
+    }
+
+    /// What the tree has under a key, which may be outdated.
+    pub fn find_in_tree(&self, key: &[u8], key_hash: u64) -> Result<Option<Found>, DiskError> {
         entry_at(&mut Cursor::seek(&self.pages, &self.root, Space::Pairs, key)?, key, key_hash)
     }
 
@@ -160,7 +200,7 @@ fn check(node: &Node, key_hash: u64) -> Result<Entry<Bytes>, DiskError> {
 /// None for the summary, which follows the last pair.
 fn checked_pair(node: &Node) -> Result<Option<Pair>, DiskError> {
     let (space, key) = Space::split(&node.name)?;
-    require(space != Space::Packs, "the table's keys are corrupt")?;
+    require(matches!(space, Space::Pairs | Space::Summary), "the table's keys are corrupt")?;
     let entry = check(node, xxh3_64(key))?;
     Ok((space == Space::Pairs).then(|| (node.name.slice_ref(key), entry)))
 }
@@ -179,14 +219,26 @@ impl Entries<'_> {
         Ok(())
     }
 
-    /// Not to be called again after it has returned none.
     pub fn next_entry(&mut self) -> Result<Option<Pair>, DiskError> {
-        let Some((key, entry)) = checked_pair(&self.cursor.node()?)? else {
-            return Ok(None);
+        let in_tree = self.next_in_tree.as_ref().map(|(key, _)| key);
+        let Some((key, stored)) = self.deferred.next_if(|it| in_tree.is_none_or(|key| it.0 <= key))
+        else {
+            return if in_tree.is_some() { self.step_in_tree() } else { Ok(None) };
         };
-        self.cursor.step_forward();
-        let previous_key = std::mem::replace(&mut self.previous_key, key.clone());
-        require(previous_key < key, "the table's keys are out of order")?;
-        Ok(Some((key, entry)))
+        if in_tree == Some(&key) {
+            self.step_in_tree()?;
+        }
+        Entry::check_owned(xxh3_64(&key), &stored).map(|entry| Some((key, entry)))
+    }
+
+    /// Reads the tree's next pair, and returns the one before.
+    fn step_in_tree(&mut self) -> Result<Option<Pair>, DiskError> {
+        let next = checked_pair(&self.cursor.node()?)?;
+        if let Some((key, _)) = &next {
+            self.cursor.step_forward();
+            let previous_key = std::mem::replace(&mut self.previous_key, key.clone());
+            require(previous_key < key, "the table's keys are out of order")?;
+        }
+        Ok(std::mem::replace(&mut self.next_in_tree, next))
     }
 }

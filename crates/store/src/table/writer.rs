@@ -14,7 +14,7 @@ use super::file::TableFile;
 use super::layer::Layer;
 use super::lending::Shared;
 use super::residency::fetch_if_cold;
-use super::view::View;
+use super::view::{Location, View};
 use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::{DiskError, Ticket};
@@ -136,7 +136,12 @@ impl Writer {
         for keys in dropped.chunks(LOCATIONS_PER_INSERT) {
             let mut places = Vec::new();
             for (key_hash, key) in keys {
-                places.extend(after.locate(key, *key_hash)?.map(|place| (*key_hash, place)));
+                places.extend(
+                    after
+                        .locate(key, *key_hash)?
+                        .and_then(Location::in_file)
+                        .map(|place| (*key_hash, place)),
+                );
             }
             after.remember(&places);
             self.context.table_steps.fetch_add(keys.len() as u64, Ordering::Relaxed);
@@ -159,6 +164,8 @@ impl Writer {
             }
         };
         replacement.commit(self.next_commits(), |commit| {
+            // They come in order, so they share their leaves already.
+            commit.defer_nothing();
             commit.change_all(pairs.iter().map(|(key, value)| (&key[..], value.as_deref())))
         })?;
         Ok(replacement)

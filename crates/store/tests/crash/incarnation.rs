@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 /// So small that a few writes rotate and purge the log's files.
 const LOG_FILE_BYTES: u64 = 8 << 10;
 const KEY_COUNT: u8 = 40;
+const WIDE_KEY_COUNT: u32 = 300;
 
 type Pairs = BTreeMap<Bytes, Bytes>;
 
@@ -74,6 +75,11 @@ pub enum Step {
     Checkpoint(usize),
     /// The same, with a write to the log under way at the same time.
     CheckpointBesideAppend(usize),
+    /// Changes this many of several hundred other keys, and checkpoints. A tree with most of those is
+    /// large enough to defer a few dozen changes.
+    ChangeWidely(usize),
+    /// Requires that some change has not reached the tree.
+    ExpectDeferred,
     /// Abandons one replacement of the table, and finishes another.
     ReplaceTable,
     /// Gives the disk up, and then gets it back with the operator's override.
@@ -162,6 +168,20 @@ impl Incarnation {
             Step::CheckpointBesideAppend(changes) => {
                 self.checkpoint(changes, |incarnation| incarnation.write_entry(end, 5000, false))
             }
+            Step::ChangeWidely(changes) => {
+                for _ in 0..changes {
+                    let key = format!("w{}", self.random.random_range(0..WIDE_KEY_COUNT));
+                    let bytes = [30, 100, 300, 600][self.random.random_range(0..4)];
+                    let value = self.random_bytes(bytes);
+                    self.change(key.into(), value);
+                }
+                self.checkpoint(0, |_| Ok(()))
+            }
+            Step::ExpectDeferred => {
+                let table = &self.disk.as_ref().unwrap().table;
+                assert!(self.table.keys().any(|key| table.file_offset(key).is_none()));
+                Ok(())
+            }
             Step::ReplaceTable => self.replace_table(),
             Step::GiveUpAndOverride => {
                 self.disk = None;
@@ -211,18 +231,22 @@ impl Incarnation {
     fn checkpoint(&mut self, changes: usize, meanwhile: impl Fn(&mut Self) -> Outcome) -> Outcome {
         for _ in 0..changes {
             let (key, value) = self.random_pair();
-            if self.random.random_ratio(1, 4) {
-                self.disk().table.delete(&key);
-                self.table.remove(&key);
-            } else {
-                self.disk().table.put(&key, value.to_vec());
-                self.table.insert(key, value);
-            }
+            self.change(key, value);
         }
         self.begin();
         let ticket = self.disk().table.checkpoint();
         meanwhile(self)?;
         self.wait(|disk| disk.table.synced() >= ticket)
+    }
+
+    fn change(&mut self, key: Bytes, value: Bytes) {
+        if self.random.random_ratio(1, 4) {
+            self.disk().table.delete(&key);
+            self.table.remove(&key);
+        } else {
+            self.disk().table.put(&key, value.to_vec());
+            self.table.insert(key, value);
+        }
     }
 
     fn replace_table(&mut self) -> Outcome {

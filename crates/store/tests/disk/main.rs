@@ -2,6 +2,7 @@
 
 mod agreement;
 mod damage;
+mod deferring;
 mod failure;
 mod lending;
 mod live_damage;
