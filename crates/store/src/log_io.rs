@@ -6,6 +6,7 @@
 //! The engine answers a failed sync with a panic, which a release build can't catch. It syncs its folder
 //! without going through the file layer, so only a panic hook can turn all of those into reports.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -22,6 +23,12 @@ use crate::context::{Context, sync_folder};
 
 /// Holds the bytes that a recovery last cut from the end of a file.
 pub(crate) const CUT_FILE: &str = "last-cut";
+/// The first write to each allocated block makes its sync write the file system's own records too. So
+/// an append up to this size writes zeroes ahead of itself. Guessed: for a larger one, writing every byte
+/// twice would cost more.
+const SMALL_APPEND_BYTES_MAX: usize = 16 << 10;
+/// Derived: a disk writes this about as fast as one page.
+const ZEROED_AHEAD_BYTES: u64 = 64 << 10;
 
 thread_local! {
     /// The disk whose engine this thread called last.
@@ -68,6 +75,15 @@ pub(crate) struct OpenFile {
 pub(crate) struct Cursor {
     open: Arc<OpenFile>,
     offset: u64,
+    /// How far a writer has allocated the file, and how far it has written to it, zeroes included.
+    allocated_end: u64,
+    written_end: u64,
+}
+
+impl Cursor {
+    fn new(open: Arc<OpenFile>) -> Self {
+        Self { open, offset: 0, allocated_end: 0, written_end: 0 }
+    }
 }
 
 impl FileSystem for PlainFiles {
@@ -95,11 +111,11 @@ impl FileSystem for PlainFiles {
     }
 
     fn new_reader(&self, open: Arc<OpenFile>) -> io::Result<Cursor> {
-        Ok(Cursor { open, offset: 0 })
+        Ok(Cursor::new(open))
     }
 
     fn new_writer(&self, open: Arc<OpenFile>) -> io::Result<Cursor> {
-        Ok(Cursor { open, offset: 0 })
+        Ok(Cursor::new(open))
     }
 }
 
@@ -136,7 +152,16 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.open.file.write_at(bytes, self.offset).inspect(|count| self.offset += *count as u64)
+        let end = self.offset + bytes.len() as u64;
+        let mut written = Cow::Borrowed(bytes);
+        if bytes.len() <= SMALL_APPEND_BYTES_MAX && end > self.written_end {
+            let zeroes = ZEROED_AHEAD_BYTES.min(self.allocated_end.saturating_sub(end));
+            written.to_mut().resize(bytes.len() + zeroes as usize, 0);
+        }
+        let count = self.open.file.write_at(&written, self.offset)?;
+        self.written_end = self.written_end.max(self.offset + count as u64);
+        self.offset = end.min(self.offset + count as u64);
+        Ok(count.min(bytes.len()))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -157,12 +182,14 @@ impl Seek for Cursor {
 
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.offset = offset as u64;
+        [self.offset, self.allocated_end, self.written_end] = [offset as u64; 3];
         self.open.file.set_len(self.offset)
     }
 
     /// The engine carries on if this fails, as it does on a file system that can't allocate ahead.
     fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
-        Ok(fallocate(&self.open.file, FallocateFlags::empty(), offset as u64, bytes as u64)?)
+        fallocate(&self.open.file, FallocateFlags::empty(), offset as u64, bytes as u64)?;
+        self.allocated_end = (offset + bytes) as u64;
+        Ok(())
     }
 }
