@@ -21,12 +21,12 @@ use super::layer::Change;
 use super::lmdb_format::PAGE_HEADER_BYTES;
 use super::packs::Packs;
 use super::pages::read_ahead;
-use super::residency::{KEYS_PER_FETCH, fetch_if_cold, read_leaves_ahead};
+use super::residency::{KEYS_PER_FETCH, read_leaves_ahead};
 use super::sweep::{Sweep, deferred_bytes_max};
 use super::view::View;
 use crate::context::{Commits, encode_numbers};
 use crate::error::{damaged, require};
-use crate::{DiskError, HEADS_ONLY, Head};
+use crate::{DiskError, Head};
 
 /// Derived: with its header and trailer it fills 64 KiB, which a disk reads about as fast as 4.
 const PACK_BYTES_MAX: usize = (64 << 10) - PAGE_HEADER_BYTES - TRAILER_BYTES;
@@ -107,8 +107,11 @@ impl<'f> Commit<'f> {
         Ok(())
     }
 
-    fn fetch_leaves<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) -> Result<(), DiskError> {
-        self.before.map_or(Ok(()), |it| fetch_if_cold(it, &Vec::from_iter(keys), HEADS_ONLY))
+    fn fetch_leaves<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]> + Clone,
+    ) -> Result<(), DiskError> {
+        self.before.map_or(Ok(()), |before| read_leaves_ahead(before, keys))
     }
 
     /// Sets a key, and packs its value next to the last one packed, however small it is.

@@ -5,6 +5,7 @@
 //! that is in neither these nor the tree is absent, and a scan never has to skip anything.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Frame;
 use super::pages::prefetch_all;
@@ -15,10 +16,22 @@ const BLOCK_BYTES: usize = 2 << 10;
 #[derive(Default)]
 pub(super) struct Deferred {
     /// None is empty.
-    blocks: Vec<Bytes>,
+    blocks: Vec<Block>,
     /// The start of each block's first key, which decides most comparisons.
     prefixes: Vec<u64>,
     bytes: usize,
+}
+
+#[derive(Clone)]
+struct Block {
+    frames: Bytes,
+    /// A Bloom filter of their keys. Most keys that are looked for aren't deferred.
+    filter: [u64; 4],
+}
+
+/// A word of a block's filter, and two of its bits.
+fn filter_bits(key_hash: u64) -> (usize, u64) {
+    ((key_hash >> 62) as usize, 1 << (key_hash % 64) | 1 << (key_hash / 64 % 64))
 }
 
 impl Deferred {
@@ -27,8 +40,9 @@ impl Deferred {
     }
 
     /// What is stored under a key.
-    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
-        let block = self.blocks.get(self.block_of(key))?;
+    pub fn get(&self, key: &[u8], key_hash: u64) -> Option<&[u8]> {
+        let (block, (word, bits)) = (self.blocks.get(self.block_of(key)), filter_bits(key_hash));
+        let block = &block.filter(|block| block.filter[word] & bits == bits)?.frames;
         let next = frames(&block[bytes_before(block, key)..]).next();
         next.filter(|frame| frame.is_of(key)).map(|frame| frame.stored)
     }
@@ -36,7 +50,7 @@ impl Deferred {
     /// Each key from `from` upward, with what is stored under it.
     pub fn entries_from(&self, from: &[u8]) -> Entries<'_> {
         let mut later = self.blocks[self.block_of(from)..].iter();
-        let rest = later.next().map(|block| block.slice(bytes_before(block, from)..));
+        let rest = later.next().map(|it| it.frames.slice(bytes_before(&it.frames, from)..));
         Entries { rest: rest.unwrap_or_default(), later }
     }
 
@@ -52,7 +66,7 @@ impl Deferred {
                 result.push(self.prefixes[place], block.clone());
                 continue;
             }
-            let mut rest = block.map_or(&[][..], |block| block);
+            let mut rest = block.map_or(&[][..], |block| &block.frames);
             for change in own {
                 let (before, after) = rest.split_at(bytes_before(rest, change.key()));
                 let replaced = frames(after).next().filter(|old| old.name == change.name);
@@ -77,12 +91,12 @@ impl Deferred {
         let first = self.block_of(from);
         let (mut end, mut bytes) = (first, 0);
         while end < self.blocks.len() && bytes < bytes_min {
-            (end, bytes) = (end + 1, bytes + self.blocks[end].len());
+            (end, bytes) = (end + 1, bytes + self.blocks[end].frames.len());
         }
         self.bytes -= bytes;
         self.prefixes.drain(first..end);
-        let taken = self.blocks.drain(first..end).collect();
-        (taken, self.blocks.get(first).map(|next| first_key(next).to_vec()))
+        let taken = self.blocks.drain(first..end).map(|block| block.frames).collect();
+        (taken, self.blocks.get(first).map(|next| first_key(&next.frames).to_vec()))
     }
 
     /// Leaves fewer bytes than a block may have.
@@ -99,12 +113,17 @@ impl Deferred {
 
     fn push_copy(&mut self, block: &[u8]) {
         if !block.is_empty() {
-            self.push(prefix(first_key(block)), Bytes::copy_from_slice(block));
+            let mut filter = [0; 4];
+            for (word, bits) in frames(block).map(|frame| filter_bits(xxh3_64(frame.key()))) {
+                filter[word] |= bits;
+            }
+            let frames = Bytes::copy_from_slice(block);
+            self.push(prefix(first_key(block)), Block { frames, filter });
         }
     }
 
-    fn push(&mut self, prefix: u64, block: Bytes) {
-        self.bytes += block.len();
+    fn push(&mut self, prefix: u64, block: Block) {
+        self.bytes += block.frames.len();
         self.prefixes.push(prefix);
         self.blocks.push(block);
     }
@@ -114,21 +133,22 @@ impl Deferred {
         let prefix = prefix(key);
         let mut count = self.prefixes.partition_point(|&other| other < prefix);
         if self.prefixes.get(count) == Some(&prefix) {
-            count += self.blocks[count..].partition_point(|block| first_key(block) <= key);
+            count += self.blocks[count..].partition_point(|it| first_key(&it.frames) <= key);
         }
         count.saturating_sub(1)
     }
 
     fn starts_by(&self, place: usize, key: &[u8]) -> bool {
-        let order =
-            |it: &u64| it.cmp(&prefix(key)).then_with(|| first_key(&self.blocks[place]).cmp(key));
+        let order = |it: &u64| {
+            it.cmp(&prefix(key)).then_with(|| first_key(&self.blocks[place].frames).cmp(key))
+        };
         self.prefixes.get(place).is_some_and(|it| order(it).is_le())
     }
 }
 
 pub(super) struct Entries<'a> {
     rest: Bytes,
-    later: std::slice::Iter<'a, Bytes>,
+    later: std::slice::Iter<'a, Block>,
 }
 
 impl Iterator for Entries<'_> {
@@ -136,7 +156,7 @@ impl Iterator for Entries<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         if self.rest.is_empty() {
-            self.rest = self.later.next()?.clone();
+            self.rest = self.later.next()?.frames.clone();
         }
         let frame = frames(&self.rest).next()?;
         let entry = (self.rest.slice_ref(frame.key()), self.rest.slice_ref(frame.stored));
@@ -209,7 +229,7 @@ mod tests {
             assert_eq!(model.range(from..).next().map(|(key, _)| key), next.as_ref());
 
             for key in (0..20).map(|_| key(&mut random)) {
-                assert_eq!(deferred.get(&key), model.get(&key).map(Vec::as_slice));
+                assert_eq!(deferred.get(&key, xxh3_64(&key)), model.get(&key).map(Vec::as_slice));
                 let found = deferred.entries_from(&key).map(|it| (it.0.to_vec(), it.1.to_vec()));
                 assert!(found.eq(model.range(key..).map(|it| (it.0.clone(), it.1.clone()))));
             }

@@ -81,21 +81,25 @@ impl View {
 
     /// Searches the tree, and doesn't touch a packed value.
     pub fn locate(&self, key: &[u8], key_hash: u64) -> Result<Option<Location>, DiskError> {
-        let locator =
-            match self.deferred.get(key).map(|it| Entry::check(key_hash, it)).transpose()? {
-                Some(Entry::Locator(locator)) => locator,
-                Some(Entry::Plain { value, .. }) => {
-                    return Ok(Some(Location::AtHand(Bytes::copy_from_slice(value))));
+        let locator = match self
+            .deferred
+            .get(key, key_hash)
+            .map(|it| Entry::check(key_hash, it))
+            .transpose()?
+        {
+            Some(Entry::Locator(locator)) => locator,
+            Some(Entry::Plain { value, .. }) => {
+                return Ok(Some(Location::AtHand(Bytes::copy_from_slice(value))));
+            }
+            None => match self.find_in_tree(key, key_hash)? {
+                Some((_, Entry::Locator(locator))) => locator,
+                Some((node, Entry::Plain { checksum, .. })) => {
+                    let frame = Span { start: node.start, end: node.stored.end };
+                    return Ok(Some(Location::InFile(Place { frame, checksum, stays: false })));
                 }
-                None => match self.find_in_tree(key, key_hash)? {
-                    Some((_, Entry::Locator(locator))) => locator,
-                    Some((node, Entry::Plain { checksum, .. })) => {
-                        let frame = Span { start: node.start, end: node.stored.end };
-                        return Ok(Some(Location::InFile(Place { frame, checksum, stays: false })));
-                    }
-                    None => return Ok(None),
-                },
-            };
+                None => return Ok(None),
+            },
+        };
         Ok(Some(Location::InFile(self.place_in_pack(key, &locator)?)))
     }
 
@@ -119,7 +123,7 @@ impl View {
         key_hash: u64,
         is_cached: &mut impl FnMut(Span) -> bool,
     ) -> Result<bool, DiskError> {
-        if self.deferred.get(key).is_none()
+        if self.deferred.get(key, key_hash).is_none()
             && !tree::is_search_cached(&self.pages, &self.root, Space::Pairs, key, is_cached)?
         {
             return Ok(false);
@@ -157,7 +161,7 @@ impl View {
     }
 
     pub fn find(&self, key: &[u8], key_hash: u64) -> Result<Option<Entry<Bytes>>, DiskError> {
-        match self.deferred.get(key) {
+        match self.deferred.get(key, key_hash) {
             Some(stored) => Ok(Some(Entry::check(key_hash, stored)?.copied())),
             None => Ok(self.find_in_tree(key, key_hash)?.map(|(_, entry)| entry)),
         }
