@@ -56,6 +56,8 @@ pub(super) struct Commit<'f> {
     hole_bytes: usize,
     /// The last commit, unless this is the file's first.
     before: Option<&'f View>,
+    /// Its highest key. Those beyond it, as in a copy of a table, need no search.
+    last_key: Vec<u8>,
     /// What this one stores under each name that it has changed: nothing, if it has deleted it.
     entries: BTreeMap<Vec<u8>, Vec<u8>>,
     deferred_bytes_max: usize,
@@ -72,19 +74,20 @@ impl<'f> Commit<'f> {
         contents: &'f mut Contents,
         before: Option<&'f View>,
         steps: &'f AtomicU64,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, DiskError> {
+        Ok(Self {
             transaction,
             tree,
             contents,
             filling: None,
             hole_bytes: 0,
             before,
+            last_key: before.map(View::last_key).transpose()?.unwrap_or_default(),
             entries: BTreeMap::new(),
             deferred_bytes_max: before.map_or(0, |it| deferred_bytes_max(&it.pages.meta)),
             outdated: Vec::new(),
             steps,
-        }
+        })
     }
 
     /// Has every entry reach the tree with this commit.
@@ -164,7 +167,7 @@ impl<'f> Commit<'f> {
         if let Some(before) = self.before {
             read_leaves_ahead(before, frames.iter().map(Frame::key))?;
             // LMDB's own search checks nothing, so damage may hide a pair from it.
-            for key in frames.iter().map(Frame::key) {
+            for key in frames.iter().map(Frame::key).filter(|key| **key <= *self.last_key) {
                 let old = before.find_in_tree(key, xxh3_64(key))?;
                 let checksum = old.map_or(0, |(_, entry)| entry.value_checksum());
                 self.contents.digest = self.contents.digest.wrapping_sub(checksum);
@@ -332,6 +335,7 @@ impl<'f> Commit<'f> {
         match self.entries.get(&Space::Pairs.name(key)) {
             Some(stored) if stored.is_empty() => Ok(None),
             Some(stored) => Ok(Some(Entry::check(key_hash, stored)?.copied())),
+            None if *key > *self.last_key => Ok(None),
             None => self.before.map_or(Ok(None), |before| before.find(key, key_hash)),
         }
     }

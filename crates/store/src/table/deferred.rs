@@ -47,6 +47,10 @@ impl Deferred {
         next.filter(|frame| frame.is_of(key)).map(|frame| frame.stored)
     }
 
+    pub fn last_key(&self) -> &[u8] {
+        self.blocks.last().and_then(|it| frames(&it.frames).last()).map_or(&[], |it| it.key())
+    }
+
     /// Each key from `from` upward, with what is stored under it.
     pub fn entries_from(&self, from: &[u8]) -> Entries<'_> {
         let mut later = self.blocks[self.block_of(from)..].iter();

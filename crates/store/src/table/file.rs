@@ -157,7 +157,7 @@ impl TableFile {
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
         let transaction = self.environment.write_txn()?;
         let mut commit =
-            Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps);
+            Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps)?;
         make_changes(&mut commit)?;
         let (deferred, mut outdated) = commit.finish(commits)?;
         let pages = self.last_pages()?;

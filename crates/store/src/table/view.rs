@@ -23,6 +23,9 @@ use super::tree::{self, Cursor, Node};
 use crate::error::{damaged, require};
 use crate::{DiskError, Head};
 
+/// Derived: with a tenth of the values cold, 97% of such samples have one.
+const SAMPLED_VALUES: usize = 32;
+
 /// The file as of one commit. Any thread may read it.
 #[derive(Clone)]
 pub(super) struct View {
@@ -167,6 +170,14 @@ impl View {
         }
     }
 
+    /// The highest key that it has, or an empty one.
+    pub fn last_key(&self) -> Result<Vec<u8>, DiskError> {
+        let mut cursor = Cursor::seek(&self.pages, &self.root, Space::Summary, &[])?;
+        require(checked_pair(&cursor.node()?)?.is_none(), "the table's keys are corrupt")?;
+        let last = if cursor.step_back()? { checked_pair(&cursor.node()?)? } else { None };
+        Ok(last.as_ref().map_or(&[][..], |(key, _)| key).max(self.deferred.last_key()).to_vec())
+    }
+
     /// What the tree has under a key, which may be outdated.
     pub fn find_in_tree(&self, key: &[u8], key_hash: u64) -> Result<Option<Found>, DiskError> {
         entry_at(&mut Cursor::seek(&self.pages, &self.root, Space::Pairs, key)?, key, key_hash)
@@ -211,11 +222,17 @@ fn checked_pair(node: &Node) -> Result<Option<Pair>, DiskError> {
 
 impl Entries<'_> {
     /// Asks the kernel for the next `bytes` of values, without touching them. They may lie all
-    /// over the file, so a scan would otherwise wait for the disk once for each.
+    /// over the file, so a scan would otherwise wait for the disk once for each. If the first of them
+    /// are all in the cache, it takes the others to be.
     pub fn prefetch(mut self, mut bytes: usize) -> Result<(), DiskError> {
-        while let Some((key, entry)) = self.next_entry()? {
+        let (pages, mut cached, mut is_cold) = (&self.view.pages, 0, false);
+        while cached < SAMPLED_VALUES
+            && let Some((key, entry)) = self.next_entry()?
+        {
             if let Entry::Locator(locator) = entry {
-                self.view.pages.read_ahead(self.view.place_in_pack(&key, &locator)?.frame);
+                let frame = self.view.place_in_pack(&key, &locator)?.frame;
+                is_cold = is_cold || pages.cached_pages(frame).contains(&false);
+                if is_cold { pages.read_ahead(frame) } else { cached += 1 }
             }
             let Some(left) = bytes.checked_sub(key.len() + entry.head().value_bytes) else { break };
             bytes = left;
