@@ -117,7 +117,10 @@ pub(crate) enum Touched {
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("encoding to memory can't fail").into()
+        // A buffer that grew would be copied several times, and keep its slack for as long as the log.
+        let bytes = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
+        let encoded = bytes.and_then(|bytes| postcard::to_io(self, Vec::with_capacity(bytes)));
+        encoded.expect("encoding to memory can't fail").into()
     }
 
     /// None for a leader's empty first entry.

@@ -79,7 +79,17 @@ impl State {
         key: ItemKey<'_>,
         proof: Option<MoveId>,
     ) -> Location<'_> {
-        let pointer = Self::header(table, key).and_then(Header::pointer);
+        self.find_unowned_with(Self::header(table, key), key, proof)
+    }
+
+    /// The same, for a caller that has just looked the key's record up.
+    pub fn find_unowned_with(
+        &self,
+        header: Option<Header>,
+        key: ItemKey<'_>,
+        proof: Option<MoveId>,
+    ) -> Location<'_> {
+        let pointer = header.and_then(Header::pointer);
         let staged = |id| self.staged(id, key.bytes);
         Location::of_unowned(self.id, &self.slots, key, pointer, proof, staged)
     }

@@ -45,6 +45,7 @@ mod tree;
 mod view;
 mod writer;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -60,7 +61,7 @@ pub use self::inspect::check_table_file;
 use self::layer::{Layer, RetiredLayer};
 use self::lending::{Changed, Lender, Shared};
 use self::snapshot::FileSnapshot;
-use self::space::Space;
+use self::space::{DiskSpace, Space};
 use self::view::View;
 use self::writer::{Done, Job, Writer};
 use crate::changed_keys::ChangedKeys;
@@ -94,6 +95,7 @@ pub(crate) struct FileTable {
     /// What is left of the one before.
     retired: Option<RetiredLayer>,
     repacking: Repacking,
+    disk_space: Cell<Option<DiskSpace>>,
     /// Bytes of a replacement that the writer has yet to store.
     replacement_bytes: usize,
     changed_keys: ChangedKeys,
@@ -123,7 +125,10 @@ impl FileTable {
     fn space(&self) -> Option<Space> {
         let Context { lock, map_bytes, .. } = &*self.shared.context;
         let map_bytes = map_bytes.load(std::sync::atomic::Ordering::Relaxed);
-        Space::measure(lock, &self.view.pages.meta, self.unsynced_bytes(), map_bytes)
+        let disk =
+            self.disk_space.get().filter(DiskSpace::is_fresh).or_else(|| DiskSpace::measure(lock));
+        self.disk_space.set(disk);
+        Some(Space::new(disk?, &self.view.pages.meta, self.unsynced_bytes(), map_bytes))
     }
 
     pub fn create(context: Arc<Context>, manifest: Manifest) -> Result<Self, DiskError> {
@@ -155,6 +160,7 @@ impl FileTable {
             dropped: None,
             retired: None,
             repacking: Repacking::Idle,
+            disk_space: Cell::default(),
             replacement_bytes: 0,
             changed_keys: ChangedKeys::default(),
             issued: Ticket(0),

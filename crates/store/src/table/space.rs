@@ -5,6 +5,7 @@
 //! too, for the log, and for a second table, as when one is copied from a peer.
 
 use std::fs::File;
+use std::time::{Duration, Instant};
 
 use huddle_wire::coordination::DiskUse;
 
@@ -34,6 +35,31 @@ pub(super) fn map_bytes(capacity_bytes: u64, file_bytes: u64) -> u64 {
     wanted.clamp(32 << 30, 8 << 40).next_multiple_of(1 << 30)
 }
 
+/// What a file system has said of itself.
+#[derive(Clone, Copy)]
+pub(super) struct DiskSpace {
+    bytes: u64,
+    free_bytes: u64,
+    asked_at: Instant,
+}
+
+impl DiskSpace {
+    /// Derived: a table writes about a megabyte in this time, and a leader takes dozens of writes.
+    const LASTS: Duration = Duration::from_millis(2);
+
+    /// Asks the file system of `neighbour`. Some don't say.
+    pub fn measure(neighbour: &File) -> Option<Self> {
+        let disk = rustix::fs::fstatvfs(neighbour).ok().filter(|it| it.f_blocks > 0)?;
+        let [bytes, free_bytes] =
+            [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
+        Some(Self { bytes, free_bytes, asked_at: Instant::now() })
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.asked_at.elapsed() < Self::LASTS
+    }
+}
+
 /// A table and its disk, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Space {
@@ -49,20 +75,19 @@ pub(super) struct Space {
 }
 
 impl Space {
-    /// Asks the file system of `neighbour`. Some don't say. The end of the map counts as the disk's.
-    pub fn measure(neighbour: &File, meta: &Meta, changes: usize, map_bytes: u64) -> Option<Self> {
-        let disk = rustix::fs::fstatvfs(neighbour).ok().filter(|it| it.f_blocks > 0)?;
+    /// The end of the map counts as the disk's.
+    pub fn new(disk: DiskSpace, meta: &Meta, changes: usize, map_bytes: u64) -> Self {
         // Pages are numbered in 32 bits, so this also keeps a damaged count from overflowing.
         let bytes = |pages: u64| pages.min(u32::MAX.into()) * meta.page_bytes as u64;
         let unmapped = map_bytes.saturating_sub(bytes(meta.last_page)).max(FULL_BELOW_BYTES);
-        Some(Self {
-            disk: disk.f_blocks.saturating_mul(disk.f_frsize),
-            free: disk.f_bavail.saturating_mul(disk.f_frsize).min(unmapped),
+        Self {
+            disk: disk.bytes,
+            free: disk.free_bytes.min(unmapped),
             file: bytes(meta.last_page),
             tree: bytes(meta.tree_pages),
             packs: bytes(meta.overflow_pages),
             changes: changes as u64,
-        })
+        }
     }
 
     /// Whether growth must end. A disk that has no room at all isn't short but failed: something

@@ -266,8 +266,9 @@ impl Applier<'_> {
         proof: Option<MoveId>,
         wall_time: UnixMillis,
     ) -> Result<Option<ItemHeader>, Redirect> {
-        let Some(item) = State::header(self.table, key).and_then(Header::owned) else {
-            return match self.state.find_unowned(self.table, key, proof) {
+        let header = State::header(self.table, key);
+        let Some(item) = header.and_then(Header::owned) else {
+            return match self.state.find_unowned_with(header, key, proof) {
                 Location::Absent => Ok(None),
                 Location::Elsewhere(redirect) => Err(redirect),
                 Location::Released(id, _) => {
