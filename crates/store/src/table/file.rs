@@ -154,6 +154,7 @@ impl TableFile {
         commits: Commits,
         make_changes: impl FnOnce(&mut Commit) -> Result<(), DiskError>,
     ) -> Result<HashedKeys, DiskError> {
+        self.former_deferred = None;
         let (before, digest) = (self.view.as_ref(), self.contents.digest);
         let transaction = self.environment.write_txn()?;
         let mut commit =
