@@ -1,6 +1,6 @@
 # Writes to full servers
 
-**Chosen:** LMDB and raft-engine stay. The table defers its leaves' changes, keeps its branches in memory, and checkpoints at 1 MiB.
+**Chosen:** LMDB and raft-engine stay. The table defers its leaves' changes, and keeps its branches in memory.
 The log keeps its second sync. The limit is now the leader's one thread.
 
 `scripts/full_cell.py` measures one full cell beside three durable Redis servers, and checks every answer.
@@ -24,7 +24,7 @@ servers did that for 4% of the time, which is more than a p99 forgives.
 |---|---|---|
 | bytes for a byte: a load; overwrites | 2.1; 3.5 | once to the log and once to a pack; with 30% of holes, cleaning moves 1.4 values for each |
 | a load on one disk for three servers | 95,000 items a second | 1,200 MiB a second, at 2.1 bytes for a byte |
-| a lone write | 0.34 ms of syncs, and six hops | two syncs in a row |
+| a lone write | 0.34 ms of syncs, and six hops | two syncs in a row, over written zeroes |
 | CPU in each replica | Redis's, and a search | the old record says who owns the key, and what room it frees |
 
 ## Deferred leaves
@@ -35,27 +35,75 @@ locators, of 90 bytes each. `crates/store/src/table/sweep.rs` has the design. It
 
     cargo run --release -p huddle-store --example overwrites -- FOLDER 2500000 2048 3 4      # and: 10000000 32 0 4
 
-TABLE1
+| the table alone; one run each, on a busy machine | before | deferred, with branches in memory |
+|---|---|---|
+| 2.5 million × 2 KB, bytes written: a load; steady overwrites | 6,850; 17,990 | 2,588; 6,011 |
+| the same: CPU, µs | 36; 94 | 19; 49 |
+| the same: bytes of disk an item; memory, MiB; opening, µs an item | 2,928; 43; 0.5 | 2,923; 120; 1.5 |
+| 10 million × 32 B, a load: bytes written; CPU, µs | 3,273; 20 | 450; 13 |
+| the same: bytes of disk an item; memory, MiB; opening, µs an item | 180; 152; 0.2 | 145; 442; 0.6 |
 
-- **Deletions are not deferred.** Our first design deferred them too. A scan of the index of expiries would then have skipped up to a million
+**That version read more slowly:** 6.1 µs against 4.5 for a key that the location cache didn't know, since every search walked a block of
+deferred entries first. Each block now has a Bloom filter. These are three alternating runs, with the file in memory:
+
+| CPU for a key, µs | before | now |
+|---|---|---|
+| 500,000 × 2 KB: a first read | 3.6; 2.9; 3.9 | 2.5; 3.1; 1.9 |
+| a second read | 0.5; 0.5; 0.9 | 0.5; 0.8; 0.5 |
+| 2 million × 32 B: a first read | 2.5; 2.0; 3.4 | 2.5; 1.9; 2.9 |
+| a second read | 0.3; 0.2; 0.5 | **0.6; 0.6; 0.7** |
+
+So the price is memory, a slower start, and that last row: the location cache can't hold a small value that is deferred, until its set is packed.
+
+- **Deletions are not deferred.** Our first plan deferred them too. A scan of the index of expiries would then have skipped up to a million
   dead entries each time, and deleting everything would have freed no disk. So a deletion of an old key still costs a page.
-- **Keys that change again and again** fill no memory, so the sweep stood still in that design, and runs would have piled up. Their size now drives it too.
+- **Keys that change again and again** fill no memory, so the sweep would stand still while runs piled up. Their size drives it too.
 - **A tree of one page defers nothing.** At first it did, and a test of damage failed: it rots a value in the file and expects the read to stop, and got the right value from memory.
 - **We built no second engine.** Leaves are now about a sixth of what an overwrite writes. RocksDB read in 8 to 11 µs while it compacted, and
   fjall [in 47](storage-engines.md), where a packed value takes under 1.
 
 ## Each change by itself
 
-TABLE2
+One cell and its clients on 32 cores and one disk. Each row adds to the one above, and is **one run.** The first three were disturbed by the host,
+which kept the machine's processors waiting for 38 to 87 s in all, so trust their bytes, and their CPU a little. The last of Huddle's rows ran on another machine of that kind.
+
+    scripts/full_cell.py --items 700000 --seconds 6 --steps lone steady writers bulk rebuild -- PROGRAM redis
+
+| | load: items a second; CPU, µs; bytes for a byte | 64 writers: the same | p99 at 1,000 writes a second, ms | p99 of reads beside bulk writes, ms | rebuild, MB a second |
+|---|---|---|---|---|---|
+| before | 18,500; 49; 3.9 | 4,200; 145; 4.4 | 32 | 177 | 113 |
+| branches in memory | 17,100; 45; 3.9 | 7,100; 109; 4.5 | 68 | 45 | |
+| deferred leaves | 29,300; 30; 2.3 | 9,300; 92; 2.5 | 14 | 65 | |
+| the three below | 46,000; 24; 2.3 | 13,400; 82; 2.7 | 6.3 | 47 | 271 |
+| Redis | 44,000; 15; 1.1 | 7,800; 57; 1.4 | 6.9 | 35 | 90 |
+
+These steps are too short for cleaning to begin. With it, an overwrite writes 6 KB of table and 2.3 KB of log: 4.1 bytes for a byte.
+
+- **Zeroes ahead of the log's small appends** take 0.1 ms from a bare sync. A lone `SET` took 1.50, 1.47 and 1.47 ms with them; 1.66, 1.48 and 1.47 without; and
+  1.64, 1.70 and 1.42 in 0.5, in alternating runs on 20,000 items. So the gain is within the noise. We kept them for file systems with a journal, which we haven't measured.
+- **A copy of a table** no longer searches twice for each key, at either end. Reads beside it had a p99 of 13 ms, against 6.9 beside steady writes.
+- **Less work on the leader's thread.** It asked the kernel for the free space at each write (5.5% of its profile), encoded each entry into a buffer that
+  grew (4 to 6%), and searched twice for a new key. We didn't time these apart.
+
+Two more were tried and left out.
+
+- **Checkpoints at 1 MiB,** in place of 4. The p99 of steady writes was 7.1 and 8.8 ms against 13 and 8.5, and bulk writes ran at 35,800 and 37,000 a second against 30,800 and 35,100.
+  That is too little to be sure of. Fewer arriving sets would be packed for nothing, and the fault case `full_disk_is_called_an_io_error` could no longer set itself up.
+- **mimalloc,** since glibc's allocator is a fifth of the profile. A load took 32 µs an item with it, and 28 to 30 without.
+
+**A wrong guess: that the disk would be the limit once the leaves were cured.** The leader's thread is 99% busy in every closed loop, the table's 20 to 75%, and the log's 20%.
+In a load that thread spends 20% on searches, 18% on keeping and freeing recent changes, 15% on sending entries, and 8% on encoding and decoding them. Copies of values are only 6%, and their checksums 1%,
+so one buffer from socket to table would gain little, and we didn't build it. The next step is to search on other threads, while an entry is being synced.
 
 ## One sync in place of two
 
-Not built. The second sync tells a damaged last record from a torn one ([bug 11](bugs/11-flipped-bit-in-the-log.md)). We weighed two ways around it.
+Not built. The second sync tells a damaged last record from a torn one ([bug 11](bugs/11-flipped-bit-in-the-log.md)). Merely leaving it out, which is unsafe, took a lone `SET` from 1.55 to 1.28 ms in one run,
+and 64 writers from about 12,400 to 14,200 a second. That is the most to be had. We weighed two other ways.
 
 - **Judge by sectors,** as etcd does: a record is torn only if one of its sectors is still all zeroes. That notices a flipped bit. But a last record that damage has zeroed
   or cut off would pass for torn after a power cut, so an acknowledgement would mean less.
 - **Write each record to two files, and sync both at once.** That is as strong, but it doubles the log's bytes and needs a second thread and a repair at open. It saves
-  one sync less one wake-up, about 0.1 ms here. It would be worth building for disks whose syncs take milliseconds.
+  one sync less one wake-up, 0.1 to 0.2 ms here. It would be worth building for disks whose syncs take milliseconds.
 
 ## The collapse with little memory
 
