@@ -70,6 +70,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [slow-disks](slow-disks.md) | How does a slow disk slow only what needs it? |
 | [reads-without-a-leader](reads-without-a-leader.md) | How do reads go on during an election, and why is that safe? |
 | [cheap-entries](cheap-entries.md) | Which of a log entry's packets, syncs and wake-ups can go? |
+| [sessions-and-fences](sessions-and-fences.md) | How is a copy used without a clock, and without asking its owner? |
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
 | [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |

@@ -25,7 +25,7 @@ def cut(senders, receivers, ports=("address", "peer_address")):
 
 
 def feeds(gateways, servers):
-    """The connections that carry feeds, leases and revocations, but no reads or writes."""
+    """The connections that carry feeds, copies and revocations, but no reads or writes."""
     return cut(gateways, servers, ports=["peer_address"])
 
 

@@ -45,7 +45,7 @@ PLANTED = [
     Case("drill_leased_stranded", "ReadOnExpiredLease", LINEARIZABLE),
     Case("drill_leased_stranded", "IgnoreLeaseHolders", LINEARIZABLE),
     Case("drill_leased_follower", "ReadPastPendingWrite", LINEARIZABLE),
-    Case("drill_leased_copy", "SkipRevocation", LINEARIZABLE),
+    Case("drill_unrevoked_copy", "SkipRevocation", LINEARIZABLE),
     Case("drill_unsynced", "AcknowledgeBeforeSync", "no write is acknowledged before a sync"),
     Case("drill_old_disk", "VoteFromOldDisk", LINEARIZABLE),
     Case("drill_two_down", "OmitKey", LINEARIZABLE),

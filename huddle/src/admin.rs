@@ -48,6 +48,11 @@ enum Order {
         #[arg(value_name = "auto|VISITS")]
         price: String,
     },
+    /// Let four cells confirm any copies (on), or only their owners, so that no write depends on another cell
+    Panels {
+        #[arg(value_parser = ["on", "off"])]
+        state: String,
+    },
     /// Begin no more moves
     Pause,
     /// Let moves begin again
@@ -90,6 +95,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::Capacity { bytes } => ("CAPACITY", Some(bytes.to_string()), "done"),
         Order::ReadLimit { limit } => ("READ-LIMIT", Some(limit), "done"),
         Order::MovePrice { price } => ("MOVE-PRICE", Some(price), "done"),
+        Order::Panels { state } => ("PANELS", Some(state), "done"),
         Order::Pause => ("PAUSE", None, "done"),
         Order::Resume => ("RESUME", None, "done"),
         Order::AddCell { count } => ("ADD-CELL", Some(count.to_string()), UNDER_WAY),

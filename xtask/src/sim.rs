@@ -12,11 +12,13 @@ const WORKLOADS: [&str; 5] = [
     "--workload transactions",
     "--workload expiries",
 ];
-const MODES: [&str; 7] = [
+const MODES: [&str; 9] = [
     "",
     " --reading-threads",
     " --mirrors",
     " --mirrors --freezes",
+    " --mirrors --freezes --ambushes",
+    " --mirrors --freezes --ambushes --panels",
     " --stalls",
     " --death",
     " --wide",

@@ -142,6 +142,15 @@ impl World {
         }
     }
 
+    pub fn read_all_at(&mut self, router: usize) -> Checked {
+        let keys = Vec::from_iter(0..self.clients.keys.len());
+        match (&self.transactions, &self.commands) {
+            (Some(_), _) => self.transact(),
+            (_, Some(_)) => self.send_reads(router, keys),
+            (None, None) => self.read(router, keys, Want::Values),
+        }
+    }
+
     fn read(&mut self, router: usize, mut keys: Vec<usize>, want: Want) -> Checked {
         // One router's open queries share no key, which is how the observer tells them apart.
         keys.retain(|&key| !self.checks.fanout.is_asked(router, &self.clients.keys[key]));

@@ -23,6 +23,10 @@ impl World {
         let until = self.now + self.random.random_range(300 * MILLISECOND..3 * SECOND);
         self.note(format_args!("{frozen:?} freeze until {until}"));
         self.tally.faults += 1;
+        self.freeze_together(&frozen, until);
+    }
+
+    pub fn freeze_together(&mut self, frozen: &[Process], until: Micros) {
         frozen.iter().for_each(|&process| self.freeze(process, until));
         // What would tell them that time has passed may be slow to come.
         let deaf_until = until + pick(&mut self.random, &[0, 100, 400]) * MILLISECOND;

@@ -18,6 +18,7 @@
 //!
 //! It leaves out sockets, the storage engines and the Redis protocol: the audit covers those.
 
+mod ambushes;
 mod checks;
 mod clients;
 mod commands;
@@ -117,6 +118,10 @@ pub struct Options {
     pub mirrors: bool,
     /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
     pub freezes: bool,
+    /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.
+    pub ambushes: bool,
+    /// Whether such a run has enough cells for panels.
+    pub panels: bool,
     /// Whether routers' connections stall, and operations follow unknown writes. Not beside `death`.
     pub stalls: bool,
     /// Whether one server dies for good.
@@ -138,7 +143,7 @@ pub struct Options {
 /// Runs one seed.
 pub fn run(seed: u64, options: Options) -> Tally {
     let mut world = world::World::new(seed, options);
-    if !options.wide {
+    if !options.wide && !options.panels {
         world.foreign_folders = foreign::folders(world.scenario.founders);
     }
     planted::plant(options.bug);

@@ -33,6 +33,12 @@ struct Args {
     /// Pause servers, mirrors and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
+    /// Aim more freezes and cuts at holders of copies, and at those who grant them.
+    #[arg(long, requires = "freezes")]
+    ambushes: bool,
+    /// Have enough cells for panels.
+    #[arg(long, requires = "ambushes")]
+    panels: bool,
     /// Stall routers' connections, so that commits' requests come seconds late.
     #[arg(long, conflicts_with = "death")]
     stalls: bool,
@@ -81,6 +87,8 @@ fn main() -> ExitCode {
         reading_threads: args.reading_threads,
         mirrors: args.mirrors,
         freezes: args.freezes,
+        ambushes: args.ambushes,
+        panels: args.panels,
         stalls: args.stalls,
         death: args.death,
         wide: args.wide,

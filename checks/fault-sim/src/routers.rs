@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use huddle_base::Time;
 use huddle_router::{Output, Port, Router};
 use huddle_wire::control::Notice;
+use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::{RouterId, ServerId};
 use rand::Rng;
 
@@ -203,7 +204,11 @@ impl World {
         let Some(what) = self.network.links[link].to_router.pop_front() else { return Ok(()) };
         self.note(format_args!("server {server} -> router {router}: {what:?}"));
         // A revocation is the worst thing to lose with a connection.
-        if matches!(what, ToRouter::Notice(Notice::Revoke { .. })) && self.should_inject(0.02) {
+        if matches!(
+            what,
+            ToRouter::Notice(Notice::Copies(ToHolder { body: GrantorSays::Revoke(_), .. }))
+        ) && self.should_inject(0.02)
+        {
             self.reset_link(link);
             return Ok(());
         }

@@ -207,6 +207,7 @@ impl World {
     }
 
     fn carry_out(&mut self, server: usize, sender: Sender, output: Output) {
+        self.ambush(server, &output);
         let (connection, what) = match output {
             Output::Peer(to, message) => {
                 return self.send_to_peer(server, sender, to.0 as usize, message);

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxBuildHasher;
 
+use crate::ambushes::Ambushes;
 use crate::checks::{Checked, Checks, Promise, Violation};
 use crate::clients::Clients;
 use crate::commands::Commands;
@@ -106,6 +107,8 @@ pub(crate) enum Event {
     Operation,
     /// A read of a key that has just been written or read, which is when a stale answer shows.
     FollowUpRead(usize),
+    /// A router's first query after a freeze.
+    ReadAll(usize),
     OperatorMove,
     OperatorOrder,
     CancelDrain(CellId),
@@ -138,6 +141,7 @@ pub(crate) struct World {
     pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub has_freezes: bool,
+    pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
     pub death: Option<Death>,
     pub wide: Option<Wide>,
@@ -163,6 +167,8 @@ impl World {
         }
         let death = options.death.then(|| Death::plan(&mut scenario, &mut random));
         let wide = options.wide.then(|| Wide::plan(&mut scenario, &mut random, options));
+        let ambushes =
+            options.ambushes.then(|| Ambushes::plan(&mut scenario, options.panels, seed));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
@@ -194,6 +200,7 @@ impl World {
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
             has_freezes: options.freezes,
+            ambushes,
             stalls: options.stalls.then(Stalls::default),
             death,
             wide,
@@ -319,6 +326,7 @@ impl World {
             _ if !self.is_fault_phase => return Ok(()),
             Event::FollowUpRead(_) if self.transactions.is_some() => return self.transact(),
             Event::FollowUpRead(key) => return self.follow_up_read(key),
+            Event::ReadAll(router) => return self.read_all_at(router),
             Event::CancelDrain(cell) => return self.give(Order::CancelDrain(cell)),
             Event::Operation if self.commands.is_some() => self.send_commands()?,
             Event::Operation if self.transactions.is_some() => self.transact()?,

@@ -56,7 +56,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "router: a read waited for several refills",
         "cell: a change waited for a revocation",
         "cell: revocations went out in a batch",
-        "cell: a revocation was waited out",
+        "cell: a session was fenced",
         "node: a repeated write was ignored",
         "cell: a read that had waited too long was refused",
         "coordinator: promised a lower capacity",
@@ -83,9 +83,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "router: a request never left",
         "router: refused a query that had waited",
         "sim: a surge was survived",
-        "router: a grant came too late",
+        "holder: its session had been fenced",
         "router: a full hint table was refreshed",
-        "router: a renewal showed missed revocations",
+        "holder: a copy was granted again by its version",
     ];
     for probe in crashes.iter().map(String::as_str).chain(others) {
         assert!(tally.probes.contains_key(probe) || !cfg!(debug_assertions), "never ran: {probe}");
@@ -141,7 +141,8 @@ fn reads_at_mirrors_keep_every_promise() {
             "mirror: a copy was revoked",
             "mirror: declined an item",
             "mirror: a read waited for a refill",
-            "mirror: ignored a message for an earlier incarnation",
+            "holder: ignored a message for an earlier incarnation",
+            "holder: a grant came too late",
             "router: a mirrored key went to its owner",
         ] {
             let ran = tally.probes.contains_key(probe);
@@ -317,7 +318,6 @@ fn every_planted_bug_is_caught() {
                 | Bug::ConfirmDeposedLead
                 | Bug::VouchWithoutPending
                 | Bug::AnswerAnyHistory
-                | Bug::RenewWithoutCheck
                 | Bug::UseUnconfirmedCopy
                 | Bug::MirrorUsesUnconfirmedCopy
         );
@@ -327,7 +327,6 @@ fn every_planted_bug_is_caught() {
             | Bug::ReadWithoutCheck
             | Bug::ConfirmDeposedLead
             | Bug::VouchWithoutPending
-            | Bug::RenewWithoutCheck
             | Bug::UseUnconfirmedCopy
             | Bug::MirrorUsesUnconfirmedCopy
             | Bug::ReleaseChangedItem
@@ -363,6 +362,19 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetDelete
             | Bug::ForgetJointWrite
             | Bug::IgnoreHold => continue,
+            // `ambushes.rs` catches these, and `sessions::` in the node's tests the last two.
+            Bug::GrantBeforeRoster
+            | Bug::GrantWhileChanging
+            | Bug::TakeLateGrant
+            | Bug::UseCopyOfEndedSession
+            | Bug::ForgetHolders
+            | Bug::ListUndoesGrant
+            | Bug::DismissWithoutFence
+            | Bug::HideUnappliedFence
+            | Bug::FenceMissesPanel
+            | Bug::TrustPartOfPanel
+            | Bug::ExpireWithoutRevoking
+            | Bug::HideRetirement => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],
@@ -421,6 +433,8 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
+            ambushes: false,
+            panels: false,
             stalls: matches!(
                 bug,
                 Bug::DecideCancelledCommit | Bug::AbortWithoutCancelling | Bug::RepeatWithoutPause

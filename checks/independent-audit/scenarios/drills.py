@@ -157,7 +157,7 @@ def drill_stranded(run, *arguments):
         drill.mended()
 
 
-def drill_stale_copy(run, *arguments):
+def drill_stale_copy(run, *arguments, cut=cuts.cut):
     """A gateway that has a copy is cut off. The key is written, and that gateway is asked for it at once."""
     drill = Drill(run, *arguments)
     drill.start_load()
@@ -177,10 +177,15 @@ def drill_stale_copy(run, *arguments):
     with beside(run, sharer, sharer):
         for _ in range(ROUNDS):
             run.expect("copies were really in use", wait_for(has_copy, WAIT_SECONDS), "no copy was granted")
-            with severed(cuts.cut([drill.reading], run.cluster.servers)):
+            with severed(cut([drill.reading], run.cluster.servers)):
                 drill.write_surely(shared)
                 drill.read(shared)
             drill.mended()
+
+
+def drill_unrevoked_copy(run):
+    """The same, but only revocations are cut off. The gateway's pings are still answered."""
+    drill_stale_copy(run, cut=cuts.feeds)
 
 
 def drill_leased_follower(run):
@@ -346,5 +351,5 @@ def drill_lost_replies(run):
 ALL = [
     drill_budget, drill_follower_races, drill_stranded, drill_follower_reads, drill_stale_copy, drill_moves,
     drill_lost_replies, drill_old_disk, drill_unsynced, drill_one_down, drill_two_down, drill_two_silent,
-    drill_capacity, drill_scans, drill_leased_follower, drill_leased_stranded, drill_leased_copy,
+    drill_capacity, drill_scans, drill_leased_follower, drill_leased_stranded, drill_leased_copy, drill_unrevoked_copy,
 ]  # fmt: skip

@@ -27,12 +27,34 @@ pub enum Bug {
     ConfirmDeposedLead,
     /// After a check, a replica serves the keys of entries that only the other two have synced.
     VouchWithoutPending,
-    /// A leader renews a lease on copies without making sure that it still leads.
-    RenewWithoutCheck,
-    /// A router that doesn't trust clocks uses a copy on its lease alone.
+    /// A router uses its own copy before any cell has shown that its session has no fence.
     UseUnconfirmedCopy,
-    /// A mirror does, for such a router.
+    /// It so uses a mirror's.
     MirrorUsesUnconfirmedCopy,
+    /// A leader grants copies to a session that isn't on the roster yet.
+    GrantBeforeRoster,
+    /// A leader grants a copy while a change to the item is on its way.
+    GrantWhileChanging,
+    /// A holder keeps a grant that a revocation or a later leader has overtaken.
+    TakeLateGrant,
+    /// A holder's new session uses the copies of the last.
+    UseCopyOfEndedSession,
+    /// A new leader takes the sessions on the roster to hold nothing.
+    ForgetHolders,
+    /// A leader takes a holder's list to cover the grants that followed its request.
+    ListUndoesGrant,
+    /// A leader takes a silent session off the roster, and logs no fence.
+    DismissWithoutFence,
+    /// A replica shows only the fences that it has applied.
+    HideUnappliedFence,
+    /// A leader deletes an expired item without revoking its copies.
+    ExpireWithoutRevoking,
+    /// A leader counts a fence that other panels lack.
+    FenceMissesPanel,
+    /// A router takes one cell's answer for that of its whole panel.
+    TrustPartOfPanel,
+    /// A drained cell doesn't say that its panel is retired.
+    HideRetirement,
     /// Release ignores that an item was written after it was offered.
     ReleaseChangedItem,
     /// A source tells the target that a move is cancelled while its Release is in the log.
@@ -167,7 +189,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 77] = [
+    pub const ALL: [Self; 88] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -188,7 +210,18 @@ impl Bug {
         Self::ShareEarlierCheck,
         Self::ConfirmDeposedLead,
         Self::VouchWithoutPending,
-        Self::RenewWithoutCheck,
+        Self::GrantBeforeRoster,
+        Self::GrantWhileChanging,
+        Self::TakeLateGrant,
+        Self::UseCopyOfEndedSession,
+        Self::ForgetHolders,
+        Self::ListUndoesGrant,
+        Self::DismissWithoutFence,
+        Self::HideUnappliedFence,
+        Self::ExpireWithoutRevoking,
+        Self::FenceMissesPanel,
+        Self::TrustPartOfPanel,
+        Self::HideRetirement,
         Self::UseUnconfirmedCopy,
         Self::MirrorUsesUnconfirmedCopy,
         Self::ReleaseChangedItem,

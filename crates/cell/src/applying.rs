@@ -1,7 +1,7 @@
 //! Applies committed log entries to the state, and answers whoever proposed them.
 //!
-//! Invariant: an entry is applied only after its keys were noted as `pending`, and its `copies`
-//! have been revoked or have expired. What an entry does is in `state`.
+//! Invariant: an entry is applied only after its keys were noted as `pending`.
+//! What an entry does is in `state`.
 
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Cell {
                 Event::TableReplaced => self.reload(now),
             }
         }
-        self.writing().track_new_entries(now);
+        self.writing().track_new_entries();
     }
 
     fn reload(&mut self, now: Time) {
@@ -66,8 +66,7 @@ impl Cell {
         if self.full_turn_began.take().is_some_and(|began| now - began >= LONG_TURN) {
             return false;
         }
-        let limit_index = self.pending.tracked_through().min(self.copies.apply_limit(now));
-        let limit_index = limit_index.min(self.context.fetching.apply_limit());
+        let limit_index = self.pending.tracked_through().min(self.context.fetching.apply_limit());
         let requests = std::mem::take(&mut self.requests);
         let items_max = MOVED_ITEMS_PER_TURN + requests * MOVED_ITEMS_PER_REQUEST;
         let (mut applied_any, mut bytes, mut items, mut arrived) = (false, 0, 0, Vec::new());
@@ -84,6 +83,11 @@ impl Cell {
                     // The next entry may lock the keys again.
                     frees_readers = matches!(command, CommitCommand::Settle { .. })
                         && !self.locked_out.is_empty();
+                }
+                if let (Command::Roster(change), Some(grantor)) =
+                    (&command, &mut self.copies.grantor)
+                {
+                    grantor.handle_applied(now, *change);
                 }
                 self.traffic.meter.count_entry(&command);
                 state.apply(replica.table_mut(), entry.index, command, &mut arrived)

@@ -207,7 +207,10 @@ impl Context {
 
     /// Sends to another replica of this cell.
     pub fn send(&mut self, to: ServerId, message: CellMessage) {
-        let message = PeerMessage::Cell { cell: self.state.id, message };
+        self.send_to_server(to, PeerMessage::Cell { cell: self.state.id, message });
+    }
+
+    pub fn send_to_server(&mut self, to: ServerId, message: PeerMessage) {
         self.outputs.push_back(Output::Peer(to, message));
     }
 

@@ -16,7 +16,8 @@
 //! when that expires in turn does it become a tombstone, and go home.
 //!
 //! A delete would undo a move, as a write does. So an item that a drain has frozen is left alone, and
-//! its readers ask again. It moves though it is due, and its new cell deletes it.
+//! its readers ask again. It moves though it is due, and its new cell deletes it. An item that may still
+//! have copies is left alone too, until those have been revoked.
 //!
 //! Nothing here is durable. A new leader starts from the index of expiries.
 
@@ -119,7 +120,7 @@ impl Expiry {
         now: Time,
         context: &mut Context,
         wall_clock: WallClock,
-        is_frozen: impl Fn(&[u8]) -> bool,
+        mut may_delete: impl FnMut(&mut Context, &[u8]) -> bool,
     ) {
         let wall_time = wall_clock.at(now);
         if self.unproposed.is_empty() {
@@ -133,8 +134,8 @@ impl Expiry {
             let count_max = (ENTRY_KEYS_MAX + more).min(SWEEP_KEYS_MAX);
             let keys = context.state.due_keys(context.replica.table(), wall_time, count_max);
             (self.is_behind, self.unproposed) = (keys.len() == count_max, keys.into());
-            self.unproposed.retain(|key| !is_frozen(key) && !context.read_holds.has(key));
         }
+        self.unproposed.retain(|key| !context.read_holds.has(key) && may_delete(context, key));
         while let count @ 1.. = self.unproposed.len().min(ENTRY_KEYS_MAX) {
             let keys = self.unproposed.range(..count).map(|key| (key.clone(), None)).collect();
             let Some(entry) = propose(context, keys, wall_time) else { break };

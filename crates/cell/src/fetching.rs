@@ -48,6 +48,12 @@ impl Fetching {
         self.start(|| missing_records(table, keys, FETCHED_BYTES_MAX))
     }
 
+    /// The same for one key, when nobody is to wait. Says whether its record isn't in memory.
+    pub fn warm_up(&mut self, table: &dyn Table, key: &[u8]) -> bool {
+        let missing = missing_records(table, [key].into_iter(), FETCHED_BYTES_MAX);
+        missing.map(|fetch| self.start(|| Some(fetch))).is_some()
+    }
+
     /// The same, for records of any item sections.
     pub fn fetch_from<'k>(
         &mut self,

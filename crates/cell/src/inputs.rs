@@ -4,6 +4,7 @@
 //! operators who leads, and drops the rest.
 
 use huddle_base::{Time, probe};
+use huddle_copies::Address;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Request, RequestBody};
 use huddle_wire::moves::MoveMessage;
@@ -33,6 +34,13 @@ impl Cell {
                     match (message, &mut self.committing) {
                         (MoveMessage::Share(message), Some(committing)) => {
                             committing.handle_message(context, cell, message)
+                        }
+                        (MoveMessage::Fence(message), _) => {
+                            let (grantor, fences) =
+                                (&mut self.copies.grantor, &context.state.roster.fences);
+                            grantor
+                                .iter_mut()
+                                .for_each(|it| it.handle_fence(now, cell, message, fences));
                         }
                         (message, _) => leader.handle_move(now, context, cell, message),
                     }
@@ -123,7 +131,9 @@ impl Cell {
             (Control::GetHints { list, from }, _) => {
                 context.notify(connection, hints::page(context, &self.traffic.recent, list, from));
             }
-            (Control::Revoked { router, stamp }, _) => self.copies.confirm(now, router, stamp),
+            (Control::Copies { message, .. }, _) => {
+                self.copies.handle_message(now, context, Address::Router(connection), message)
+            }
             (Control::LeaderUnreachable { leader, silent_for }, _) => {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, me, leader, SilentFor(silent_for));
@@ -131,13 +141,6 @@ impl Cell {
             (Control::LeaderLosesPackets { leader }, _) => {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, me, leader, LosesPackets);
-            }
-            (Control::RenewCopies { router, asked_at, .. }, Some(_)) => {
-                let renewal = Question::RenewCopies { connection, router, asked_at };
-                self.reading().answer_after_check(now, renewal);
-            }
-            (Control::Refill { router, keys }, Some(_)) => {
-                self.copies.request_refills(router, keys)
             }
             (Control::GetClusterPrices, Some(leader)) => {
                 context.notify(connection, Notice::ClusterPrices(leader.prices()));
@@ -199,7 +202,8 @@ impl Cell {
     }
 
     /// Forgets a connection to either port.
-    pub fn handle_closed(&mut self, connection: ConnectionId) {
+    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.copies.handle_closed(now, connection);
         self.feed.unsubscribe(connection);
         if let Some(committing) = &mut self.committing {
             committing.holders.handle_closed(connection);

@@ -252,6 +252,7 @@ impl Cell {
             backing_up.advance(now, &mut self.context, self.wall_clock.at(now));
         }
         self.reading().advance(now);
+        self.copies.advance(now, &mut self.context, self.wall_clock);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
@@ -303,7 +304,7 @@ impl Cell {
             .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
             .min(self.locked_out.poll_timeout())
             .min(self.context.read_holds.poll_timeout())
-            .min(self.copies.poll_timeout())
+            .min(self.copies.poll_timeout(self.wall_clock))
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
@@ -381,6 +382,7 @@ impl Cell {
             if let Some(former) = std::mem::replace(&mut self.backing_up, backing_up) {
                 former.refuse_waiting(now, &mut self.context);
             }
+            term.into_iter().for_each(|term| self.copies.begin_leading(now, term, &self.context));
             self.leader = term.map(|term| Leader::new(now, term, &self.context));
         }
     }

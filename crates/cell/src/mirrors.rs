@@ -1,10 +1,11 @@
-//! What a cell does for mirrors, its own server's and others'. They hold copies as routers do, so
-//! `copies` needs to know nothing of them.
+//! What a cell does for mirrors, its own server's and others'.
 
 use huddle_base::Time;
+use huddle_copies::Address;
+use huddle_wire::copies::ToGrantor;
 use huddle_wire::data::ReplyBody;
-use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::{ConnectionId, KeyHash, RequestId};
+use huddle_wire::mirror::{CopyHolders, MirrorAnswer};
+use huddle_wire::{ConnectionId, KeyHash, RequestId, ServerId};
 
 use crate::Cell;
 use crate::proposal::Requester;
@@ -22,9 +23,22 @@ impl Cell {
         self.context.reply(Requester::new(connection, id), body);
     }
 
-    /// The connections of those that may hold a copy of the item; none if this replica doesn't lead.
-    pub fn copy_holders(&self, now: Time, item: KeyHash) -> Option<Vec<ConnectionId>> {
-        self.leader.as_ref().map(|_| self.copies.holders(now, item).collect())
+    /// Takes a message from a server that holds copies.
+    pub fn handle_holder(&mut self, now: Time, from: ServerId, message: ToGrantor) {
+        self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
+    }
+
+    /// Those that may hold a copy of the item; none if this replica doesn't lead.
+    pub fn copy_holders(&self, item: KeyHash) -> Option<CopyHolders> {
+        let mut holders = CopyHolders::default();
+        for address in self.copies.grantor.as_ref()?.holders(item) {
+            match address {
+                Some(Address::Server(server)) => holders.mirrors.push(server),
+                Some(Address::Router(_)) | None => holders.routers += 1,
+            }
+        }
+        holders.mirrors.sort_unstable();
+        Some(holders)
     }
 
     /// The capacity that the cell's own items leave on this server. A lower one that an operator has

@@ -13,6 +13,7 @@ use huddle_base::{SeededMap, SeededSet};
 use huddle_replica::{Position, Replica};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
+use huddle_wire::copies::Fence;
 
 use crate::state::{Command, Touched};
 
@@ -37,25 +38,30 @@ pub(crate) struct Pending {
     slots_index: Option<u64>,
     /// The last unapplied entry that sets the capacity, and the least that any of them sets.
     capacity: Option<(u64, u64)>,
+    /// The unapplied entries that set a fence, and the last that seals the cell.
+    fences: Vec<(u64, Fence)>,
+    seal_index: Option<u64>,
     /// The last result of [`Pending::items`], until something changes.
     shared: Option<PendingItems>,
 }
 
 impl Pending {
-    /// Takes note of the log's new entries, shows each to `inspect`, and returns what they touch.
-    pub fn track(
-        &mut self,
-        replica: &Replica,
-        mut inspect: impl FnMut(u64, &Command),
-    ) -> Vec<(u64, Touched)> {
-        let mut news = Vec::new();
+    /// Takes note of the log's new entries, and shows each to `inspect`.
+    pub fn track(&mut self, replica: &Replica, mut inspect: impl FnMut(u64, &Command)) {
         let unapplied = replica.unapplied(self.tracked_through);
         for entry in unapplied.take_while(|entry| entry.index <= replica.vouched_index()) {
             self.tracked_through = entry.index;
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
-            if let Command::SetCapacity(capacity) = &command {
-                self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
+            match &command {
+                Command::SetCapacity(capacity) => {
+                    self.capacity = Some((entry.index, capacity.bytes.min(self.capacity_bytes())));
+                }
+                Command::Roster(change) => {
+                    self.fences.extend(change.fence().map(|it| (entry.index, it)))
+                }
+                Command::Seal => self.seal_index = Some(entry.index),
+                _ => {}
             }
             let touched = command.touched();
             if self.decoded.len() < DECODED_ENTRIES_MAX {
@@ -70,12 +76,10 @@ impl Pending {
                     self.in_order.extend(items.iter().map(|&hash| (entry.index, hash)));
                 }
             }
-            news.push((entry.index, touched));
         }
-        news
     }
 
-    /// No entry beyond this one may be applied yet: copies of its items haven't been revoked.
+    /// No entry beyond this one may be applied yet.
     pub fn tracked_through(&self) -> u64 {
         self.tracked_through
     }
@@ -95,6 +99,16 @@ impl Pending {
         }
         self.slots_index = self.slots_index.filter(|&at| at > index);
         self.capacity = self.capacity.filter(|&(at, _)| at > index);
+        self.fences.retain(|&(at, _)| at > index);
+        self.seal_index = self.seal_index.filter(|&at| at > index);
+    }
+
+    pub fn fences(&self) -> impl Iterator<Item = Fence> {
+        self.fences.iter().map(|&(_, fence)| fence)
+    }
+
+    pub fn has_seal(&self) -> bool {
+        self.seal_index.is_some()
     }
 
     /// The least capacity that another replica may have applied before this one.

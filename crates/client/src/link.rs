@@ -245,9 +245,9 @@ fn push_if_fit(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use huddle_net::{Call, HANDSHAKE_TIMEOUT, Hello, Security, Stream, Welcome, clock};
+    use huddle_wire::CellId;
     use huddle_wire::data::Read;
     use huddle_wire::version::Versions;
-    use huddle_wire::{CellId, RouterId};
     use tokio::net::TcpSocket;
 
     use super::*;
@@ -316,7 +316,7 @@ mod tests {
     }
 
     fn queue_read(link: &mut Link, id: u64) {
-        let body = RequestBody::Read(Read::sign_of_life(RouterId(0)));
+        let body = RequestBody::Read(Read::sign_of_life());
         link.queue(Request { id: RequestId(id), cell: CellId(0), history: 0, body });
     }
 

@@ -96,6 +96,7 @@ impl Layout {
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag,
+            uses_panels: true,
         };
         Self {
             map: Arc::new(map),

@@ -51,6 +51,7 @@ impl Observations<'_> {
             Order::SetReadLimit(limit) => settings.read_limit == limit,
             Order::SetMovePrice(price) => settings.move_price == price,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
+            Order::UsePanels(uses) => committed.uses_panels == uses,
             _ => settings.move_budget == MoveBudget::Auto,
         };
         let is_lowering = matches!(order, Order::SetMoveBudget(_) | Order::SetAutomaticMoveBudget)
@@ -143,6 +144,7 @@ pub(crate) fn changes_a_setting(order: &Order) -> bool {
             | Order::SetReadLimit(_)
             | Order::SetMovePrice(_)
             | Order::PauseMoves(_)
+            | Order::UsePanels(_)
     )
 }
 

@@ -63,6 +63,7 @@ impl<'a> Observations<'a> {
             Order::PauseMoves(paused) => draft.to_mut().map_mut().settings.moves_paused = paused,
             Order::AddCell => self.add_cells(draft, 1)?,
             Order::AddCells(count) => self.add_cells(draft, count.into())?,
+            Order::UsePanels(uses) => draft.to_mut().map_mut().uses_panels = uses,
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,

@@ -1,13 +1,49 @@
-//! Read-only copies of items, at those who hold them. It does no I/O.
+//! Read-only copies of items: who holds them, who grants them, and why none is ever old. It does no I/O.
 //!
-//! A cell's leader grants and revokes copies. [`Copies`] keeps them for one holder, and says which
-//! may answer a query. A router is one such holder. A [`Mirror`] is another: a server that holds
-//! copies for all routers.
+//! # The problem
+//!
+//! A *holder*, which is a router or a server, answers reads from copies. So a write must first have them
+//! dropped. But a holder may be dead, or frozen with its clock, and then no lease can tell it that its time
+//! is over. Nothing here depends on a clock: timers only decide when to give up on a holder.
+//!
+//! # The rules
+//!
+//! Copies are granted to a *session* of a holder. A cell's log has a *roster* of the sessions that may hold
+//! its items, and *fences*, which say that a session has ended.
+//!
+//! 1. A leader ([`Grantor`]) grants only to a session on the roster. A holder ([`Copies`]) uses only what was
+//!    granted to its present session, and ignores a grant that a revocation or a request for its list has overtaken.
+//! 2. A change enters the log only once each session that may hold the item has dropped it, closed, or been
+//!    fenced. Until the change has been applied, the item isn't granted.
+//! 3. A new leader counts every session as holding every item, until that session has sent its list.
+//! 4. A fence counts once the owner has applied it, and so has one cell of each of the session's *panels*
+//!    (`huddle_wire::panels`).
+//! 5. A router uses a copy only once its owner, or one whole panel, has answered a read that was sent after
+//!    the query began, and has shown no fence for the session ([`KnownFences`]).
+//!
+//! Take a write that anybody saw before a query began. Either the holder had dropped the old copy, or its
+//! session was fenced first. That fence is in the owner and in every panel, so the query meets it.
+//!
+//! # An example
+//!
+//! | step | what happens |
+//! |---|---|
+//! | 1 | A gateway asks cell A for a copy of `x`, in its session 1. A logs that session, and grants the copy. |
+//! | 2 | The gateway is frozen. A write to `x` comes, and A revokes the copy in vain. |
+//! | 3 | After 0.2 s, A logs a fence for session 1, and then the write. |
+//! | 4 | The gateway wakes, and a query finds `x`. A's answer to a ping shows the fence, so the query asks A for `x`. |
+//! | 5 | The gateway opens session 2, and asks for its copies again by their versions. Only `x` is sent. |
+//!
+//! A [`Mirror`] is a server that holds copies for all routers. `journal/sessions-and-fences.md` has the reasons.
 
+mod fences;
+mod grantor;
 mod holder;
 mod mirror;
 mod sharing;
 
-pub use holder::{Copies, Held, Mark, Uncounted};
+pub use fences::{Fences, KnownFences};
+pub use grantor::{Action, Address, Counts, Grantor, Member, RosterChange, Wish};
+pub use holder::{Copies, Copy, Held, Uncounted};
 pub use mirror::{Mirror, MirrorCounters};
 pub use sharing::{Lock, POISONED, Signal};

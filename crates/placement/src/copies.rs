@@ -1,4 +1,4 @@
-//! A router's choice of items to keep leased copies of.
+//! A router's choice of items to keep copies of.
 //!
 //! An item is a *candidate* if its cell has advised that, since no one cell claims it, or if the
 //! router finds it loud (`loudness`). From there it is rent or buy again. Each read that a copy
@@ -70,7 +70,6 @@ struct Candidate {
     reads: u32,
     /// Requests for a copy since the last was granted.
     requests: u8,
-    was_refused: bool,
     /// Reads to wait for before asking for a copy.
     backoff_reads: u32,
     review: Review,
@@ -218,18 +217,6 @@ impl CopyChooser {
         }
     }
 
-    /// A leader has answered a request in the background, and sent no copy.
-    pub fn refused(&mut self, hash: KeyHash) {
-        if let Some(&position) = self.positions.get(&hash) {
-            self.candidates[position].was_refused = true;
-        }
-    }
-
-    /// Whether that has happened since the last copy was granted.
-    pub fn was_refused(&self, hash: KeyHash) -> bool {
-        self.positions.get(&hash).is_some_and(|&position| self.candidates[position].was_refused)
-    }
-
     /// A cell answered a read of this item with the advice to copy it.
     pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
         if let Some(candidate) = self.nominate(hash, 1.0).filter(|it| !it.review.is_under_way()) {
@@ -253,7 +240,6 @@ impl CopyChooser {
             credit_visits: 0.0,
             reads: 0,
             requests: 0,
-            was_refused: false,
             backoff_reads: 0,
             review: Review::default(),
         };
@@ -284,7 +270,7 @@ impl CopyChooser {
         }
         self.kept += 1;
         let candidate = &mut self.candidates[position];
-        (candidate.is_kept, candidate.requests, candidate.was_refused) = (true, 0, false);
+        (candidate.is_kept, candidate.requests) = (true, 0);
         evicted
     }
 
@@ -337,8 +323,8 @@ impl CopyChooser {
         left_visits >= 0.0
     }
 
-    /// The router dropped this copy for a reason that says nothing of the item, such as the end of
-    /// a lease.
+    /// The router dropped this copy for a reason that says nothing of the item, such as a lack of
+    /// room.
     pub fn dropped(&mut self, hash: KeyHash) {
         if let Some(&position) = self.positions.get(&hash) {
             self.kept -= usize::from(std::mem::take(&mut self.candidates[position].is_kept));

@@ -193,7 +193,10 @@ impl Cluster {
     }
 
     /// Queues a request, which only a server of the map's history will take.
-    pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, body: RequestBody) {
+    pub fn send(&mut self, server: ServerId, id: RequestId, cell: CellId, mut body: RequestBody) {
+        if let RequestBody::Read(read) = &mut body {
+            read.fences_after = self.common.fences.through(cell);
+        }
         let history = self.map.history();
         self.outputs.push_back(Output::Request(server, Request { id, cell, history, body }));
     }

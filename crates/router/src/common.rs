@@ -8,9 +8,7 @@
 //! Invariants:
 //!
 //! - No lock is taken while another of these is held, except that `held` may be locked under `copies`.
-//! - A grant is checked and kept under one hold of the lock on copies, and a revocation is
-//!   confirmed only after it was carried out under that lock, and the copy has left `held`. So no
-//!   thread can keep or use a copy after its revocation was confirmed.
+//! - A revocation is answered only after the copy has left `held`, so no thread finds it afterwards.
 //! - Each thread reads its own clock, so the time may step back a little from one hold to the next.
 
 use std::collections::BTreeMap;
@@ -19,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, TryLockError};
 
 use huddle_base::Time;
-use huddle_copies::{Copies, Held, Lock, POISONED, Signal};
+use huddle_copies::{Copies, Held, KnownFences, Lock, POISONED, Signal};
 use huddle_wire::control::Control;
 use huddle_wire::policy::ClusterPrices;
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId};
@@ -42,6 +40,7 @@ pub struct Common {
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) progress: Progress,
     pub(crate) contacts: Arc<Contacts>,
+    pub(crate) fences: KnownFences,
     pub(crate) latest: Lock<Latest>,
     /// Indexed by cell.
     pub(crate) leaderships: Lock<Vec<Leadership>>,
@@ -84,13 +83,15 @@ pub(crate) struct Errands {
 
 impl Common {
     pub(crate) fn new(id: RouterId, options: Options, map: Arc<Map>) -> Self {
-        let copies = Copies::new(options.copies);
+        let mut copies = Copies::new(id, options.copies);
+        copies.follow_map(Time::ZERO, &map);
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
             proofs: Lock::default(),
             progress: Progress::default(),
             contacts: Arc::default(),
+            fences: KnownFences::default(),
             latest: Lock::new(Latest { map, prices: None }),
             leaderships: Lock::default(),
             write_windows: Lock::default(),
@@ -128,7 +129,7 @@ impl Common {
             Arc::new(Self { background, ..Self::new(id, self.options.clone(), map) })
         });
         *self.hints.write() = Hints::new(0);
-        *self.copies() = Copies::new(0);
+        *self.copies() = Copies::new(self.id, 0);
         *self.held.write() = Held::default();
     }
 
@@ -189,7 +190,7 @@ impl Errands {
     }
 }
 
-/// The copies, locked. It wakes the first router if a lease has become due sooner.
+/// The copies, locked. It wakes the first router if they have become due sooner.
 pub(crate) struct CopiesGuard<'a> {
     copies: MutexGuard<'a, Copies>,
     was_due: Time,

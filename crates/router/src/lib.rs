@@ -12,7 +12,7 @@
 //!
 //! The router tries, in this order:
 //!
-//! 1. a *copy*: a value that it caches under a lease, and that the cell revokes before any write
+//! 1. a *copy*: a value that it caches, and that the cell revokes before any write
 //!    (`copies`);
 //! 2. in a cluster with many routers, a *mirror*: a server that keeps such copies for all of them
 //!    (`mirror`);
@@ -87,7 +87,7 @@
 //! | `cluster`, `server`, `in_flight`, `slowness`, `silence` | choosing a replica, and detecting a slow or silent one |
 //! | `router::guard` | believing no cell that a recovery gave up |
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |
-//! | `hints`, `proofs`, `copies` | where moved items are, and leased copies of shared ones |
+//! | `hints`, `proofs`, `copies` | where moved items are, and copies of shared ones |
 //! | `mirror` | the same copies, held by a server for all routers |
 //! | `common` | what the routers of one gateway's threads share |
 //! | `background`, `subscriptions`, `relay` | keeping all that fresh, over peer ports |

@@ -18,7 +18,7 @@ pub struct Options {
     // Gains speed: on `tallow`, 18,200 queries a second where the default gave 3,600, and a p99 of
     // 2.0 ms for 4.8. Off because a machine that wakes with its clock where it was then gives old
     // values. Turn it on where no machine is ever frozen or moved. See journal/frozen-clocks.md.
-    /// Whether servers, mirrors and copies may answer on a lease alone. That saves a round trip. But a
+    /// Whether servers may answer on a lease alone. That saves a round trip. But a
     /// machine whose clock stood still while it was paused may then answer with old values.
     pub trusts_clocks: bool,
     // Gains fewer bytes between zones; how many wasn't measured. Off because only the operator
@@ -27,9 +27,9 @@ pub struct Options {
     /// The domain, such as a zone, that the router is in. A read that any replica may answer goes
     /// to one in this domain, unless it is failing, slow or far behind.
     pub domain: Option<String>,
-    /// How many leased copies to keep. Zero is off.
+    /// How many copies to keep. Zero is off.
     pub copies: usize,
-    /// Whether to read much-read items at mirrors: servers that hold leased copies of them. Only
+    /// Whether to read much-read items at mirrors: servers that hold copies of them. Only
     /// [`Reads::AnyReplica`] does.
     pub mirrors: Mirrors,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.

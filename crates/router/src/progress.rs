@@ -10,7 +10,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, RwLock};
 
-use huddle_base::Time;
 use huddle_wire::snapshot::Entry;
 
 const POISONED: &str = "nothing panics under it";
@@ -22,17 +21,6 @@ pub(crate) struct Progress(RwLock<Vec<AtomicU64>>);
 /// What had been heard at one moment.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Heard(Arc<[u64]>);
-
-/// What had been heard before the clock was last read.
-///
-/// A router that trusts clocks uses a copy whose lease holds at its latest reading, and may have been
-/// paused since. What it has heard after that reading may be newer than the end of the lease.
-#[derive(Default)]
-pub(crate) struct Lagging {
-    reading: Time,
-    before: Heard,
-    after: Heard,
-}
 
 impl Progress {
     pub fn note(&self, Entry { cell, index }: Entry) {
@@ -58,19 +46,5 @@ impl Heard {
     #[inline]
     pub fn includes(&self, Entry { cell, index }: Entry) -> bool {
         index <= self.0.get(usize::from(cell.0)).copied().unwrap_or(0)
-    }
-}
-
-impl Lagging {
-    /// Call it at the end of each turn.
-    pub fn update(&mut self, now: Time, progress: &Progress) {
-        let earlier = std::mem::replace(&mut self.after, progress.heard());
-        if std::mem::replace(&mut self.reading, now) < now {
-            self.before = earlier;
-        }
-    }
-
-    pub fn heard_before(&self, now: Time) -> Heard {
-        if self.reading < now { self.after.clone() } else { self.before.clone() }
     }
 }

@@ -8,7 +8,9 @@ use huddle_base::Time;
 use huddle_copies::{Copies, Signal, Uncounted};
 use huddle_placement::{MirrorChooser, Planner};
 use huddle_wire::commit::shares::Writer;
-use huddle_wire::{CellId, KeyHash, RouterId};
+use huddle_wire::copies::Session;
+use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
+use rustc_hash::FxHashMap;
 
 use crate::cluster::Cluster;
 use crate::common::Common;
@@ -16,7 +18,6 @@ use crate::in_flight::InFlight;
 use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
 use crate::overload::Budget;
-use crate::progress::{Heard, Lagging};
 use crate::router::Guard;
 use crate::write_windows::WriteWindows;
 use crate::{Counters, Options, Reads};
@@ -31,12 +32,12 @@ pub(crate) struct Shared {
     pub in_flight: InFlight,
     pub guard: Guard,
     pub outages: Outages,
-    /// Only kept up if clocks are trusted.
-    pub lagging: Lagging,
     pub write_windows: WriteWindows,
     pub lanes: Lanes,
     pub closings: Closings,
     pub mirrors: MirrorChooser,
+    /// The session in which each mirror last answered.
+    pub mirror_sessions: FxHashMap<ServerId, Session>,
     pub planner: Planner,
     pub counters: Counters,
     pub hedge_budget: Budget,
@@ -75,14 +76,6 @@ impl Shared {
             && copies.wants(now, cell, hash)
     }
 
-    /// What a query that begins now may count on having heard.
-    pub fn heard(&self, now: Time) -> Heard {
-        match self.options.trusts_clocks {
-            true => self.lagging.heard_before(now),
-            false => self.common.progress.heard(),
-        }
-    }
-
     /// In a cluster of one cell, a mirror could only be one of the owners.
     pub fn may_use_mirrors(&self) -> bool {
         self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))
@@ -103,10 +96,10 @@ impl Shared {
             options: common.options.clone(),
             in_flight: InFlight::new(Arc::clone(&common.contacts.latest)),
             guard,
-            lagging: Lagging::default(),
             outages: Outages::new(common.options.deadline),
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             mirrors: MirrorChooser::default(),
+            mirror_sessions: FxHashMap::default(),
             planner: Planner::new(cluster.map().live_cells().count()),
             counters: Counters::default(),
             hedge_budget: Budget::full(now),

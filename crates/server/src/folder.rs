@@ -537,6 +537,7 @@ mod tests {
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag: false,
+            uses_panels: true,
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let map = encode_stored(&map);

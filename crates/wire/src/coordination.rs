@@ -164,6 +164,8 @@ pub enum Order {
     ReplaceAtOnce(ServerId),
     /// Lets the move budget follow the number of cells.
     SetAutomaticMoveBudget,
+    /// Lets holders of copies use panels, or not.
+    UsePanels(bool),
 }
 
 /// What became of an order that wasn't refused.

@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 pub use crate::Redirect;
 use crate::ask::{Ask, Told};
 use crate::commit::shares::{CommitReply, CommitRequest};
+use crate::copies::FenceNews;
 pub use crate::item::Condition;
 use crate::keyspace::{List, Page};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
-use crate::{CellId, MoveId, RequestId, RouterId, ServerId};
+use crate::{CellId, MoveId, RequestId, ServerId};
 
 /// A router's request to one server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,8 +44,8 @@ pub enum RequestBody {
 /// One cell's share of a query.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
-    /// Who asks, in case copies are granted.
-    pub router: RouterId,
+    /// The router knows of the fences that the cell had applied up to this entry.
+    pub fences_after: u64,
     /// What lets the server answer.
     pub mode: ReadMode,
     /// Whether this is an application's read, whose items count toward the server's load. If not, a
@@ -65,10 +66,10 @@ pub struct Read {
 
 impl Read {
     /// Asks only whether the server can be heard.
-    pub fn sign_of_life(router: RouterId) -> Self {
+    pub fn sign_of_life() -> Self {
         let (lookups, asks, summary) = Default::default();
         Self {
-            router,
+            fences_after: 0,
             mode: ReadMode::SignOfLife,
             wants_values: false,
             lookups,
@@ -98,8 +99,6 @@ pub struct Lookup {
     pub key: Bytes,
     /// From a redirect: this move released the key to the cell now asked.
     pub proof: Option<MoveId>,
-    /// Whether the router would keep a copy. Only a leader grants one.
-    pub wants_copy: bool,
 }
 
 /// A server's reply.
@@ -124,8 +123,8 @@ pub enum ReplyBody {
     Read {
         /// The answers.
         answers: Vec<Answer>,
-        /// Present if any copy was granted.
-        grant: Option<CopyStamp>,
+        /// Which sessions have ended.
+        news: FenceNews,
         /// Where they stand in the log.
         dates: Dates,
     },
@@ -144,7 +143,7 @@ pub enum ReplyBody {
 impl ReplyBody {
     /// The reply to [`Read::sign_of_life`].
     pub fn sign_of_life() -> Self {
-        Self::Read { answers: Vec::new(), grant: None, dates: Dates::default() }
+        Self::Read { answers: Vec::new(), news: FenceNews::default(), dates: Dates::default() }
     }
 }
 
@@ -170,7 +169,7 @@ pub enum Answer {
     Value {
         /// The value.
         value: Bytes,
-        /// Whether the router may keep it.
+        /// Whether the router should ask for a copy.
         copy: CopyOffer,
     },
     /// This cell owns the key, which exists.
@@ -207,17 +206,4 @@ pub enum CopyOffer {
     /// The ledger finds that the item is read with items of many cells, so a copy would save more
     /// than a move; or that its set is too hot for one cell.
     Advised,
-    /// The router may keep it, under the reply's [`CopyStamp`].
-    Granted,
-}
-
-/// The version of one router's lease on one cell's copies. Stamps order grants and revocations.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CopyStamp {
-    /// The leader's term.
-    pub term: u64,
-    /// Numbers the leases of that term. One that has run out is never renewed, only replaced.
-    pub lease: u64,
-    /// How many revocations the leader had sent under that lease.
-    pub revocations: u64,
 }

@@ -38,6 +38,7 @@ impl From<EarlierMap> for Map {
             ancestry: Ancestry::default(),
             seating: Default::default(),
             places_by_tag: false,
+            uses_panels: true,
         }
     }
 }

@@ -38,7 +38,7 @@ pub const REPLY_BYTES_MAX: usize = 4 << 20;
 pub const WAITING_VALUE_BYTES_MIN: usize = 256 << 10;
 /// Larger values aren't copied, which bounds the memory that copies take.
 pub const COPY_BYTES_MAX: usize = 64 << 10;
-/// The most keys in one request for refills of copies.
+/// The most keys in one request for copies.
 pub const REFILL_KEYS_MAX: usize = 128;
 /// The most that the replies for one request may take. Derived: those before the last, and then the longest
 /// string, with room for small ones behind it.

@@ -44,6 +44,8 @@ pub struct Map {
     pub seating: Seating,
     /// Whether a key's `{tag}` chooses its slot: see [`crate::keyspace`]. It is fixed at the founding.
     pub places_by_tag: bool,
+    /// A setting: whether holders of copies use [panels](crate::panels), once there are enough cells.
+    pub uses_panels: bool,
 }
 
 impl Map {

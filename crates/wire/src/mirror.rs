@@ -1,23 +1,23 @@
-//! What routers ask of mirrors, and what mirrors and cells' leaders say to each other.
+//! What routers ask of mirrors.
 //!
-//! A *mirror* is a server that holds leased copies of much-read items, as a router does, and answers
-//! for them in one visit. It speaks to a leader exactly as a router would, but inside messages
-//! between servers, which may be lost, repeated or reordered.
+//! A *mirror* is a server that holds copies of much-read items, as a router does, and answers for
+//! them in one visit.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::control::{Control, Notice};
+use crate::copies::{Fence, Session};
 use crate::snapshot::Origin;
-use crate::{CellId, RouterId, ServerId};
+use crate::{CellId, ServerId};
 
 /// The keys of one query that a router hopes to find at a mirror.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MirrorRead {
     /// Over how many mirrors the router spreads such reads.
     pub width: u16,
-    /// Whether a copy may answer on its lease alone.
-    pub trusts_clocks: bool,
+    /// Ends the session in which it last answered this router. It may not have heard so.
+    pub fence: Option<Fence>,
     /// Each key, after the cell that the router takes to own it.
     pub keys: Vec<(CellId, Bytes)>,
 }
@@ -27,6 +27,10 @@ pub struct MirrorRead {
 pub struct MirrorReply {
     /// With more mirrors than this, keeping their copies fresh would cost too much.
     pub width_max: u16,
+    /// The values count only if this session had no fence when the query began.
+    pub session: Session,
+    /// The soonest expiry among them.
+    pub expires_at: UnixMillis,
     /// One for each key, in order.
     pub answers: Vec<MirrorAnswer>,
 }
@@ -34,7 +38,7 @@ pub struct MirrorReply {
 /// A mirror's answer for one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MirrorAnswer {
-    /// The latest value, and how new it is.
+    /// A copy's value, and how new it is.
     Value(Bytes, Origin),
     /// It has no copy now, and is getting one.
     Missing,
@@ -42,31 +46,11 @@ pub enum MirrorAnswer {
     Declined,
 }
 
-/// Who has been granted a copy of one item, under a lease that still runs.
+/// Who may hold a copy of one item.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CopyHolders {
     /// How many routers.
     pub routers: u32,
     /// Which mirrors.
     pub mirrors: Vec<ServerId>,
-}
-
-/// Between a mirror and a replica of `cell`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MirrorMessage {
-    /// Names one incarnation of the mirror, so that it can ignore what was meant for another.
-    pub holder: RouterId,
-    /// The cell that owns the items.
-    pub cell: CellId,
-    /// What is said.
-    pub body: MirrorBody,
-}
-
-/// What a router and a leader would say about copies.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum MirrorBody {
-    /// To the cell.
-    Control(Control),
-    /// To the mirror.
-    Notice(Notice),
 }

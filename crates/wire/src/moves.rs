@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::shares::ShareMessage;
+use crate::copies::FenceMessage;
 use crate::policy::{PlacementTag, Reason};
 use crate::recovery::RecoveryMessage;
 use crate::{CellId, KeyHash, MoveId, SlotRange};
@@ -44,6 +45,8 @@ pub enum MoveMessage {
     Part { number: u64, part: u32, pointers: Vec<(Bytes, Pointer)> },
     /// Not a step of a move: it is about a prepared share of a commit.
     Share(ShareMessage),
+    /// Nor is this: it is about a holder of copies.
+    Fence(FenceMessage),
 }
 
 impl MoveMessage {

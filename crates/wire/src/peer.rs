@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::control::Notice;
 use crate::control::survey::Charter;
 use crate::coordination::{Directive, Heartbeat, HeartbeatReply, Order, Report};
+use crate::copies::{ToGrantor, ToHolder};
 use crate::data::Reply;
 use crate::feed::FeedMessage;
 use crate::founding::Sender;
-use crate::mirror::MirrorMessage;
 use crate::moves::MoveMessage;
 use crate::replica::{Body, RaftMessage, ReplicaMessage};
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
@@ -48,8 +48,10 @@ pub enum PeerMessage {
     Generation { map: Arc<Map>, charter: Option<Arc<Charter>> },
     /// A newer map than the receiver had.
     Map(Arc<Map>),
-    /// Between a mirror and a cell.
-    Mirror(MirrorMessage),
+    /// From a server that holds copies.
+    ToGrantor(ToGrantor),
+    /// To one.
+    ToHolder(ToHolder),
     /// Between a relay and a cell.
     Feed(FeedMessage),
     /// A greeting that asks which map the receiver has.

@@ -3,28 +3,29 @@
 use std::fmt::Debug;
 
 use bytes::{Buf, Bytes};
+use huddle_base::UnixMillis;
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
+use huddle_wire::copies::{Fence, FenceNews, Session};
 use huddle_wire::data::*;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::snapshot::{Age, Dates, Origin, Repeat};
 use huddle_wire::step::{Call, CommandNumber};
-use huddle_wire::{CellId, MoveId, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, MoveId, RequestId, ServerId};
 
+const FENCE: Fence = Fence { counter: 900, number: 3 };
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
 
 fn read_request() -> Request {
-    let lookups = vec![
-        Lookup { key: "colour".into(), proof: None, wants_copy: true },
-        Lookup { key: "".into(), proof: PROOF, wants_copy: false },
-    ];
-    let (router, summary) = (RouterId(u64::MAX), Some(Default::default()));
+    let lookups =
+        vec![Lookup { key: "colour".into(), proof: None }, Lookup { key: "".into(), proof: PROOF }];
+    let summary = Some(Default::default());
     let call = Call { command: CommandNumber(300), words: vec!["size".into()] };
     let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
     let read = Read {
         repeat: Some(Box::new(Repeat { since: Some(300), ..Repeat::default() })),
-        router,
+        fences_after: u64::MAX,
         mode: ReadMode::Checked,
         wants_values: true,
         lookups,
@@ -45,7 +46,7 @@ fn read_reply() -> Reply {
         value(2050, CopyOffer::None),
         Answer::Absent,
         value(0, CopyOffer::Advised),
-        value(9, CopyOffer::Granted),
+        value(9, CopyOffer::None),
         Answer::Redirect(Redirect::Moved { cell: CellId(4), proof: PROOF }),
         value(1500, CopyOffer::None),
         Answer::Present,
@@ -59,10 +60,15 @@ fn read_reply() -> Reply {
         Answer::AskLeader,
         Answer::InDoubt,
     ];
-    let grant = Some(CopyStamp { term: 3, lease: 1, revocations: 8 });
+    let news = FenceNews {
+        fences: vec![FENCE],
+        through: 300,
+        is_retired: true,
+        wall_time: UnixMillis(-1),
+    };
     reply(ReplyBody::Read {
         answers,
-        grant,
+        news,
         dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 }, ..Dates::default() },
     })
 }
@@ -84,14 +90,19 @@ fn check<M: Message + Debug + PartialEq>(message: M) {
 #[test]
 fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
     let keys = vec![(CellId(300), "colour".into()), (CellId(0), "".into())];
-    for trusts_clocks in [false, true] {
-        let read = MirrorRead { width: 200, trusts_clocks, keys: Vec::clone(&keys) };
+    for fence in [None, Some(FENCE)] {
+        let read = MirrorRead { width: 200, fence, keys: Vec::clone(&keys) };
         check(Request { body: RequestBody::Mirror(read), ..read_request() });
     }
     let origin = Origin { cell: CellId(300), age: Age { changed: 1 << 40, joint: 7 } };
     let value = |length| MirrorAnswer::Value(vec![length as u8; length].into(), origin);
     let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
-    check(reply(ReplyBody::Mirror(MirrorReply { width_max: 300, answers })));
+    check(reply(ReplyBody::Mirror(MirrorReply {
+        width_max: 300,
+        session: Session::default(),
+        expires_at: UnixMillis::NEVER,
+        answers,
+    })));
 }
 
 #[test]
@@ -133,7 +144,8 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
 fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let value = Bytes::from(vec![7; 5000]);
     let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
-    let message = reply(ReplyBody::Read { answers, grant: None, dates: Dates::default() });
+    let message =
+        reply(ReplyBody::Read { answers, news: FenceNews::default(), dates: Dates::default() });
     let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);

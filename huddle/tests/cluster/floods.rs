@@ -7,7 +7,7 @@ use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::codec::Encoded;
 use huddle_wire::data::{Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::limits::FRAME_BYTES_MAX;
-use huddle_wire::{CellId, RequestId, RouterId};
+use huddle_wire::{CellId, RequestId};
 use redis::Commands;
 
 use crate::support::*;
@@ -44,10 +44,10 @@ async fn flood_without_reading(mode: ReadMode) {
 
     let mut caller = call(server).await;
     for id in (1..=READS).map(RequestId) {
-        let lookups = vec![Lookup { key: "large".into(), proof: None, wants_copy: false }];
+        let lookups = vec![Lookup { key: "large".into(), proof: None }];
         let read = Read {
             repeat: None,
-            router: RouterId(1),
+            fences_after: 0,
             mode,
             wants_values: true,
             lookups,

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
+use huddle_copies::Counts;
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 use huddle_wire::step::Step;
@@ -27,7 +28,6 @@ pub(crate) use self::settles::Settles;
 use self::work::Growth;
 pub(crate) use self::work::Work;
 use crate::context::Context;
-use crate::copies::Counts;
 use crate::proposal::{Requester, ShareWrite};
 
 /// The most work that one lane keeps in the log, but for its last entry. Derived: applying so much

@@ -20,7 +20,7 @@ use crate::context::Context;
 pub const REVOCATION_INTERVAL_DEFAULT: Duration = Duration::from_millis(1);
 /// A quiet leader may be this far ahead of that pace. Guessed: a few writes to items that all hold.
 const BURST: Duration = Duration::from_millis(200);
-/// The longest time between two batches. Guessed: a tenth of a lease.
+/// The longest time between two batches. Guessed.
 const INTERVAL_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
@@ -61,24 +61,22 @@ impl Copies {
     pub(super) fn must_join_batch(&self, now: Time, items: &[KeyHash]) -> bool {
         // An item that is between two copies counts too, or its writes would keep it so.
         let is_copied = |item: &KeyHash| {
-            self.refills.is_wanted(*item) || self.holders(now, *item).next().is_some()
+            self.grantor.as_ref().is_some_and(|it| it.is_wanted(*item)) || self.is_held(*item)
         };
         self.batch.writes.has_write_to_any(items)
-            || self.batch.is_open(now)
-                && (self.revoking.has_any(items) || items.iter().any(is_copied))
+            || self.batch.is_open(now) && (self.is_revoking(items) || items.iter().any(is_copied))
     }
 
-    /// Revokes the copies that the batch's writes end, if it is due. They then wait like any others.
-    pub fn revoke_batch(&mut self, now: Time, context: &mut Context) {
+    /// Revokes the copies that the batch's writes end, if it is due. They then wait like any others. Says whether it was.
+    pub(super) fn revoke_batch(&mut self, now: Time, context: &mut Context) -> bool {
         if now < self.batch.poll_timeout() {
-            return;
+            return false;
         }
         probe::hit("cell: revocations went out in a batch");
         let writes = self.batch.writes.take();
         let items: Vec<_> = writes.iter().flat_map(|(items, _)| items).copied().collect();
         self.revoke(now, context, &items);
         writes.into_iter().for_each(|(items, change)| self.waiting.push(items, change));
-        // Some of them may have had no copy left to revoke.
-        self.revoking.has_shrunk = true;
+        true
     }
 }

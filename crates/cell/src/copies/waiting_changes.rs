@@ -1,22 +1,23 @@
 //! Writes and Releases wait here, outside the log, until the copies of their items are given up. So
 //! a holder that is paused or dead delays only changes to the items that it holds.
 //!
-//! No copy of an item is granted while a change to it waits, so a change waits for one lease at
+//! No copy of an item is granted while a change to it waits, so a change waits for one fence at
 //! most. Writes to one item leave in the order in which they came.
 //!
 //! Nothing here has been proposed, so a write that waits can still be refused with certainty.
 
 use huddle_base::{Time, probe};
+use huddle_copies::{Counts, Grantor};
 use huddle_wire::KeyHash;
 use huddle_wire::data::Refusal;
 
-use super::{Copies, Counts};
+use super::Copies;
 use crate::context::Context;
 use crate::proposal::{Requester, ShareWrite};
 use crate::round::Pace;
 use crate::state::Step;
 
-/// A write that would have to wait is refused while so many changes do. Guessed: those of one lease
+/// A write that would have to wait is refused while so many changes do. Guessed: those of half a second
 /// to a very busy key.
 const CHANGES_MAX: usize = 1024;
 /// The same, for their size. Guessed.
@@ -73,17 +74,18 @@ impl Copies {
         change: Change,
     ) -> Option<Change> {
         let joins_batch = matches!(change, Change::Writes(..)) && self.must_join_batch(now, &items);
+        if let Change::Writes(requester, _) = change
+            && self.are_too_many_waiting()
+            && (joins_batch || self.must_wait(&items) || items.iter().any(|&it| self.is_held(it)))
+        {
+            context.refuse(requester, Refusal::Overloaded);
+            return None;
+        }
         if !joins_batch {
             self.revoke(now, context, &items);
             if !self.must_wait(&items) {
                 return Some(change);
             }
-        }
-        if let Change::Writes(requester, _) = change
-            && self.are_too_many_waiting()
-        {
-            context.refuse(requester, Refusal::Overloaded);
-            return None;
         }
         probe::hit("cell: a change waited for a revocation");
         let queue = if joins_batch { &mut self.batch.writes } else { &mut self.waiting };
@@ -100,9 +102,15 @@ impl Copies {
     /// Takes all waiting changes, oldest first, if a revocation has ended since the last call. The
     /// caller must hand each to [`Self::recheck`], in that order.
     #[must_use]
-    pub fn take_changes_to_recheck(&mut self, now: Time) -> Vec<(Vec<KeyHash>, Change)> {
-        self.wait_out(now);
-        if !std::mem::take(&mut self.revoking.has_shrunk) {
+    pub fn take_changes_to_recheck(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+    ) -> Vec<(Vec<KeyHash>, Change)> {
+        // Some of a batch may have had no copy left to revoke.
+        if !(self.revoke_batch(now, context)
+            | self.grantor.as_mut().is_some_and(Grantor::take_has_freed))
+        {
             return Vec::new();
         }
         self.waiting.take()
@@ -119,7 +127,8 @@ impl Copies {
     }
 
     /// This replica's time as leader has ended. A Release is asked for again, of the next leader.
-    pub fn refuse_waiting(&mut self, context: &mut Context) {
+    pub fn stop_leading(&mut self, context: &mut Context) {
+        self.grantor = None;
         for (_, change) in self.waiting.take().into_iter().chain(self.batch.writes.take()) {
             if let Change::Writes(requester, _) = change {
                 context.refuse(requester, Refusal::NotLeader);
@@ -136,6 +145,6 @@ impl Copies {
     }
 
     fn must_wait(&self, items: &[KeyHash]) -> bool {
-        self.revoking.has_any(items) || self.waiting.written.has_any(items)
+        self.is_revoking(items) || self.waiting.written.has_any(items)
     }
 }

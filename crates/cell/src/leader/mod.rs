@@ -147,7 +147,7 @@ impl Leader {
             MoveMessage::Staged { request, contents } if request.id.target == from => {
                 self.decide(context, request, contents)
             }
-            MoveMessage::Staged { .. } | MoveMessage::Share(_) => {}
+            MoveMessage::Staged { .. } | MoveMessage::Share(_) | MoveMessage::Fence(_) => {}
             MoveMessage::Settle { number, decision } => {
                 self.arrivals.settle(now, context, from, number, decision)
             }

@@ -18,7 +18,6 @@ use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal};
 use huddle_wire::keyspace::List;
 use huddle_wire::limits::REPLY_BYTES_MAX;
-use huddle_wire::{ConnectionId, RouterId};
 
 use super::{PendingKeys, Reading, answers};
 use crate::listing;
@@ -34,15 +33,12 @@ pub(super) const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A turn answers no more once its answers have this much, so that the shell sends those first, and
 /// peers' messages don't wait. Derived: one full reply.
 const TURN_BYTES_MAX: usize = REPLY_BYTES_MAX;
-/// So many more renewals may wait, since copies are what relieves a server of its reads. Guessed.
-const EXTRA_RENEWALS_MAX: usize = 1024;
 
 #[derive(Debug)]
 pub(crate) enum Question {
     Read(Requester, Read),
     List(Requester, List),
     CountKeys(Requester),
-    RenewCopies { connection: ConnectionId, router: RouterId, asked_at: Time },
 }
 
 /// Oldest first, and so in the order of their checks.
@@ -98,11 +94,8 @@ impl Unchecked {
         self.answered_bytes >= TURN_BYTES_MAX
     }
 
-    fn has_room_for(&self, question: &Question) -> bool {
-        match question {
-            Question::RenewCopies { .. } => self.questions.len() < WAITING_MAX + EXTRA_RENEWALS_MAX,
-            _ => self.questions.len() < WAITING_MAX && self.bytes < WAITING_BYTES_MAX,
-        }
+    fn has_room(&self) -> bool {
+        self.questions.len() < WAITING_MAX && self.bytes < WAITING_BYTES_MAX
     }
 
     fn pop(&mut self) -> Option<Question> {
@@ -114,12 +107,10 @@ impl Unchecked {
 
 impl Reading<'_> {
     pub fn answer_after_check(&mut self, now: Time, question: Question) {
-        let is_renewal = matches!(question, Question::RenewCopies { .. });
-        let bug = if is_renewal { Bug::RenewWithoutCheck } else { Bug::ReadWithoutCheck };
-        if planted::is_on(bug) && self.context.replica.may_read(now) {
+        if planted::is_on(Bug::ReadWithoutCheck) && self.context.replica.may_read(now) {
             return self.answer_checked(now, question, self.context.replica.leads());
         }
-        if !self.unchecked.has_room_for(&question) {
+        if !self.unchecked.has_room() {
             return self.give_up(question, Refusal::Overloaded);
         }
         match self.context.replica.request_read_check(now) {
@@ -179,11 +170,6 @@ impl Reading<'_> {
             }
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
             Question::List(..) | Question::CountKeys(_) => self.answer_after_shares(now, question),
-            Question::RenewCopies { connection, router, asked_at } => {
-                self.traffic.pings += 1;
-                let times = (now, self.wall_clock.at(now));
-                self.copies.renew(times, self.context, connection, router, asked_at);
-            }
         }
     }
 
@@ -207,8 +193,6 @@ impl Reading<'_> {
             Question::CountKeys(Requester { connection, id, .. }) => {
                 self.context.notify_not_leader(connection, Some(id));
             }
-            // The holder asks again by itself.
-            Question::RenewCopies { .. } => {}
         }
     }
 }

@@ -11,20 +11,21 @@
 
 mod answers;
 mod checks;
+mod fence_news;
 mod locked;
 mod reader;
 mod refilling;
 mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, UnixMillis, WallClock};
+use huddle_base::{Time, WallClock};
 use huddle_store::Fetch;
-use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Read, ReadMode, Refusal, ReplyBody};
-use huddle_wire::snapshot::Age;
-use huddle_wire::{KeyHash, RouterId};
+use huddle_wire::KeyHash;
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub(crate) use self::checks::{Question, Unchecked};
+use self::fence_news::LoggedFences;
 pub(crate) use self::locked::LockedOut;
 use self::reader::Advised;
 pub use self::reader::{Reader, Served};
@@ -140,11 +141,14 @@ impl Reading<'_> {
         for held in self.expiry.release_reads(self.context.replica.applied(), term) {
             self.read_again(now, &held);
         }
-        if let Some(leader) = &self.leader {
-            let is_frozen = |key: &[u8]| leader.in_flight.is_frozen(now, key);
-            self.expiry.sweep_if_due(now, self.context, self.wall_clock, is_frozen);
-        }
         self.advance_refills(now);
+        if let Some(leader) = &self.leader {
+            let may_delete = |context: &mut Context, key: &[u8]| {
+                !leader.in_flight.is_frozen(now, key)
+                    && self.copies.clear_for_expiry(now, context, key)
+            };
+            self.expiry.sweep_if_due(now, self.context, self.wall_clock, may_delete);
+        }
     }
 
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
@@ -198,10 +202,12 @@ impl Reading<'_> {
         }
         let is_held = !results.due.is_empty()
             && self.leader.as_ref().is_some_and(|leader| {
-                !results
-                    .due
-                    .iter()
-                    .any(|&at| leader.in_flight.is_frozen(now, &read.lookups[at].key))
+                let keys = results.due.iter().map(|&at| &read.lookups[at].key);
+                let mut may_delete = |key| {
+                    !leader.in_flight.is_frozen(now, key)
+                        && self.copies.clear_for_expiry(now, self.context, key)
+                };
+                keys.filter(|key| !may_delete(key)).count() == 0
             })
             && pending_keys == PendingKeys::Answer
             && self.expiry.hold_read(self.context, wall_time, requester, read, &results.due);
@@ -247,7 +253,9 @@ impl Reading<'_> {
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
         let ReadResults { mut answers, served, dates, .. } = results;
-        let grant = self.offer_copies(now, read, &mut answers);
+        self.advise(read, &mut answers);
+        let news = LoggedFences::of(&self.context.state, self.pending)
+            .news(read.fences_after, self.wall_clock.at(now));
         self.traffic.meter.count_reads(
             1,
             served.len() as u64,
@@ -256,7 +264,7 @@ impl Reading<'_> {
         );
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
-        self.context.reply(requester, ReplyBody::Read { answers, grant, dates });
+        self.context.reply(requester, ReplyBody::Read { answers, news, dates });
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(
             now,
@@ -266,74 +274,16 @@ impl Reading<'_> {
         );
     }
 
-    /// A leader marks the values that the router may keep, or should ask a copy of. Returns the stamp
-    /// of its grants.
-    fn offer_copies(
-        &mut self,
-        now: Time,
-        read: &Read,
-        answers: &mut [Answer],
-    ) -> Option<CopyStamp> {
-        self.leader.as_ref()?;
+    /// A leader marks the values that the router should ask a copy of.
+    fn advise(&self, read: &Read, answers: &mut [Answer]) {
         let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
-        let mut grant = None;
+        let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) else { return };
         for (lookup, answer) in read.lookups.iter().zip(answers) {
-            let Answer::Value { copy, .. } = answer else { continue };
-            let hash = KeyHash::of(&lookup.key);
-            if lookup.wants_copy
-                && let Some(stamp) = self.grant_copy(now, read.router, hash, &lookup.key)
-            {
-                (grant, *copy) = (Some(stamp), CopyOffer::Granted);
-            } else if !is_skipped
-                && self.leader.as_ref().is_some_and(|it| it.ledger.is_shared(hash))
+            if let Answer::Value { copy, .. } = answer
+                && leader.ledger.is_shared(KeyHash::of(&lookup.key))
             {
                 *copy = CopyOffer::Advised;
             }
         }
-        grant
     }
-
-    /// What this replica would answer for the read's one key, and how new that is, if it leads under
-    /// a lease.
-    fn answer_as_leader(&self, now: Time, read: &Read) -> Option<(Answer, Age)> {
-        let authority = ReadAuthority::of(&self.context.replica);
-        authority.admit(now, read).ok().filter(|()| authority.leads)?;
-        let ReadResults { mut answers, dates, .. } =
-            self.look_up(read, ReadTime::at(self.wall_clock.at(now)), PendingKeys::Answer);
-        Some((answers.pop()?, dates.age))
-    }
-
-    /// Whether a write or a Release of the item is on its way.
-    fn is_changing(&self, hash: KeyHash) -> bool {
-        self.pending.index_for(hash).is_some()
-            || self.copies.has_waiting_write_to(hash)
-            || self.backlog.has_waiting_write_to(hash)
-            || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(hash))
-    }
-
-    /// Lets a router keep the value that the item has now, if that is safe.
-    fn grant_copy(
-        &mut self,
-        now: Time,
-        router: RouterId,
-        hash: KeyHash,
-        key: &[u8],
-    ) -> Option<CopyStamp> {
-        if !self.context.replica.leads() || self.is_changing(hash) {
-            return None;
-        }
-        let expires_at = expiry_of(self.context, key)
-            .filter(|&at| Copies::may_copy(at, self.wall_clock.at(now)))?;
-        let stamp =
-            self.copies.grant(now, self.context.replica.term(), router, hash, expires_at)?;
-        self.leader.as_mut()?.ledger.copied(hash);
-        Some(stamp)
-    }
-}
-
-/// When an item that the cell owns expires. None for one that is still staged, which is never
-/// copied: the loss of its source would drop it without a revocation.
-fn expiry_of(context: &Context, key: &[u8]) -> Option<UnixMillis> {
-    let item = State::header(context.replica.table(), ItemKey::new(key))?.owned()?;
-    item.value_bytes.and(Some(item.expires_at.unwrap_or(UnixMillis::NEVER)))
 }

@@ -11,7 +11,7 @@
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
-//! leader for a copy or a hold, or finds an expired item there. So is one that needs a staged item, or must
+//! leader for a hold, or finds an expired item there. So is one that needs a staged item, or must
 //! wait: for a pending write, for a lock, or for a check. What was served reaches the ledger later.
 
 use std::ops::Range;
@@ -26,6 +26,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
+use super::fence_news::LoggedFences;
 use super::locked::meets_lock;
 use crate::Cell;
 use crate::leader::Leader;
@@ -52,6 +53,7 @@ pub struct Reader {
     staged_moves: Range<u64>,
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
+    fences: LoggedFences,
     locks: Arc<Locks>,
     advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
@@ -100,6 +102,7 @@ impl Cell {
             } else {
                 self.pending.items()
             },
+            fences: LoggedFences::of(state, &self.pending),
             locks: state.shares.locks().clone(),
             advised: self.traffic.advised.items.clone(),
             wall_clock: self.wall_clock,
@@ -149,7 +152,7 @@ impl Reader {
             return Some((self.reply(id, ReplyBody::sign_of_life()), Served::default()));
         }
         let wants_hold = read.repeat.as_ref().is_some_and(|repeat| repeat.hold.is_some());
-        if self.authority.leads && (wants_hold || read.lookups.iter().any(|it| it.wants_copy)) {
+        if self.authority.leads && wants_hold {
             return None;
         }
         let pending = self.pending.as_ref()?;
@@ -186,7 +189,8 @@ impl Reader {
         let pings = answers.is_empty().into();
         let served =
             Served { summary, items: served, more_items: 0, visits: 1, pings, value_bytes };
-        Some((self.reply(id, ReplyBody::Read { answers, grant: None, dates }), served))
+        let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
+        Some((self.reply(id, ReplyBody::Read { answers, news, dates }), served))
     }
 
     /// Says that nothing was done.

@@ -1,66 +1,70 @@
-//! Sends a holder the new value of an item whose copy was revoked, as soon as the write is applied.
-//!
-//! The holder asks for this along with its confirmation, if the copy was worth having. A refill is a
-//! grant like any other, under the same conditions, so a lost or late one costs only time.
+//! Sends holders the copies that they have asked for, each as soon as its item has stopped changing.
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, probe};
-use huddle_wire::control::{Notice, Refill};
+use huddle_base::{Time, UnixMillis};
+use huddle_commands::HEAD_BYTES_MAX;
+use huddle_copies::{Grantor, Wish};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode};
-use huddle_wire::limits::COPY_BYTES_MAX;
-use huddle_wire::{KeyHash, RouterId};
+use huddle_wire::snapshot::Age;
 
-use super::{Reading, answers};
+use super::answers::{ReadResults, ReadTime};
+use super::{PendingKeys, Reading};
+use crate::state::{ItemKey, State};
 
 impl Reading<'_> {
-    /// Sends the items that have stopped changing.
     pub fn advance_refills(&mut self, now: Time) {
-        if self.copies.items_to_refill().all(|hash| self.is_changing(hash)) {
+        let replica = &self.context.replica;
+        // An entry that was proposed in this turn isn't pending yet.
+        if self.pending.tracked_through().max(replica.applied()) < replica.last_index() {
             return;
         }
-        for (hash, key, holders) in self.copies.take_refills() {
-            match self.is_changing(hash) || self.context.state.shares.locks().has(&key) {
-                true => self.copies.postpone_refill(hash, &key, &holders),
-                false => self.refill(now, key, &holders),
+        let Some(mut grantor) = self.copies.grantor.take() else { return };
+        for wish in grantor.take_wishes(|wish| !self.is_changing(wish)) {
+            if self.is_changing(&wish) {
+                grantor.postpone(wish);
+                continue;
             }
+            let (item, found) = (wish.item, self.find_for_copy(now, &wish.key));
+            let count = grantor.grant(now, wish, found);
+            self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
         }
+        self.copies.grantor = Some(grantor);
     }
 
-    fn refill(&mut self, now: Time, key: Bytes, holders: &[RouterId]) {
-        let read = Read {
-            router: holders[0],
-            mode: ReadMode::Lease,
-            wants_values: true,
-            lookups: vec![Lookup { key: key.clone(), proof: None, wants_copy: true }],
-            asks: Vec::new(),
-            reply_bytes_max: u32::MAX,
-            summary: None,
-            repeat: None,
-        };
-        // What was just written is in memory. Nothing else is worth a wait for the disk.
-        let is_in_memory = answers::missing(self.context.replica.table(), &read).is_none();
-        let answer = is_in_memory.then(|| self.answer_as_leader(now, &read));
-        let value = match answer.flatten() {
-            Some((Answer::Value { value, .. }, age)) if value.len() <= COPY_BYTES_MAX => {
-                Some((value, age))
-            }
-            _ => None,
-        };
-        for &router in holders {
-            let Some(connection) = self.copies.connection_of(router) else {
-                continue;
-            };
-            let copy = value.clone().and_then(|(value, age)| {
-                let stamp = self.grant_copy(now, router, KeyHash::of(&key), &key)?;
-                probe::hit("cell: a copy was refilled");
-                if planted::is_on(Bug::ForgetRefill) {
-                    self.copies.forget_copy(router, KeyHash::of(&key));
-                }
-                Some(Refill { stamp, value, age })
-            });
-            let cell = self.context.state.id;
-            self.context.notify(connection, Notice::Refilled { cell, key: key.clone(), copy });
+    /// Whether a write or a Release of the item is on its way.
+    fn is_changing(&self, &Wish { item, ref key, .. }: &Wish) -> bool {
+        let is_awaited = self.pending.index_for(item).is_some()
+            || self.copies.has_waiting_write_to(item)
+            || self.backlog.has_waiting_write_to(item)
+            || self.leader.as_ref().is_some_and(|leader| leader.deciding.contains(item));
+        is_awaited && !planted::is_on(Bug::GrantWhileChanging)
+            || self.context.state.shares.locks().has(key)
+    }
+
+    /// The item's value, age and expiry, if it may be copied. One that is still staged may not: the loss
+    /// of its source would drop it without a revocation.
+    fn find_for_copy(&mut self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
+        let (table, wall_time) = (self.context.replica.table(), self.wall_clock.at(now));
+        // It will be in memory when the holder asks again.
+        if self.context.fetching.warm_up(table, key) {
+            return None;
         }
+        let header = State::header(table, ItemKey::new(key))?.owned()?;
+        let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
+        if !Grantor::may_copy(
+            header.value_bytes?.saturating_sub(HEAD_BYTES_MAX),
+            expires_at,
+            wall_time,
+        ) {
+            return None;
+        }
+        let lookups = vec![Lookup { key: key.clone(), proof: None }];
+        let read =
+            Read { mode: ReadMode::Checked, wants_values: true, lookups, ..Read::sign_of_life() };
+        let ReadResults { mut answers, dates, .. } =
+            self.look_up(&read, ReadTime::at(wall_time), PendingKeys::Answer);
+        let Answer::Value { value, .. } = answers.pop()? else { return None };
+        Some((value, dates.age, expires_at))
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_copies::RosterChange;
 use huddle_wire::backup::BackupId;
 use huddle_wire::commit::shares::Outcome;
 use huddle_wire::moves::{Decision, Handover, OfferId, Payload, Pointer, Request, keys_bytes};
@@ -35,6 +36,8 @@ pub(crate) enum Command {
     Commit(CommitCommand),
     /// A step of a backup.
     Backup(BackupId, BackupCommand),
+    /// A session joins the roster or leaves it, or is fenced.
+    Roster(RosterChange),
 }
 
 /// One step of a move.

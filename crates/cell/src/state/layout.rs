@@ -55,6 +55,9 @@ pub(crate) enum Section {
     Kept = 37,
     /// What each prepared share has yielded.
     Yields = 38,
+    /// The sessions that may hold copies, and the counters of those that have ended.
+    Roster = 48,
+    Fences = 49,
 }
 
 /// A key with its hash.

@@ -26,6 +26,7 @@ mod old_writes;
 mod parts;
 mod reconciling;
 mod recovery;
+mod roster;
 mod slots;
 mod source;
 mod sweeps;
@@ -58,6 +59,7 @@ use parts::Border;
 pub(crate) use parts::PART_KEYS_MAX;
 pub(crate) use reconciling::{ReconcileCommand, Reconciling};
 pub(crate) use recovery::{Recovery, RecoveryCommand, plan_rebuild};
+use roster::Roster;
 pub(crate) use slots::{SlotRole, Slots};
 use source::Decided;
 pub(crate) use source::{Outgoing, settled_pointer};
@@ -78,6 +80,7 @@ pub(crate) struct State {
     decided: BTreeMap<CellId, Decided>,
     pub outcomes: Outcomes,
     pub shares: Shares,
+    pub roster: Roster,
     pub backup: Option<Backup>,
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
@@ -160,6 +163,7 @@ impl State {
             decided: layout::load_all(table, Section::Decided),
             outcomes: Outcomes::load(table),
             shares: Shares::load(table),
+            roster: Roster::load(table),
             backup: layout::load(table, Section::Backup, ()),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
@@ -255,6 +259,7 @@ impl Applier<'_> {
                 self.recover(command);
             }
             Command::Backup(id, command) => self.back_up(id, command),
+            Command::Roster(change) => self.state.roster.apply(self.table, self.index, change),
             Command::Seal => self.seal(),
         }
         Applied::Done

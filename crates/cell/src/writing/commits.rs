@@ -199,7 +199,7 @@ impl Writing<'_> {
         }
         self.context.keys_since_sweep += items.len();
         self.backlog.note_proposed(index, work);
-        self.track_new_entries(now);
+        self.track_new_entries();
     }
 
     /// Sends on whatever waited for keys that have come free, and does the leader's chores.

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::copies::{Change, Copies};
 use crate::leader::Leader;
 use crate::pending::Pending;
-use crate::state::{Command, Phase, Touched};
+use crate::state::{Command, Phase};
 
 /// The parts of a cell that a change passes on its way into the log, borrowed for one call.
 pub(crate) struct Writing<'a> {
@@ -53,8 +53,7 @@ impl Writing<'_> {
 
     /// Sends on the changes that need wait no longer.
     pub fn advance(&mut self, now: Time) {
-        self.copies.revoke_batch(now, self.context);
-        for (items, change) in self.copies.take_changes_to_recheck(now) {
+        for (items, change) in self.copies.take_changes_to_recheck(now, self.context) {
             if let Some(change) = self.copies.recheck(items, change) {
                 self.propose_change(now, change);
             }
@@ -84,7 +83,7 @@ impl Writing<'_> {
 
     /// This replica's time as leader has ended.
     pub fn refuse_waiting(&mut self) {
-        self.copies.refuse_waiting(self.context);
+        self.copies.stop_leading(self.context);
         self.backlog.refuse_waiting(self.context);
     }
 
@@ -121,14 +120,10 @@ impl Writing<'_> {
     }
 
     /// Marks the keys of new entries as pending, after which no copy of them is granted.
-    pub fn track_new_entries(&mut self, now: Time) {
+    pub fn track_new_entries(&mut self) {
         let table = self.context.replica.table();
         let prepare =
             |index, command: &Command| self.context.fetching.prepare_entry(table, index, command);
-        for (index, touched) in self.pending.track(&self.context.replica, prepare) {
-            if let Touched::Items(items) = touched {
-                self.copies.hold_entry(now, self.context, index, items);
-            }
-        }
+        self.pending.track(&self.context.replica, prepare);
     }
 }

@@ -1,4 +1,4 @@
-//! Copies whose values come in the background, and not in a query's reply.
+//! Asking for copies, whose values come in the background.
 //!
 //! A *fill* fetches an item's first copy. A *refill* replaces one that had paid and was revoked: the
 //! leader sends the new value after the write. Queries may wait for either.
@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::Time;
-use huddle_wire::control;
+use huddle_base::{Time, probe};
+use huddle_wire::copies::{Granted, HolderSays, Wanted};
 use huddle_wire::limits::REFILL_KEYS_MAX;
 use huddle_wire::snapshot::Origin;
 use huddle_wire::{CellId, KeyHash};
 
-use super::Copies;
+use super::channels::Refill;
+use super::{Copies, Copy};
 use crate::sharing::Signal;
 
 /// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
@@ -21,13 +22,6 @@ const FILL_DELAY: Duration = Duration::from_millis(5);
 /// A refill that hasn't come after this long is given up. Guessed: longer than a full leader
 /// takes, since it stays full until its copies count.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(400);
-
-#[derive(Clone, Copy)]
-pub(super) struct Refill {
-    pub until: Time,
-    /// Whether it replaces a copy that a write has revoked. Otherwise it is the item's first.
-    follows_write: bool,
-}
 
 impl Copies {
     /// Whether a fill or a refill of the item is on the way.
@@ -41,14 +35,13 @@ impl Copies {
     }
 
     fn refill(&self, now: Time, cell: CellId, hash: KeyHash) -> Option<Refill> {
-        self.leases.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
+        self.channels.get(&cell)?.refilling.get(&hash).copied().filter(|refill| now < refill.until)
     }
 
-    /// Whether the router is waiting for a lease or a copy from this cell's leader.
+    /// Whether the holder is waiting for a copy from this cell's leader.
     pub fn awaits_leader(&self, now: Time, cell: CellId) -> bool {
-        self.leases.get(&cell).is_some_and(|lease| {
-            lease.is_overdue(now) || lease.refilling.values().any(|refill| now < refill.until)
-        })
+        let channel = self.channels.get(&cell);
+        channel.is_some_and(|it| it.refilling.values().any(|refill| now < refill.until))
     }
 
     /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
@@ -61,61 +54,69 @@ impl Copies {
         self.chooser.set_crowds_owner(hash)
     }
 
-    /// Has `signal` raised at the next refill or renewal.
+    /// Has `signal` raised at the next refill.
     pub fn raise_at_next_news(&mut self, signal: &Arc<Signal>) {
         if !self.waiting_routers.iter().any(|it| Arc::ptr_eq(it, signal)) {
             self.waiting_routers.push(Arc::clone(signal));
         }
     }
 
-    /// Has a copy that is wanted fetched in the background, so that the query needn't go to the
-    /// leader for it. It doesn't if that has been refused, since a leader fills only from memory.
-    pub fn fill_later(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8]) -> bool {
-        let lease = self.leases.entry(cell).or_default();
-        if self.chooser.was_refused(hash) || lease.to_fill.len() >= REFILL_KEYS_MAX {
-            return lease.to_fill.len() >= REFILL_KEYS_MAX;
-        }
-        self.fill(now, cell, hash, key);
-        true
-    }
-
     /// Adds a key to the next request to `cell`, if that has room.
     pub fn fill(&mut self, now: Time, cell: CellId, hash: KeyHash, key: &[u8]) {
-        let lease = self.leases.entry(cell).or_default();
-        if lease.to_fill.len() < REFILL_KEYS_MAX {
-            lease.to_fill.push(Bytes::copy_from_slice(key));
-            lease
-                .refilling
-                .insert(hash, Refill { until: now + REFILL_TIMEOUT, follows_write: false });
+        let version = self.earlier_copy(cell, hash, key).map(|(_, version)| version);
+        let channel = self.channels.entry(cell).or_default();
+        if channel.to_fill.len() < REFILL_KEYS_MAX {
+            channel.to_fill.push(Wanted { key: Bytes::copy_from_slice(key), version });
+            let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: false };
+            channel.refilling.insert(hash, refill);
+            channel.useful_at = channel.useful_at.max(Some(now));
             self.due = self.due.min(now + FILL_DELAY);
         }
     }
 
-    /// The keys to ask each cell for.
-    pub fn take_fills(&mut self) -> Vec<(CellId, Vec<Bytes>)> {
-        let waiting = self.leases.iter_mut().filter(|(_, lease)| !lease.to_fill.is_empty());
-        waiting.map(|(&cell, lease)| (cell, std::mem::take(&mut lease.to_fill))).collect()
+    /// The value and the version that `cell` last granted, to any session.
+    fn earlier_copy(&self, cell: CellId, hash: KeyHash, key: &[u8]) -> Option<(Bytes, u64)> {
+        let held = self.held.read();
+        let copy = held.copies.get(&hash).filter(|it| it.key == key && it.origin.cell == cell)?;
+        Some((copy.value.clone(), copy.origin.age.changed))
     }
 
-    /// The caller is asking `cell` for refills of these keys.
-    pub fn await_refills(&mut self, now: Time, cell: CellId, keys: &[Bytes]) {
+    /// Drops the copies, and asks for refills of those that had paid.
+    pub(super) fn revoke(
+        &mut self,
+        now: Time,
+        cell: CellId,
+        items: &[KeyHash],
+    ) -> Option<HolderSays> {
         let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: true };
-        let awaited = keys.iter().map(|key| (KeyHash::of(key), refill));
-        self.leases.entry(cell).or_default().refilling.extend(awaited);
+        let mut wanted = Vec::new();
+        for &hash in items {
+            let Some(Copy { key, .. }) = self.forget(hash) else { continue };
+            self.revoked += 1;
+            if self.chooser.revoked(hash, items.len()) && wanted.len() < REFILL_KEYS_MAX {
+                self.channels.entry(cell).or_default().refilling.insert(hash, refill);
+                wanted.push(Wanted { key, version: None });
+            }
+        }
+        (!wanted.is_empty()).then_some(HolderSays::Fill(wanted))
     }
 
-    /// Takes the answer to a request for a refill.
-    pub fn refilled(&mut self, now: Time, cell: CellId, key: &[u8], copy: Option<control::Refill>) {
+    pub(super) fn take_grant(&mut self, cell: CellId, key: &[u8], granted: Option<Granted>) {
         let hash = KeyHash::of(key);
-        let was_asked = self.leases.get_mut(&cell).and_then(|lease| lease.refilling.remove(&hash));
-        if copy.is_none() {
-            self.chooser.refused(hash);
-        }
-        if let Some(control::Refill { stamp, value, age }) = copy
-            && was_asked.is_some()
-            && self.accepts(now, cell, stamp)
-        {
-            self.keep(Origin { cell, age }, hash, key, &value);
+        let was_asked = self.channels.entry(cell).or_default().refilling.remove(&hash).is_some();
+        let copy = granted.filter(|_| was_asked).and_then(|Granted { value, age, expires_at }| {
+            // Slices would keep the whole frame alive.
+            let value = value.map(|it| Bytes::copy_from_slice(&it)).or_else(|| {
+                probe::hit("holder: a copy was granted again by its version");
+                self.earlier_copy(cell, hash, key).filter(|it| it.1 == age.changed).map(|it| it.0)
+            })?;
+            let (key, session) = (Bytes::copy_from_slice(key), self.session.number);
+            Some(Copy { key, session, value, origin: Origin { cell, age }, expires_at })
+        });
+        match copy {
+            Some(copy) => self.keep(hash, copy),
+            None if was_asked && self.forget(hash).is_some() => self.chooser.dropped(hash),
+            None => {}
         }
         self.wake_waiting_routers();
     }

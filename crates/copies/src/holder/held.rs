@@ -1,42 +1,51 @@
 //! The copies themselves: all that a query needs to be answered from them.
 //!
 //! They have a readers-writer lock of their own, so that a gateway's threads read them side by side.
-//! Only [`Copies`](super::Copies) changes them, one item or one lease at a time, and they are right
+//! Only [`Copies`](super::Copies) changes them, one item or one session at a time, and they are right
 //! after each such step.
 
 use bytes::Bytes;
-use huddle_base::{SeededMap, Time};
-use huddle_wire::snapshot::{Age, Origin};
-use huddle_wire::{CellId, KeyHash};
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, UnixMillis};
+use huddle_wire::KeyHash;
+use huddle_wire::copies::Session;
+use huddle_wire::snapshot::Origin;
 
+/// One copy.
 pub struct Copy {
-    pub key: Bytes,
+    pub(super) key: Bytes,
+    /// The number of the session that it was granted to.
+    pub(super) session: u32,
+    /// The item's value.
     pub value: Bytes,
-    pub cell: CellId,
-    pub age: Age,
+    /// Its owner, and how new it is.
+    pub origin: Origin,
+    /// When it expires.
+    pub expires_at: UnixMillis,
 }
 
 /// What a query needs of a holder's copies.
 #[derive(Default)]
 pub struct Held {
+    pub(super) session: Session,
+    /// Those of earlier sessions are kept only to be asked for by their versions.
     pub(super) copies: SeededMap<KeyHash, Copy>,
-    /// When each cell's lease ends.
-    pub(super) leased_until: SeededMap<CellId, Time>,
 }
 
 impl Held {
-    /// The item's copy, if it holds. `now` must have been read after the query began.
+    /// The item's copy. It is the latest value only if the [session](Self::session) has no fence.
     #[inline]
-    pub fn get(&self, now: Time, hash: KeyHash, key: &Bytes) -> Option<&Copy> {
-        let copy = self.copies.get(&hash).filter(|copy| copy.key == key)?;
-        self.leased_until.get(&copy.cell).is_some_and(|&until| now < until).then_some(copy)
+    pub fn get(&self, hash: KeyHash, key: &[u8]) -> Option<&Copy> {
+        self.copies.get(&hash).filter(|copy| copy.key == key && self.is_current(copy))
     }
-}
 
-impl Copy {
-    /// Its value, and how new that is.
+    /// The present session.
+    pub fn session(&self) -> Session {
+        self.session
+    }
+
     #[inline]
-    pub fn dated(&self) -> (Bytes, Origin) {
-        (self.value.clone(), Origin { cell: self.cell, age: self.age })
+    pub(super) fn is_current(&self, copy: &Copy) -> bool {
+        copy.session == self.session.number || planted::is_on(Bug::UseCopyOfEndedSession)
     }
 }

@@ -2,35 +2,44 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::UnixMillis;
+use huddle_wire::copies::{Granted, GrantorSays, HolderSays, Place, ToHolder, Wanted};
+use huddle_wire::snapshot::Age;
 
 use super::*;
 
 const CELL: CellId = CellId(0);
 const KEY: Bytes = Bytes::from_static(b"best-seller");
 const NOW: Time = Time { micros: 1 };
-const LEASE: Duration = Duration::from_millis(500);
 
-fn stamp(revocations: u64) -> CopyStamp {
-    CopyStamp { term: 1, lease: 1, revocations }
+fn tell(copies: &mut Copies, position: u64, body: GrantorSays) -> Vec<HolderSays> {
+    let (session, place) = (copies.session, Place { term: 1, position });
+    let answers = copies.handle_message(NOW, ToHolder { cell: CELL, session, place, body });
+    answers.into_iter().map(|it| it.body).collect()
 }
 
-/// It holds a lease, and a copy of `KEY` whose value is version 0.
+/// The value is the version's number.
+fn grant(copies: &mut Copies, version: u64, has_value: bool) {
+    let value = has_value.then(|| Bytes::copy_from_slice(&version.to_le_bytes()));
+    let copy =
+        Granted { value, age: Age { changed: version, joint: 0 }, expires_at: UnixMillis::NEVER };
+    copies.fill(NOW, CELL, KeyHash::of(&KEY), &KEY);
+    copies.take_messages(NOW);
+    tell(copies, 2 * version + 1, GrantorSays::Grant(KEY, Some(copy)));
+}
+
+/// It holds a copy of `KEY` at version 0.
 fn with_a_copy() -> Copies {
-    let mut copies = Copies::new(10);
-    copies.advised(NOW, CELL, KeyHash::of(&KEY));
-    copies.handle_lease(NOW, CELL, stamp(0), (NOW, LEASE));
-    copies.keep(
-        Origin { cell: CELL, age: Default::default() },
-        KeyHash::of(&KEY),
-        &KEY,
-        &0_u64.to_le_bytes(),
-    );
+    let mut copies = Copies::new(RouterId(1), 10);
+    copies.advised(CELL, KeyHash::of(&KEY));
+    grant(&mut copies, 0, true);
     copies
 }
 
-fn version(held: &Lock<Held>, now: Time) -> Option<u64> {
-    let value = held.read().get(now, KeyHash::of(&KEY), &KEY)?.value.clone();
+fn version(held: &Lock<Held>) -> Option<u64> {
+    let value = held.read().get(KeyHash::of(&KEY), &KEY)?.value.clone();
     Some(u64::from_le_bytes(value[..].try_into().unwrap()))
 }
 
@@ -43,42 +52,32 @@ fn no_thread_reads_a_copy_once_its_revocation_could_be_confirmed() {
             scope.spawn(|| {
                 while !is_over.load(SeqCst) {
                     let latest = written.load(SeqCst);
-                    assert!(version(&held, NOW).is_none_or(|read| read >= latest));
+                    assert!(version(&held).is_none_or(|read| read >= latest));
                     std::thread::yield_now();
                 }
             });
         }
         for write in 1..=5000 {
-            // Every fifth names another item, and shows that the one before it was missed.
-            match write % 5 {
-                0 => copies.revoke(CELL, stamp(2 * write + 1), &[KeyHash::of(b"other")]),
-                _ => {
-                    let acknowledged = copies.leases[&CELL].stamp.map_or(0, |it| it.revocations);
-                    copies.revoke(CELL, stamp(acknowledged + 1), &[hash])
-                }
-            };
+            tell(&mut copies, 2 * write, GrantorSays::Revoke(vec![hash]));
             written.store(write, SeqCst);
-            let acknowledged = copies.leases[&CELL].stamp.unwrap_or(stamp(0));
-            copies.handle_lease(NOW, CELL, acknowledged, (NOW, LEASE));
-            copies.keep(
-                Origin { cell: CELL, age: Default::default() },
-                hash,
-                &KEY,
-                &write.to_le_bytes(),
-            );
+            grant(&mut copies, write, true);
         }
         is_over.store(true, SeqCst);
     });
-    assert_eq!(version(&held, NOW), Some(5000));
+    assert_eq!(version(&held), Some(5000));
 }
 
 #[test]
-fn readers_see_a_lease_end_and_a_later_lease_brings_no_copy_back() {
-    let mut copies = with_a_copy();
-    let (held, end) = (copies.held(), NOW + LEASE);
-    assert_eq!((version(&held, NOW), version(&held, end)), (Some(0), None));
-    copies.handle_lease(end, CELL, stamp(0), (end, LEASE));
-    assert_eq!(version(&held, end), None);
+fn a_new_session_keeps_the_bytes_but_uses_them_only_once_their_version_is_granted_again() {
+    for (granted, usable) in [(0, Some(0)), (1, None)] {
+        let mut copies = with_a_copy();
+        copies.handle_fence(NOW, copies.session.fence());
+        assert_eq!(version(&copies.held()), None);
+        let asked = copies.take_messages(NOW).remove(0).body;
+        assert_eq!(asked, HolderSays::Fill(vec![Wanted { key: KEY, version: Some(0) }]));
+        grant(&mut copies, granted, false);
+        assert_eq!(version(&copies.held()), usable);
+    }
 }
 
 #[test]
@@ -92,7 +91,7 @@ fn reads_that_are_counted_late_still_pay_for_a_refill() {
         }
         // The second time there is nothing left to count.
         (0..2).for_each(|_| uncounted.count(NOW, Workload::default(), &mut copies));
-        copies.revoke(CELL, stamp(1), &[hash]).to_refill.len()
+        tell(&mut copies, 2, GrantorSays::Revoke(vec![hash])).len() - 1
     };
     assert_eq!((refills_after(1), refills_after(2)), (0, 1));
 }

@@ -1,42 +1,50 @@
 //! Whom a mirror takes to lead each cell that it holds copies from.
 //!
-//! It learns from the answers to its requests for a lease. A follower names its leader, and after
-//! silence the next replica is tried.
+//! It learns from what the cell says. A follower names its leader, and after silence the next replica is tried.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use huddle_base::Time;
+use huddle_wire::copies::ToGrantor;
 use huddle_wire::{CellId, Map, ServerId};
+
+/// After this long without an answer, another replica is asked. Guessed.
+const SILENCE_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 struct Search {
     leader: Option<ServerId>,
     /// Which replica to try while no leader is known.
     seat: usize,
-    /// Whether the last renewal has had no answer so far.
-    is_unanswered: bool,
+    /// The first request since the cell was last heard, and when it was sent.
+    unanswered: Option<(Time, ToGrantor)>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Leaders(BTreeMap<CellId, Search>);
 
 impl Leaders {
-    /// A renewal is about to be sent. If the last had no answer, it goes to another replica.
-    pub fn note_renewal(&mut self, cell: CellId) {
-        let search = self.0.entry(cell).or_default();
-        if std::mem::replace(&mut search.is_unanswered, true) {
+    /// Where to send a request.
+    pub fn ask(&mut self, now: Time, map: &Map, request: &ToGrantor) -> Option<ServerId> {
+        let search = self.0.entry(request.cell).or_default();
+        if search.unanswered.take_if(|(since, _)| now - *since >= SILENCE_MAX).is_some() {
             (search.leader, search.seat) = (None, (search.seat + 1) % 3);
         }
+        search.unanswered.get_or_insert_with(|| (now, request.clone()));
+        search.leader.or(Some(map.cell(request.cell)?.seats.servers[search.seat]))
     }
 
-    /// A replica has named its leader. Says whether that was the first answer to the last renewal.
-    pub fn heard_from(&mut self, cell: CellId, leader: Option<ServerId>) -> bool {
-        let Some(search) = self.0.get_mut(&cell).filter(|_| leader.is_some()) else { return false };
-        search.leader = leader;
-        std::mem::take(&mut search.is_unanswered)
-    }
-
-    pub fn of(&self, map: &Map, cell: CellId) -> Option<ServerId> {
-        let (search, seats) = (self.0.get(&cell)?, map.cell(cell)?.seats.servers);
-        Some(search.leader.unwrap_or(seats[search.seat]))
+    /// `speaker` takes `leader` to lead. Returns a request that went to a mere guess, and should go there.
+    pub fn heard(
+        &mut self,
+        cell: CellId,
+        speaker: ServerId,
+        leader: Option<ServerId>,
+    ) -> Option<ToGrantor> {
+        let search = self.0.get_mut(&cell).filter(|_| leader.is_some())?;
+        let was_guess = std::mem::replace(&mut search.leader, leader).is_none();
+        let (_, request) = search.unanswered.take()?;
+        (was_guess && leader != Some(speaker)).then_some(request)
     }
 }

@@ -9,11 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_wire::mirror::MirrorAnswer;
-use huddle_wire::snapshot::Origin;
-use huddle_wire::{ConnectionId, RequestId};
+use huddle_wire::mirror::{MirrorAnswer, MirrorReply};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RequestId};
 
-use crate::holder::Mark;
+use crate::{Held, Lock};
 
 /// After this long, a read goes to the owner for what it still lacks. Measured: at 10 ms, one slow
 /// write sent a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
@@ -29,9 +28,7 @@ pub type Asker = (ConnectionId, RequestId);
 #[derive(Debug)]
 pub(super) struct OpenRead {
     pub asker: Asker,
-    /// Copies count only if they are confirmed after this. None if its router trusts clocks.
-    pub mark: Option<Mark>,
-    pub answers: Vec<MirrorAnswer>,
+    pub reply: MirrorReply,
     /// The positions and keys whose refill is awaited. Their answer is "missing" until then.
     pub awaited: Vec<(usize, Bytes)>,
 }
@@ -52,24 +49,19 @@ impl Waiting {
         self.reads.push_back((now + WAIT_MAX, read));
     }
 
-    /// A refill of `key` has come, or was refused. `look_up` is asked once for each read of it.
-    pub fn refilled(
-        &mut self,
-        key: &Bytes,
-        mut look_up: impl FnMut(Option<Mark>) -> Option<(Bytes, Origin)>,
-    ) {
+    /// A refill of `key` has come, or was refused. Says how many reads it answered.
+    pub fn refilled(&mut self, held: &Lock<Held>, hash: KeyHash, key: &Bytes) -> usize {
+        let mut hits = 0;
         for (until, mut read) in std::mem::take(&mut self.reads) {
             for (position, _) in read.awaited.extract_if(.., |(_, awaited)| awaited == key) {
-                read.answers[position] = look_up(read.mark)
-                    .map_or(MirrorAnswer::Missing, |(value, origin)| {
-                        MirrorAnswer::Value(value, origin)
-                    });
+                hits += usize::from(answer(&mut read.reply, position, held, hash, key).is_some());
             }
             match read.awaited.is_empty() {
                 true => self.ended.push_back(read),
                 false => self.reads.push_back((until, read)),
             }
         }
+        hits
     }
 
     /// The next read that waits no longer.
@@ -81,4 +73,19 @@ impl Waiting {
     pub fn poll_timeout(&self) -> Time {
         self.reads.front().map_or(Time::NEVER, |&(until, _)| until)
     }
+}
+
+/// Puts the key's copy in the reply, if its session has one. Returns the owner, and the value's length.
+pub(super) fn answer(
+    reply: &mut MirrorReply,
+    position: usize,
+    held: &Lock<Held>,
+    hash: KeyHash,
+    key: &[u8],
+) -> Option<(CellId, usize)> {
+    let held = held.read();
+    let copy = held.get(hash, key).filter(|_| held.session() == reply.session)?;
+    reply.answers[position] = MirrorAnswer::Value(copy.value.clone(), copy.origin);
+    reply.expires_at = reply.expires_at.min(copy.expires_at);
+    Some((copy.origin.cell, copy.value.len()))
 }

@@ -37,6 +37,9 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
             let price = String::from_utf8_lossy(price).parse();
             Order::SetMovePrice(price.map_err(|problem| format!("ERR {problem}"))?)
         }
+        [verb, word] if is(verb, "panels") && (is(word, "on") || is(word, "off")) => {
+            Order::UsePanels(is(word, "on"))
+        }
         [verb] if is(verb, "pause") => Order::PauseMoves(true),
         [verb] if is(verb, "resume") => Order::PauseMoves(false),
         [verb] if is(verb, "add-cell") => Order::AddCell,
@@ -57,8 +60,8 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
-                READ-LIMIT AUTO|OFF|items, PAUSE, RESUME, ADD-CELL [count], DRAIN cell, CANCEL-DRAIN cell \
-                or REPLACE server [NOW]"
+                READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], DRAIN cell, \
+                CANCEL-DRAIN cell or REPLACE server [NOW]"
                     .into(),
             );
         }

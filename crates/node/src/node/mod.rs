@@ -32,7 +32,6 @@ use rand::{Rng, SeedableRng};
 
 use self::forwarding::Forwarding;
 use self::generations::Generations;
-use self::mirroring::Holders;
 use crate::agreed_time::AgreedTime;
 use crate::duplicates::Duplicates;
 use crate::gateways::Gateways;
@@ -66,7 +65,6 @@ pub struct Node {
     mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
-    holders: Holders,
     /// What the last heartbeat said.
     heartbeat_state: HeartbeatState,
     stopping: Option<Stopping>,
@@ -112,7 +110,6 @@ impl Node {
             relay: Relay::default(),
             supplier: Supplier::default(),
             mirror: Mirror::new(RouterId(random.random())),
-            holders: Holders::default(),
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
@@ -355,17 +352,17 @@ impl Node {
             if let Some((host, answer)) = self.forwarding.answer(self.advanced_at, &output) {
                 self.forward(host, answer);
             }
-            match self.holders.redirect(output) {
-                Some(Output::Notice(to, notice)) => self.notify(to, notice),
-                Some(Output::Peer(
+            match output {
+                Output::Notice(to, notice) => self.notify(to, notice),
+                Output::Peer(
                     _,
                     PeerMessage::Cell {
                         message: CellMessage::Move { .. } | CellMessage::Detour { .. },
                         ..
                     },
-                )) if self.is_left_behind() => {}
-                Some(Output::Peer(to, message)) => self.send(to, message),
-                output => self.outputs.extend(output),
+                ) if self.is_left_behind() => {}
+                Output::Peer(to, message) => self.send(to, message),
+                output => self.outputs.push_back(output),
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {

@@ -157,7 +157,12 @@ impl Node {
                 self.tell_time_of_day();
             }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
-            PeerMessage::Mirror(message) => self.handle_mirror_message(now, from, message),
+            PeerMessage::ToHolder(message) => self.handle_grantor(now, from, message),
+            PeerMessage::ToGrantor(message) => {
+                if let Some(seat) = self.serving_seat() {
+                    seat.cell.handle_holder(now, from, message);
+                }
+            }
             PeerMessage::Feed(message) => self.handle_feed_message(now, from, message),
             PeerMessage::Map(map) => self.adopt(now, &map),
             PeerMessage::Generation { map, charter } => {

@@ -157,7 +157,7 @@ impl Node {
                 }
                 None
             }
-            Control::GetCopyHolders { id, item } => Some(self.copy_holders(now, id, item)),
+            Control::GetCopyHolders { id, item } => Some(self.copy_holders(id, item)),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {
                 Some(overview) => Some(Notice::Overview { id, overview }),
@@ -174,7 +174,7 @@ impl Node {
                 Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))
             }
             Control::Recover(request) => return self.handle_recover(now, connection, request),
-            Control::RenewCopies { history, .. } if !self.is_of_history(history) => {
+            Control::Copies { history, .. } if !self.is_of_history(history) => {
                 Some(Notice::NotLeader { id: None, leader: None })
             }
             control => match self.serving_seat() {
@@ -190,7 +190,7 @@ impl Node {
         self.last_writes.forget(connection);
         self.relay.unsubscribe(connection);
         if let Some(seat) = &mut self.replicas.seat {
-            seat.cell.handle_closed(connection);
+            seat.cell.handle_closed(self.advanced_at, connection);
         }
     }
 

@@ -6,7 +6,7 @@ use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, CellStage, ConnectionId, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, CellStage, ConnectionId, RequestId, ServerId};
 
 use crate::harness::Packet;
 use crate::seconds;
@@ -47,7 +47,7 @@ fn a_router_goes_on_complaining_of_a_leader_that_must_wait_before_it_hands_over_
         shop.begin_write(vec![Change::set("k", "")]);
         let (leader, began) = (shop.leader_of(CELL).unwrap(), shop.now);
         while shop.leader_of(CELL).is_none_or(|it| it == leader) {
-            let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
+            let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
             let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
             shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
             shop.run(seconds(1) / 20);

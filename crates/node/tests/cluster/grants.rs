@@ -3,48 +3,22 @@
 use std::time::Duration;
 
 use huddle_commands::changes::Change;
-use huddle_wire::ask::Ask;
-use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{Lookup, Read, ReadMode, Request, RequestBody};
-use huddle_wire::{CellId, KeyHash, RequestId, RouterId};
+use huddle_wire::{CellId, KeyHash};
 
-use crate::harness::{Cluster, Packet};
+use crate::holders::{fill, is_grant, revoked, say, session};
 use crate::shop::{ITEMS, Shop, key};
 
-/// Long enough for a leader to make sure that it leads, which it does before it grants a lease.
-const RENEWAL: Duration = Duration::from_millis(5);
-
 #[test]
-fn a_copy_that_is_granted_beside_the_snapshot_of_an_absent_key_is_revoked() {
+fn a_copy_that_is_asked_for_beside_an_absent_key_is_revoked() {
     let mut shop = Shop::open(3, 3);
-    let (cell, router, asked_at) = (CellId(0), RouterId(77), shop.now);
-    let leader = shop.leader_of(cell).unwrap();
-    shop.tell(leader, Control::RenewCopies { router, asked_at, history: 0 });
-    shop.run(RENEWAL);
+    let (leader, copied) = (shop.leader_of(CellId(0)).unwrap(), ITEMS.end - 1);
+    say(&mut shop, leader, session(77, 1), fill(copied..copied + 2));
+    shop.wait_until("it is granted", |cluster| cluster.notices.iter().any(is_grant));
 
-    let (absent, copied, other) = (ITEMS.end, 0, 1);
-    let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: item == copied };
-    let read = Read {
-        repeat: None,
-        router,
-        mode: ReadMode::Lease,
-        wants_values: true,
-        lookups: [absent, copied, other].map(lookup).into(),
-        reply_bytes_max: u32::MAX,
-        asks: vec![vec![Ask::Record], Vec::new(), Vec::new()],
-        summary: None,
-    };
-    let request =
-        Request { id: RequestId(u64::MAX), cell, history: 0, body: RequestBody::Read(read) };
-    shop.deliver(Packet::Request(Cluster::operator(leader), request));
-
-    shop.write(copied..copied + 1);
-    shop.run(Duration::from_millis(10));
-    let revoked = shop.notices.iter().filter_map(|notice| match notice {
-        Notice::Revoke { items, .. } => Some(items.clone()),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(revoked), [[KeyHash::of(&key(copied))]]);
+    shop.begin_write((copied - 1..copied + 2).map(|it| Change::set(key(it), "new")).collect());
+    shop.run(Duration::from_millis(20));
+    let revoked = Vec::from_iter(shop.notices.iter().filter_map(revoked));
+    assert_eq!(revoked, [[KeyHash::of(&key(copied))]]);
 }
 
 /// So many that one write to an item that all hold uses up a quiet leader's burst.
@@ -57,29 +31,15 @@ fn with_many_holders() -> Shop {
 
 fn with_many_holders_of(items: u32) -> Shop {
     let mut shop = Shop::open(3, 3);
-    let (cell, asked_at) = (CellId(0), shop.now);
-    let leader = shop.leader_of(cell).unwrap();
-    let routers = (1000..1000 + HOLDERS).map(RouterId);
-    routers.clone().for_each(|router| {
-        shop.tell(leader, Control::RenewCopies { router, asked_at, history: 0 })
-    });
-    shop.run(RENEWAL);
-    for router in routers {
-        let lookup = |item| Lookup { key: key(item), proof: None, wants_copy: true };
-        let read = Read {
-            repeat: None,
-            router,
-            mode: ReadMode::Lease,
-            wants_values: true,
-            lookups: (0..items).map(lookup).collect(),
-            reply_bytes_max: u32::MAX,
-            asks: Vec::new(),
-            summary: None,
-        };
-        let request =
-            Request { id: RequestId(u64::MAX), cell, history: 0, body: RequestBody::Read(read) };
-        shop.deliver(Packet::Request(Cluster::operator(leader), request));
+    let leader = shop.leader_of(CellId(0)).unwrap();
+    for holder in 1000..1000 + HOLDERS {
+        say(&mut shop, leader, session(holder, 1), fill(0..items));
+        shop.step();
     }
+    shop.wait_until("all are granted", |cluster| {
+        cluster.notices.iter().filter(|it| is_grant(it)).count() as u64
+            == HOLDERS * u64::from(items)
+    });
     shop
 }
 
@@ -91,10 +51,7 @@ fn revocations_after_writing(shop: &mut Shop, item: u32) -> Vec<usize> {
 
 fn revocations_within(shop: &mut Shop, span: Duration) -> Vec<usize> {
     shop.run(span);
-    let sizes = shop.notices.drain(..).filter_map(|notice| match notice {
-        Notice::Revoke { items, .. } => Some(items.len()),
-        _ => None,
-    });
+    let sizes = shop.notices.drain(..).filter_map(|notice| revoked(&notice).map(<[_]>::len));
     sizes.collect()
 }
 
@@ -124,9 +81,7 @@ fn writes_that_arrive_just_as_a_batch_is_due_do_not_put_it_off() {
     for item in 1..100 {
         shop.begin_write(vec![Change::set(key(item), "new")]);
         shop.step();
-        let names_first =
-            |it: &Notice| matches!(it, Notice::Revoke { items, .. } if items.contains(&first));
-        if shop.notices.iter().any(names_first) {
+        if shop.notices.iter().filter_map(revoked).any(|items| items.contains(&first)) {
             break;
         }
     }

@@ -8,7 +8,7 @@ use huddle_commands::changes::{Change, Edit, Written};
 use huddle_router::Ticket;
 use huddle_wire::data::{Read, Request, RequestBody};
 use huddle_wire::item::{Deadline, ExpireIf, Operation};
-use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId};
+use huddle_wire::{CellId, ConnectionId, Group, RequestId};
 
 use crate::shop::Shop;
 
@@ -127,7 +127,7 @@ fn a_leader_that_keeps_one_routers_write_waiting_for_seconds_is_not_taken_for_cu
     begin(&mut shop, Change::set("key", "value"));
     let ends = shop.now + Duration::from_millis(2900);
     while shop.now < ends {
-        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
+        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
         let other_routers = Request { id: RequestId(1), cell: CellId(0), history: 0, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         shop.step();

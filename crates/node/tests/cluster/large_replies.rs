@@ -2,7 +2,7 @@
 
 use huddle_commands::changes::Change;
 use huddle_wire::data::{Lookup, Read, ReadMode, ReplyBody, Request, RequestBody};
-use huddle_wire::{CellId, ConnectionId, RequestId, RouterId};
+use huddle_wire::{CellId, ConnectionId, RequestId};
 
 use crate::harness::Packet;
 use crate::shop::Shop;
@@ -41,9 +41,9 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     {
         shop.step();
     }
-    let lookup = |key: &'static str| Lookup { key: key.into(), proof: None, wants_copy: false };
+    let lookup = |key: &'static str| Lookup { key: key.into(), proof: None };
     let (lookups, mode) = (vec![lookup("hot"), lookup("large")], ReadMode::Lease);
-    let read = Read { lookups, mode, wants_values: true, ..Read::sign_of_life(RouterId(0)) };
+    let read = Read { lookups, mode, wants_values: true, ..Read::sign_of_life() };
     request(&mut shop, follower, || RequestBody::Read(read.clone()));
 
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));

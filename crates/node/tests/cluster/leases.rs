@@ -6,15 +6,16 @@ use bytes::Bytes;
 use huddle_router::{Options, Reads};
 use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::copies::{HolderSays, Place};
 use huddle_wire::data::{
-    Answer, CopyOffer, CopyStamp, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
-    RequestBody,
+    Answer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request, RequestBody,
 };
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
-use huddle_wire::{CellId, KeyHash, MoveId, RequestId, RouterId};
+use huddle_wire::{CellId, KeyHash, MoveId, RequestId};
 
 use crate::harness::{Cluster, Packet};
+use crate::holders::{fill, is_grant, revoked, say, session};
 use crate::moves::{SETTLE, carries};
 use crate::recovery::lose;
 use crate::seconds;
@@ -22,7 +23,7 @@ use crate::shop::{ITEMS, Shop, key};
 
 const CELL: CellId = CellId(1);
 /// A second router, which the tests play by hand.
-const READER: RouterId = RouterId(u64::MAX);
+const READER: u64 = u64::MAX;
 /// Longer than any write takes here, and far shorter than a lease.
 const MOMENT: Duration = Duration::from_millis(100);
 
@@ -38,10 +39,10 @@ fn ask_with_proof(
     mode: ReadMode,
     proof: Option<MoveId>,
 ) -> Option<Reply> {
-    let lookups = vec![Lookup { key: key(item), proof, wants_copy: true }];
+    let lookups = vec![Lookup { key: key(item), proof }];
     let read = Read {
         repeat: None,
-        router: READER,
+        fences_after: 0,
         mode,
         wants_values: true,
         lookups,
@@ -87,15 +88,15 @@ fn value(reply: Option<Reply>) -> Bytes {
     }
 }
 
-/// Takes a lease and a copy of one of the cell's items. Returns the leader and the item.
+/// Takes a copy of one of the cell's items. Returns the leader and the item.
 fn take_copy(shop: &mut Shop) -> (u32, u32) {
+    take_copy_in(shop, 1)
+}
+
+fn take_copy_in(shop: &mut Shop, number: u32) -> (u32, u32) {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
-    let asked_at = shop.now;
-    shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history: 0 });
-    shop.wait_until("the lease has come", |cluster| cluster.notices.pop().is_some());
-    let reply = ask(shop, leader, item, ReadMode::Lease).unwrap();
-    let ReplyBody::Read { answers, .. } = reply.body else { panic!("the read was refused") };
-    assert!(matches!(answers[..], [Answer::Value { copy: CopyOffer::Granted, .. }]));
+    say(shop, leader, session(READER, number), fill(item..item + 1));
+    shop.wait_until("the copy has come", |it| it.notices.pop().as_ref().is_some_and(is_grant));
     (leader, item)
 }
 
@@ -103,10 +104,11 @@ fn begin_write(shop: &mut Shop, item: u32) -> huddle_router::Ticket {
     shop.begin_write(vec![huddle_commands::changes::Change::set(key(item), "new")])
 }
 
-fn take_revocation(shop: &mut Shop) -> CopyStamp {
+fn take_revocation(shop: &mut Shop) -> Place {
     shop.wait_until("the copy is revoked", |cluster| !cluster.notices.is_empty());
-    let Notice::Revoke { stamp, .. } = shop.notices.remove(0) else { panic!("no revocation") };
-    stamp
+    assert!(revoked(&shop.notices[0]).is_some());
+    let Notice::Copies(revocation) = shop.notices.remove(0) else { unreachable!() };
+    revocation.place
 }
 
 fn isolate(shop: &mut Shop, server: u32) {
@@ -121,30 +123,30 @@ fn a_write_is_unseen_until_the_copy_is_given_up() {
     let mut shop = Shop::open(6, 6);
     let (leader, item) = take_copy(&mut shop);
     let write = begin_write(&mut shop, item);
-    let stamp = take_revocation(&mut shop);
+    let place = take_revocation(&mut shop);
     shop.run(MOMENT);
     assert!(!shop.finished.contains_key(&write));
     assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "write 1");
 
     // Confirming an earlier revocation isn't enough.
-    let earlier = CopyStamp { revocations: stamp.revocations - 1, ..stamp };
-    shop.tell(leader, Control::Revoked { router: READER, stamp: earlier });
-    shop.run(MOMENT);
+    let earlier = Place { position: place.position - 1, ..place };
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(earlier));
+    shop.run(MOMENT / 2);
     assert!(!shop.finished.contains_key(&write));
 
-    shop.tell(leader, Control::Revoked { router: READER, stamp });
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place));
     shop.run(MOMENT);
     assert!(shop.finished.contains_key(&write));
     assert_eq!(value(ask(&mut shop, leader, item, ReadMode::Lease)), "new");
 }
 
 #[test]
-fn a_router_that_never_answers_delays_one_write_for_one_lease() {
+fn a_router_that_never_answers_delays_one_write_by_under_half_a_second() {
     let mut shop = Shop::open(6, 6);
     let (_, item) = take_copy(&mut shop);
     let began = shop.now;
     shop.write(item..item + 1);
-    assert!((400..700).contains(&(shop.now - began).as_millis()));
+    assert!((175..250).contains(&(shop.now - began).as_millis()));
 
     let began = shop.now;
     shop.write(item..item + 1);
@@ -185,20 +187,20 @@ fn a_silent_holder_of_an_item_that_is_to_move_delays_no_write_to_another_item() 
 }
 
 #[test]
-fn a_holder_that_is_often_late_gets_no_lease_for_a_while() {
+fn a_holder_that_is_often_late_gets_no_copy_for_a_while() {
     let mut shop = Shop::open(6, 6);
     let leader = shop.leader_of(CELL).unwrap();
-    for _ in 0..3 {
-        let (_, item) = take_copy(&mut shop);
+    for number in 1..=3 {
+        let (_, item) = take_copy_in(&mut shop, number);
         shop.write(item..item + 1);
         shop.run(seconds(1));
         shop.notices.clear();
     }
-    let asked_at = shop.now;
-    shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history: 0 });
+    let item = shop.native_of(CELL);
+    say(&mut shop, leader, session(READER, 4), fill(item..item + 1));
     shop.run(seconds(30));
     assert_eq!(shop.notices, []);
-    take_copy(&mut shop);
+    take_copy_in(&mut shop, 4);
 }
 
 #[test]
@@ -207,11 +209,11 @@ fn an_item_is_not_released_while_a_copy_of_it_is_out() {
     let (leader, item) = take_copy(&mut shop);
     let order = Control::Move { id: RequestId(1), target: CellId(0), keys: vec![key(item)] };
     shop.tell(leader, order);
-    let stamp = take_revocation(&mut shop);
+    let place = take_revocation(&mut shop);
     shop.run(MOMENT);
     assert_eq!(shop.status_of(CELL).moved, 0);
 
-    shop.tell(leader, Control::Revoked { router: READER, stamp });
+    say(&mut shop, leader, session(READER, 1), HolderSays::Dropped(place));
     shop.run(MOMENT);
     assert_eq!(shop.status_of(CELL).moved, 1);
 }
@@ -229,33 +231,24 @@ fn no_copy_outlives_a_staged_item_whose_source_is_written_off() {
     shop.wait_until("it is released", |it| it.network.iter().any(|it| carries(it, SETTLE)));
     lose(&mut shop, source);
 
-    let renew = |shop: &mut Shop| {
-        let asked_at = shop.now;
-        let history = shop.node(leader).map().unwrap().history();
-        shop.tell(leader, Control::RenewCopies { router: READER, asked_at, history });
-        shop.run(MOMENT);
-    };
-    renew(&mut shop);
+    say(&mut shop, leader, session(READER, 1), fill(item..item + 1));
+    shop.run(MOMENT);
     let proof = Some(MoveId { target: CELL, number: 1 });
-    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Lease, proof).unwrap();
-    let ReplyBody::Read { grant, .. } = reply.body.clone() else { panic!("it was refused") };
-    assert_eq!(value(Some(reply)), "write 1");
+    let reply = ask_with_proof(&mut shop, leader, item, ReadMode::Lease, proof);
+    assert_eq!(value(reply), "write 1");
+    assert!(
+        shop.notices.iter().any(|it| matches!(it, Notice::Copies(_))),
+        "set-up: it was answered"
+    );
 
-    (0..110).for_each(|_| renew(&mut shop));
+    shop.run(110 * MOMENT);
+    assert!(!shop.notices.iter().any(is_grant), "the router may answer with the old value");
     crate::tool::recover(&mut shop, &[], &[source.0]);
     crate::tool::wait_until_mended(&mut shop);
-    let leader = shop.leader_of(CELL).unwrap();
-    let renew = |shop: &mut Shop| {
-        let (asked_at, history) = (shop.now, shop.map().history());
-        shop.tell(leader, Control::RenewCopies { history, router: READER, asked_at });
-        shop.run(MOMENT);
-    };
     let write = begin_write(&mut shop, item);
-    (0..20).for_each(|_| renew(&mut shop));
+    shop.run(20 * MOMENT);
     let written = shop.end_write(write);
     assert_eq!(written, [huddle_commands::changes::Written::Applied { existed: false }]);
-    let Some(&Notice::CopyLease { stamp, .. }) = shop.notices.last() else { panic!("no lease") };
-    assert_ne!(grant, Some(stamp), "the router still answers with the old value");
 }
 
 /// Returns a follower, and an item whose last write it holds but is never told to apply.
@@ -302,11 +295,11 @@ fn a_follower_never_answers_past_a_write_that_it_has_not_applied() {
     let (mut shop, follower, item) = with_unapplied_write();
     let reply = ask_and_wait(&mut shop, follower, item);
     assert!(
-        matches!(reply.body, ReplyBody::Read { answers, grant: None, .. } if answers == [Answer::AskLeader])
+        matches!(reply.body, ReplyBody::Read { answers, .. } if answers == [Answer::AskLeader])
     );
     let reply = ask(&mut shop, follower, item, ReadMode::Lease).expect("only the first waits");
     assert!(
-        matches!(reply.body, ReplyBody::Read { answers, grant: None, .. } if answers == [Answer::AskLeader])
+        matches!(reply.body, ReplyBody::Read { answers, .. } if answers == [Answer::AskLeader])
     );
     (0..10).for_each(|_| assert!(shop.read(item..item + 1) <= 2));
 }
@@ -358,10 +351,10 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let read = Read {
         repeat: None,
-        router: READER,
+        fences_after: 0,
         mode: ReadMode::Lease,
         wants_values: true,
-        lookups: vec![Lookup { key: key(item), proof: None, wants_copy: false }],
+        lookups: vec![Lookup { key: key(item), proof: None }],
         reply_bytes_max: u32::MAX,
         asks: vec![vec![Ask::String; 1 << 20]],
         summary: None,

@@ -155,7 +155,7 @@ impl Shop {
     }
 
     pub fn query_keys(&mut self, keys: Vec<Bytes>, want: Want) -> huddle_router::Answered {
-        let now = self.now;
+        let now = self.router_clock();
         let ticket = self.router().read(now, keys, want).unwrap();
         let Output::Answered(_, answered) = self.finish(ticket) else { unreachable!() };
         answered

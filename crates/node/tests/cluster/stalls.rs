@@ -9,7 +9,7 @@ use huddle_wire::coordination::Order;
 use huddle_wire::data::{Read, ReplyBody, Request, RequestBody};
 use huddle_wire::item::{Expiry, Operation, Projection};
 use huddle_wire::usage::Packets;
-use huddle_wire::{CellId, ConnectionId, Group, RequestId, RouterId, ServerId};
+use huddle_wire::{CellId, ConnectionId, Group, RequestId, ServerId};
 
 use crate::harness::{Packet, write_request};
 use crate::seconds;
@@ -122,8 +122,7 @@ fn lose_one_routers_replies(large_writes_a_second: usize) {
     let large = [Change::set("large", vec![0; 1_000_000])];
     let (mut ids, mut burst_at) = ((1..).map(RequestId), began);
     while shop.leader_of(CellId(0)).is_none_or(|it| it == leader) {
-        let (now, mut bodies) =
-            (shop.now, vec![RequestBody::Read(Read::sign_of_life(RouterId(0)))]);
+        let (now, mut bodies) = (shop.now, vec![RequestBody::Read(Read::sign_of_life())]);
         if now >= burst_at {
             burst_at = now + seconds(1);
             bodies.extend((0..large_writes_a_second).map(|_| write_request(CellId(0), &large)));
@@ -145,7 +144,7 @@ fn lose_one_routers_packets(does_router_see_it: bool) {
     let (began, write) = (shop.now, vec![Change::set(key, "write 1")]);
     shop.begin_write(write);
     while shop.leader_of(CELL).is_none_or(|it| it == leader) {
-        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life(RouterId(0))));
+        let (now, body) = (shop.now, RequestBody::Read(Read::sign_of_life()));
         let other_routers = Request { id: RequestId(1), cell: CELL, history: 0, body };
         shop.node(leader).handle_request(now, ConnectionId(0), other_routers);
         if does_router_see_it {

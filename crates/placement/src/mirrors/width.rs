@@ -138,12 +138,6 @@ impl MirrorUpkeep {
         self.count_event();
     }
 
-    /// It has renewed a lease. That costs as much as a visit.
-    pub fn record_renewal(&mut self) {
-        self.upkeep_micros += VISIT_MICROS;
-        self.count_event();
-    }
-
     /// It has confirmed a revocation, and will have to get the new value.
     pub fn record_revocation(&mut self, cell: CellId) {
         let micros = self.revocation_micros.entry(cell).or_default();

@@ -1,7 +1,7 @@
 //! What a router does between queries, all on peer ports: it keeps its map, prices, hints and
-//! leases fresh. None of it counts toward fan-out.
+//! copies fresh. None of it counts toward fan-out.
 //!
-//! It sends when a timer is due, a notice arrives, or queries wait for their copies to be confirmed. The
+//! It sends when a timer is due or a notice arrives. The
 //! connections themselves are in `subscriptions` and `relay`, and `notices` takes what comes on them.
 //! Of a gateway's routers only the first does this work, for them all (`common`).
 
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_wire::control::{Control, HintList};
+use huddle_wire::copies::ToGrantor;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
@@ -75,6 +76,9 @@ impl Background {
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         let errands = std::mem::take(&mut *shared.common.errands());
         for (cell, asker) in errands.leaders_to_check.0 {
+            if shared.common.copies().hello(cell).is_some() {
+                self.subscriptions.leave_former_leader(now, cell, &mut shared.cluster);
+            }
             self.subscriptions.check_leader(cell);
             self.waiting.add(cell, &asker);
         }
@@ -99,19 +103,10 @@ impl Background {
         }
         let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
-        (copies.is_in_crowd, copies.is_suspended) =
-            (cluster.is_in_crowd(), cluster.is_starved(now));
+        copies.is_suspended = cluster.is_starved(now);
         if copies.due() <= now {
-            for (cell, keys) in copies.take_fills() {
-                subscriptions.send(cell, Control::Refill { router: shared.id, keys }, cluster);
-            }
-            for (cell, asked_at) in copies.leases_to_renew(now) {
-                let renewal = Control::RenewCopies {
-                    router: shared.id,
-                    asked_at,
-                    history: cluster.map().history(),
-                };
-                subscriptions.send(cell, renewal, cluster);
+            for message in copies.take_messages(now) {
+                subscriptions.send(message.cell, about_copies(message, cluster), cluster);
             }
         }
         drop(copies);
@@ -136,11 +131,14 @@ impl Background {
         }
     }
 
-    pub fn handle_connected(&mut self, now: Time, server: ServerId, cluster: &mut Cluster) {
+    pub fn handle_connected(&mut self, now: Time, server: ServerId, shared: &mut Shared) {
+        let Shared { cluster, common, .. } = shared;
         if cluster.relay == Some(server) {
             cluster.outputs.push_back(Output::Control(server, Control::SubscribeToRelay));
         } else if let Some(cell) = self.subscriptions.cell_at(server) {
             self.subscriptions.handle_connected(now, cell, cluster);
+            let hello = common.copies().hello(cell).map(|hello| about_copies(hello, cluster));
+            cluster.outputs.extend(hello.map(|hello| Output::Control(server, hello)));
         }
     }
 
@@ -203,7 +201,7 @@ impl Background {
                 }
             }
         }
-        shared.common.copies().drop_left_behind(&map.losses);
+        shared.common.copies().follow_map(now, &map);
         shared.common.latest.write().map = map;
         shared.catch_up();
         self.follow_map(now, shared);
@@ -214,4 +212,8 @@ impl Background {
         self.subscriptions.follow_map(now, &mut shared.cluster);
         self.fetch.retain(|cursor| shared.cluster.seats(cursor.cell).is_some());
     }
+}
+
+fn about_copies(message: ToGrantor, cluster: &Cluster) -> Control {
+    Control::Copies { history: cluster.map().history(), message }
 }

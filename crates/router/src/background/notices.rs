@@ -1,16 +1,14 @@
 //! What a router does with each notice from a cell or a relay.
-//!
-//! Invariant: a revocation is confirmed only after its copies have been dropped.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
 use huddle_wire::control::{Control, HintList, Notice};
-use huddle_wire::data::CopyStamp;
+use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
-use super::Background;
+use super::{Background, about_copies};
 use crate::Output;
 use crate::overload::MANY_ROUTERS;
 use crate::shared::{Shared, Sighting};
@@ -82,7 +80,15 @@ impl Background {
                     self.fetch.retain(|cursor| cursor.list != HintList::All);
                 }
             }
-            notice => handle_copy_notice(now, from, notice, shared),
+            Notice::Copies(ToHolder { body: GrantorSays::NotLeader(leader), .. }) => {
+                cluster.set_leader(now, subscribed, leader);
+                self.subscriptions.go_to_leader(now, subscribed, cluster);
+            }
+            Notice::Copies(message) if !message.is_left_behind(cluster.map()) => {
+                handle_grantor(now, from, message, shared)
+            }
+            // The rest answer questions that a router doesn't ask.
+            _ => {}
         }
     }
 
@@ -96,42 +102,14 @@ impl Background {
     }
 }
 
-fn handle_copy_notice(now: Time, from: ServerId, notice: Notice, shared: &mut Shared) {
-    match notice {
-        // Servers that an override left behind may not have heard so.
-        Notice::CopyLease { cell, stamp, .. }
-            if shared.cluster.map().losses.has_left_behind(cell, stamp.term) => {}
-        Notice::CopyLease { cell, stamp, asked_at, span } => {
-            let has_missed =
-                shared.common.copies().handle_lease(now, cell, stamp, (asked_at, span));
-            if has_missed {
-                confirm_revocations(from, stamp, shared);
-            }
-        }
-        Notice::Revoke { cell, stamp, items } => {
-            let revoked = shared.common.copies().revoke(cell, stamp, &items);
-            shared.counters.copies_revoked += revoked.count;
-            confirm_revocations(from, stamp, shared);
-            let keys = revoked.to_refill;
-            if !keys.is_empty() {
-                shared.common.copies().await_refills(now, cell, &keys);
-                let refill = Control::Refill { router: shared.id, keys };
-                shared.cluster.outputs.push_back(Output::Control(from, refill));
-            }
-        }
-        Notice::Refilled { cell, key, copy } => {
-            copy.iter()
-                .for_each(|it| shared.common.progress.note(Entry { cell, index: it.age.changed }));
-            shared.common.copies().refilled(now, cell, &key, copy)
-        }
-        // The rest answer questions that a router doesn't ask.
-        _ => {}
+fn handle_grantor(now: Time, from: ServerId, message: ToHolder, shared: &mut Shared) {
+    if let GrantorSays::Grant(_, Some(copy)) = &message.body {
+        shared.common.progress.note(Entry { cell: message.cell, index: copy.age.changed });
     }
-}
-
-fn confirm_revocations(leader: ServerId, stamp: CopyStamp, shared: &mut Shared) {
-    let confirmation = Control::Revoked { router: shared.id, stamp };
-    shared.cluster.outputs.push_back(Output::Control(leader, confirmation));
+    for answer in shared.common.copies().handle_message(now, message) {
+        let answer = about_copies(answer, &shared.cluster);
+        shared.cluster.outputs.push_back(Output::Control(from, answer));
+    }
 }
 
 fn take_arrivals(through: Entry, arrived: &[KeyHash], shared: &mut Shared) {

@@ -172,9 +172,6 @@ impl Router {
             let interval = if is_starved { STARVED_SWEEP_INTERVAL } else { SWEEP_INTERVAL };
             self.sweep_at = if idle { Time::NEVER } else { now + interval };
         }
-        if self.shared.options.trusts_clocks {
-            self.shared.lagging.update(now, &self.shared.common.progress);
-        }
         let has_errands = self.shared.leave_errands();
         match &mut self.background {
             Some(background) => background.advance(now, &mut self.shared),
@@ -250,10 +247,10 @@ impl Router {
     }
 
     fn send_pings(&mut self, now: Time) {
-        let Shared { guard, cluster, in_flight, counters, options, id, .. } = &mut self.shared;
+        let Shared { guard, cluster, in_flight, counters, options, .. } = &mut self.shared;
         if !self.operations.is_empty() {
             let mode = if options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
-            let ping = Read { mode, ..Read::sign_of_life(*id) };
+            let ping = Read { mode, ..Read::sign_of_life() };
             counters.pings += guard.send_pings(now, &ping, cluster, in_flight);
             guard.listen();
         }
@@ -299,7 +296,9 @@ impl Router {
             ..self.shared.counters
         };
         if self.background.is_some() {
-            counters.copies = self.shared.common.copies().len() as u64;
+            let copies = self.shared.common.copies();
+            (counters.copies, counters.copies_revoked) = (copies.len() as u64, copies.revoked());
+            drop(copies);
             let hints = self.shared.common.hints.read();
             (counters.hints, counters.hint_bytes) = (hints.len() as u64, hints.bytes() as u64);
         }

@@ -24,7 +24,7 @@ impl Router {
             cluster.server(server).opened();
             self.sweep_at = now;
         } else if let Some(background) = &mut self.background {
-            background.handle_connected(now, server, cluster);
+            background.handle_connected(now, server, &mut self.shared);
         }
     }
 
@@ -120,7 +120,8 @@ impl Router {
         {
             self.shared.common.progress.note(Entry { cell: sent.cell, index });
         }
-        if sent.is_vouched() {
+        if let (true, ReplyBody::Read { news, .. }) = (sent.is_vouched(), &reply.body) {
+            self.shared.common.fences.learn(sent.cell, sent.sent_at, news);
             self.shared.guard.note_answer(now, &sent);
         }
         if matches!(sent.purpose, Purpose::Ping) {

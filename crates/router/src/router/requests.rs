@@ -23,7 +23,7 @@ const WIDE_KEYS_MIN: usize = 16;
 const IDLE_AFTER: Duration = Duration::from_millis(20);
 
 impl Router {
-    /// Begins a query. Copies are checked against `now`, so it must be read after the query began.
+    /// Begins a query.
     pub fn query(&mut self, now: Time, mut request: QueryRequest) -> Result<Ticket, Rejected> {
         assert!([0, request.keys.len()].contains(&request.asks.len()), "each key has its ask");
         if request.want == Want::Values && request.asks.iter().all(|ask| *ask == Ask::String) {

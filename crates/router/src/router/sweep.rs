@@ -73,7 +73,7 @@ impl Router {
 
     /// A request that a former leader hasn't answered counts as lost now, and not at its deadline.
     pub(super) fn notice_silent_leaders(&mut self, now: Time) {
-        let Shared { cluster, in_flight, id: router, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, .. } = &mut self.shared;
         let mut stranded = Vec::new();
         for (id, sent) in in_flight.older_than(now, REPORTED_SILENCE) {
             let (cell, server) = (sent.cell, sent.server);
@@ -86,7 +86,7 @@ impl Router {
                 if is_in_doubt && cluster.server(server).begin_asking() {
                     // A write may wait long at a leader that is well. This is answered at once, so the
                     // silence goes on only if the leader can't be heard.
-                    let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::sign_of_life(*router)));
+                    let (id, body) = (SIGN_OF_LIFE, RequestBody::Read(Read::sign_of_life()));
                     cluster.send(server, id, cell, body);
                 }
             } else if leader.is_some_and(|leader| leader != server)

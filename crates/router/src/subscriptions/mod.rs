@@ -257,6 +257,26 @@ impl Subscriptions {
         if self.is_relayed { RELAYED_SILENCE_MAX } else { SILENCE_MAX }
     }
 
+    /// Calls the leader at once, if that is known to be another server. Its writes wait for holders of copies.
+    pub fn go_to_leader(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        self.change(cell, |subscription| {
+            if subscription
+                .live_leader(now, cell, cluster)
+                .is_some_and(|leader| leader != subscription.server)
+            {
+                subscription.close(now, cluster);
+                subscription.due = now;
+            }
+        });
+    }
+
+    /// The same, unless it is searching already.
+    pub fn leave_former_leader(&mut self, now: Time, cell: CellId, cluster: &mut Cluster) {
+        if self.subscriptions.get(usize::from(cell.0)).is_some_and(|it| it.subscribed) {
+            self.go_to_leader(now, cell, cluster);
+        }
+    }
+
     /// Asks soon whether the cell's leader still leads.
     pub fn check_leader(&mut self, cell: CellId) {
         self.change(cell, |subscription| {

@@ -1,18 +1,20 @@
-//! Leased copies: when one may answer, and every way in which it stops.
+//! Copies: when one may answer, and every way in which it stops.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_router::{Found, Options, Reads, Want};
 use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{CopyOffer, CopyStamp};
+use huddle_wire::copies::{Granted, GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder};
+use huddle_wire::data::CopyOffer;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
 use crate::assert_whole;
-use crate::fake_cluster::{FakeCluster, LEASE, keys, millis};
+use crate::fake_cluster::{FakeCluster, keys, millis};
 
 pub const CELL: CellId = CellId(0);
-pub const FIRST: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
+pub const FIRST: Place = Place { term: 1, position: 1 };
 
 /// A router that holds copies of two shared items.
 pub fn holding() -> (FakeCluster, Vec<Bytes>) {
@@ -22,7 +24,7 @@ pub fn holding() -> (FakeCluster, Vec<Bytes>) {
 pub fn holding_copies(items: usize, copies: usize) -> (FakeCluster, Vec<Bytes>) {
     let options = Options { copies, reads: Reads::AnyReplica, ..Options::default() };
     let (mut cluster, shared) = (FakeCluster::warm(1, options), keys("a", items));
-    cluster.stamp = Some(FIRST);
+    cluster.granting = Some(FIRST);
     cluster.put(&shared, None);
     cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
     read_until_copied(&mut cluster, &shared);
@@ -33,91 +35,97 @@ fn read_until_copied(cluster: &mut FakeCluster, keys: &[Bytes]) {
     assert!((0..200).any(|_| cluster.read(keys).fanout == 0));
 }
 
-fn revoke(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
-    let stamp = CopyStamp { revocations, ..FIRST };
-    cluster.stamp = Some(stamp);
-    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items: vec![KeyHash::of(key)] });
-    let (_, last) = cluster.controls.last().unwrap();
-    assert!(matches!(last, Control::Revoked { stamp: obeyed, .. } if *obeyed == stamp));
+/// What the router has said about copies.
+pub fn said(cluster: &FakeCluster) -> impl DoubleEndedIterator<Item = &ToGrantor> {
+    cluster.controls.iter().filter_map(|(_, control)| match control {
+        Control::Copies { message, .. } => Some(message),
+        _ => None,
+    })
+}
+
+pub fn is_fill(message: &ToGrantor) -> bool {
+    matches!(message.body, HolderSays::Fill(_))
+}
+
+fn session(cluster: &FakeCluster) -> Session {
+    said(cluster).next_back().expect("it has asked for a copy").session
+}
+
+fn tell(cluster: &mut FakeCluster, position: u64, body: GrantorSays) {
+    let (session, place) = (session(cluster), Place { position, ..FIRST });
+    cluster.notify(CELL, Notice::Copies(ToHolder { cell: CELL, session, place, body }));
+}
+
+/// Later grants follow it.
+pub fn revoke(cluster: &mut FakeCluster, keys: &[Bytes], position: u64) {
+    cluster.granting = Some(Place { position: position + 1, ..FIRST });
+    tell(cluster, position, GrantorSays::Revoke(keys.iter().map(|key| KeyHash::of(key)).collect()));
+    assert!(said(cluster).any(|it| it.body == HolderSays::Dropped(Place { position, ..FIRST })));
 }
 
 #[test]
-fn a_copy_answers_for_as_long_as_its_lease_is_renewed() {
+fn a_copy_answers_without_any_upkeep() {
     let (mut cluster, shared) = holding();
+    cluster.controls.clear();
     for _ in 0..50 {
         cluster.wait(millis(97));
         let answered = cluster.read(&shared);
         assert_whole(&answered);
         assert_eq!(answered.fanout, 0);
     }
+    assert_eq!(said(&cluster).count(), 0);
     let ticket = cluster.begin_read(&shared, Want::Presence);
     assert_eq!(cluster.end_read(ticket).fanout, 1);
 }
 
 #[test]
-fn a_revocation_drops_its_item_and_a_skipped_one_drops_all() {
+fn a_revocation_drops_only_its_item_in_whatever_order_it_comes() {
     let (mut cluster, shared) = holding();
-    revoke(&mut cluster, &shared[0], 1);
+    revoke(&mut cluster, &shared[..1], 5);
     assert_eq!(cluster.router.counters().copies, 1);
-    revoke(&mut cluster, &shared[0], 3);
+    revoke(&mut cluster, &shared[1..], 3);
     assert_eq!(cluster.router.counters().copies, 0);
 }
 
 #[test]
 fn a_grant_overtaken_by_a_revocation_is_ignored() {
     let (mut cluster, shared) = holding();
-    revoke(&mut cluster, &shared[0], 1);
-    revoke(&mut cluster, &"other".into(), 2);
+    revoke(&mut cluster, &shared[..1], 2);
+    revoke(&mut cluster, &["other".into()], 4);
     // From here on, every grant was made before the last revocation.
-    cluster.stamp = Some(CopyStamp { revocations: 1, ..FIRST });
+    cluster.granting = Some(Place { position: 3, ..FIRST });
     assert!((0..100).all(|_| cluster.read(&shared[..1]).fanout == 1));
 }
 
 #[test]
-fn a_router_that_was_paused_past_its_lease_uses_no_copy() {
+fn a_router_that_has_been_fenced_uses_no_copy_until_its_next_session_is_granted_one() {
     let (mut cluster, shared) = holding();
     cluster.items.get_mut(&shared[0]).unwrap().value = "newer".into();
-    cluster.now = cluster.now + LEASE;
-    assert_eq!(cluster.read(&shared[..1]).found, [Found::Value("newer".into())]);
+    // Another holder shares its counter, and has been fenced more often.
+    let fence = Session { number: 7, ..session(&cluster) }.fence();
+    cluster.news.entry(CELL).or_default().fences.push(fence);
+    (0..3)
+        .for_each(|_| assert_eq!(cluster.read(&shared[..1]).found, [Found::Value("newer".into())]));
+    cluster.wait(millis(20));
+    assert_eq!((cluster.read(&shared).fanout, session(&cluster).number), (0, 8));
 }
 
 #[test]
-fn a_lease_counts_from_when_it_was_asked_for() {
+fn a_copy_is_not_used_once_its_cell_says_that_its_time_is_over() {
     let (mut cluster, shared) = holding();
-    let asked_at = cluster.now;
-    cluster.stamp = None;
-    cluster.wait(LEASE - millis(100));
-    cluster.notify(CELL, Notice::CopyLease { cell: CELL, stamp: FIRST, asked_at, span: LEASE });
-    cluster.wait(millis(100));
-    assert_eq!(cluster.read(&shared).fanout, 1);
+    cluster.expires_at = UnixMillis(5000);
+    revoke(&mut cluster, &shared, 2);
+    read_until_copied(&mut cluster, &shared);
+    cluster.news.entry(CELL).or_default().wall_time = UnixMillis(5001);
+    cluster.items.clear();
+    assert_eq!(cluster.read(&shared[..1]).found, [Found::Absent(CELL)]);
 }
 
 #[test]
-fn a_renewal_under_any_other_stamp_drops_every_copy() {
-    let others = [
-        CopyStamp { term: 2, ..FIRST },
-        CopyStamp { lease: 2, ..FIRST },
-        CopyStamp { revocations: 1, ..FIRST },
-    ];
-    for stamp in others {
-        let (mut cluster, shared) = holding();
-        cluster.stamp = Some(stamp);
-        cluster.notify(
-            CELL,
-            Notice::CopyLease { cell: CELL, stamp, asked_at: cluster.now, span: LEASE },
-        );
-        assert_eq!(cluster.router.counters().copies, 0);
-        read_until_copied(&mut cluster, &shared);
-    }
-}
-
-#[test]
-fn a_lease_that_nobody_uses_is_let_go() {
+fn copies_that_nobody_uses_are_let_go() {
     let (mut cluster, _) = holding();
     cluster.wait(millis(60_000));
-    cluster.controls.clear();
-    cluster.wait(millis(2000));
-    assert!(!cluster.controls.iter().any(|(_, sent)| matches!(sent, Control::RenewCopies { .. })));
+    assert_eq!(said(&cluster).next_back().unwrap().body, HolderSays::Hello);
     assert_eq!(cluster.router.counters().copies, 0);
 }
 
@@ -133,21 +141,16 @@ fn awaiting_a_refill() -> (FakeCluster, Bytes) {
     let (mut cluster, shared) = holding();
     make_busy(&mut cluster);
     (0..100).for_each(|_| _ = cluster.read(&shared[..1]));
-    let stamp = CopyStamp { revocations: 1, ..FIRST };
-    (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
-    let items = vec![KeyHash::of(&shared[0])];
-    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
-    assert!(matches!(cluster.controls.last(), Some((_, Control::Refill { .. }))));
+    cluster.answers_refills = false;
+    revoke(&mut cluster, &shared[..1], 2);
+    assert!(said(&cluster).next_back().is_some_and(is_fill));
     (cluster, shared[0].clone())
 }
 
-fn refill(cluster: &mut FakeCluster, key: &Bytes, revocations: u64) {
-    let copy = Some(huddle_wire::control::Refill {
-        stamp: CopyStamp { revocations, ..FIRST },
-        value: "refilled".into(),
-        age: Default::default(),
-    });
-    cluster.notify(CELL, Notice::Refilled { cell: CELL, key: key.clone(), copy });
+fn refill(cluster: &mut FakeCluster, key: &Bytes, position: u64) {
+    let (value, expires_at) = (Some("refilled".into()), UnixMillis::NEVER);
+    let copy = Granted { value, age: Default::default(), expires_at };
+    tell(cluster, position, GrantorSays::Grant(key.clone(), Some(copy)));
 }
 
 #[test]
@@ -155,7 +158,7 @@ fn a_read_waits_for_the_refill_of_a_copy_that_paid_and_asks_no_server() {
     let (mut cluster, key) = awaiting_a_refill();
     let ticket = cluster.begin_read(std::slice::from_ref(&key), Want::Values);
     cluster.wait(millis(3));
-    refill(&mut cluster, &key, 1);
+    refill(&mut cluster, &key, 3);
     let answered = cluster.end_read(ticket);
     assert_eq!((answered.found, answered.fanout), (vec![Found::Value("refilled".into())], 0));
 }
@@ -174,10 +177,8 @@ fn set_with_revoked(count: usize, crowds_owner: bool) -> (FakeCluster, Vec<Bytes
         make_busy(&mut cluster);
         (0..100).for_each(|_| _ = cluster.read(&set));
     }
-    let stamp = CopyStamp { revocations: 1, ..FIRST };
-    (cluster.stamp, cluster.answers_refills) = (Some(stamp), false);
-    let items = set[..count].iter().map(|key| KeyHash::of(key)).collect();
-    cluster.notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
+    cluster.answers_refills = false;
+    revoke(&mut cluster, &set[..count], 2);
     (cluster, set)
 }
 
@@ -187,7 +188,7 @@ fn a_query_waits_for_several_refills_but_not_for_one() {
         let (mut cluster, set) = set_with_revoked(revoked, true);
         let ticket = cluster.begin_read(&set, Want::Values);
         cluster.wait(millis(50));
-        set[..revoked].iter().for_each(|key| refill(&mut cluster, key, 1));
+        set[..revoked].iter().for_each(|key| refill(&mut cluster, key, 3));
         assert_eq!(cluster.end_read(ticket).fanout, fanout);
     }
 }
@@ -204,7 +205,7 @@ fn a_set_that_its_owner_could_serve_waits_only_briefly_for_refills() {
         let (mut cluster, set) = set_with_revoked(3, false);
         let ticket = cluster.begin_read(&set, Want::Values);
         cluster.wait(millis(refilled_after_millis));
-        set[..3].iter().for_each(|key| refill(&mut cluster, key, 1));
+        set[..3].iter().for_each(|key| refill(&mut cluster, key, 3));
         assert_eq!(cluster.end_read(ticket).fanout, fanout);
     }
 }
@@ -213,17 +214,16 @@ fn a_set_that_its_owner_could_serve_waits_only_briefly_for_refills() {
 fn set_being_filled(is_loud: bool, deadline: Duration) -> (FakeCluster, Vec<Bytes>) {
     let options = Options { copies: 100, reads: Reads::AnyReplica, deadline, ..Options::default() };
     let (mut cluster, set) = (FakeCluster::warm(1, options), keys("b", 6));
-    (cluster.stamp, cluster.refills, cluster.answers_refills) = (Some(FIRST), true, false);
+    (cluster.granting, cluster.answers_refills) = (Some(FIRST), false);
     cluster.put(&set, None);
     match is_loud {
         true => make_busy(&mut cluster),
         false => cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised),
     }
-    let is_fill = |(_, control): &(ServerId, Control)| matches!(control, Control::Refill { .. });
     assert!((0..200).any(|_| {
         cluster.read(&set);
         cluster.wait(millis(10));
-        cluster.controls.iter().any(is_fill)
+        said(&cluster).any(is_fill)
     }));
     (cluster, set)
 }
@@ -254,7 +254,6 @@ fn a_slow_leader_is_still_asked_for_fills() {
         cluster.wait(millis(100));
     }
     let key = keys("b", 1);
-    cluster.refills = true;
     cluster.put(&key, None);
     make_busy(&mut cluster);
     (0..100).for_each(|_| _ = cluster.read(&key));
@@ -265,8 +264,8 @@ fn a_slow_leader_is_still_asked_for_fills() {
 #[test]
 fn a_refill_overtaken_by_a_revocation_is_ignored() {
     let (mut cluster, key) = awaiting_a_refill();
-    revoke(&mut cluster, &key, 2);
-    refill(&mut cluster, &key, 1);
+    revoke(&mut cluster, std::slice::from_ref(&key), 4);
+    refill(&mut cluster, &key, 3);
     assert_ne!(cluster.read(&[key]).found, [Found::Value("refilled".into())]);
 }
 
@@ -274,12 +273,11 @@ fn a_refill_overtaken_by_a_revocation_is_ignored() {
 fn a_copy_is_filled_without_a_read_that_asks_for_it() {
     let (mut cluster, _) = holding();
     let key = keys("b", 1);
-    cluster.refills = true;
     cluster.put(&key, None);
     cluster.items.get_mut(&key[0]).unwrap().offer = CopyOffer::Advised;
     (0..2).for_each(|_| _ = cluster.read(&key));
     cluster.wait(millis(20));
-    assert!(matches!(cluster.controls.last(), Some((_, Control::Refill { .. }))));
+    assert!(said(&cluster).next_back().is_some_and(is_fill));
     assert_eq!(cluster.read(&key).fanout, 0);
 }
 
@@ -287,11 +285,11 @@ fn a_copy_is_filled_without_a_read_that_asks_for_it() {
 fn a_fill_that_is_lost_is_asked_for_again() {
     let (mut cluster, _) = holding();
     let key = keys("b", 1);
-    (cluster.refills, cluster.answers_refills) = (true, false);
+    cluster.answers_refills = false;
     cluster.put(&key, None);
     cluster.items.get_mut(&key[0]).unwrap().offer = CopyOffer::Advised;
     assert!((0..200).all(|_| cluster.read(&key).fanout == 1));
-    cluster.wait(LEASE);
+    cluster.wait(millis(500));
     cluster.answers_refills = true;
     (0..2).for_each(|_| _ = cluster.read(&key));
     cluster.wait(millis(20));
@@ -307,8 +305,6 @@ fn a_leader_that_an_override_has_left_behind_confirms_no_copy() {
     cluster.notify(CELL, Notice::Map(cluster.map.clone().into()));
     assert_eq!(cluster.router.counters().copies, 0);
 
-    let (stamp, asked_at) = (cluster.stamp.unwrap(), cluster.now);
-    cluster.notify(CELL, Notice::CopyLease { cell: CELL, stamp, asked_at, span: LEASE });
-    refill(&mut cluster, &key, 1);
+    refill(&mut cluster, &key, 3);
     assert_eq!(cluster.read(&[key]).found, [Found::Unreachable]);
 }

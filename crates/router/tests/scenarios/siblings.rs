@@ -2,33 +2,26 @@
 
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
-use huddle_router::{Options, Want};
-use huddle_wire::control::{Control, Notice};
-use huddle_wire::data::{CopyOffer, CopyStamp};
-use huddle_wire::{CellId, KeyHash};
+use huddle_router::Options;
+use huddle_wire::CellId;
+use huddle_wire::data::CopyOffer;
 
-use crate::assert_whole;
+use crate::copies::{FIRST, revoke};
 use crate::fake_cluster::{FakeCluster, keys, millis};
 
 const LARGE_BYTES: usize = 1 << 20;
 
 const CELL: CellId = CellId(0);
-const STAMP: CopyStamp = CopyStamp { term: 1, lease: 1, revocations: 0 };
 
 /// A sibling that has just been advised to copy an item. The first router has never read it.
 fn advised() -> (FakeCluster, Vec<Bytes>) {
     let (mut cluster, shared) = (FakeCluster::warm(1, Options::default()).sibling(), keys("a", 1));
-    (cluster.stamp, cluster.first().stamp) = (Some(STAMP), Some(STAMP));
+    (cluster.granting, cluster.first().granting) = (Some(FIRST), Some(FIRST));
+    cluster.first().put(&shared, None);
     cluster.put(&shared, None);
     cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
     cluster.read(&shared);
     (cluster, shared)
-}
-
-fn revoke(cluster: &mut FakeCluster, key: &Bytes) {
-    let (stamp, items) = (CopyStamp { revocations: 1, ..STAMP }, vec![KeyHash::of(key)]);
-    cluster.first().notify(CELL, Notice::Revoke { cell: CELL, stamp, items });
-    assert!(cluster.first().controls.iter().any(|(_, it)| matches!(it, Control::Revoked { .. })));
 }
 
 #[test]
@@ -48,23 +41,13 @@ fn what_a_feed_or_a_redirect_tells_one_router_serves_the_other() {
 }
 
 #[test]
-fn the_first_router_renews_a_siblings_copy_and_its_revocation_holds_for_both() {
+fn the_first_router_fetches_a_siblings_copy_and_its_revocation_holds_for_both() {
     let (mut cluster, shared) = advised();
     assert!((0..20).any(|_| cluster.read(&shared).fanout == 0));
     cluster.wait(millis(3000));
     assert_eq!((cluster.read(&shared).fanout, cluster.first().read(&shared).fanout), (0, 0));
-    revoke(&mut cluster, &shared[0]);
+    revoke(cluster.first(), &shared, 2);
     assert_eq!(cluster.read(&shared).fanout, 1);
-}
-
-#[test]
-fn a_grant_that_a_revocation_overtook_on_another_thread_is_not_kept() {
-    let (mut cluster, shared) = advised();
-    cluster.wait(millis(20));
-    let ticket = cluster.begin_read(&shared, Want::Values);
-    revoke(&mut cluster, &shared[0]);
-    assert_whole(&cluster.end_read(ticket));
-    assert_eq!(cluster.first().router.counters().copies, 0);
 }
 
 #[test]

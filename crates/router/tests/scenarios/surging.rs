@@ -2,11 +2,10 @@
 
 use huddle_router::{Options, Want};
 use huddle_wire::CellId;
-use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::CopyOffer;
 
-use crate::copies::{CELL, FIRST, holding, holding_copies};
-use crate::fake_cluster::{FakeCluster, LEASE, keys, millis};
+use crate::copies::{CELL, holding, holding_copies, is_fill, said};
+use crate::fake_cluster::{FakeCluster, keys, millis};
 use crate::overload::{delay_cell, known_set, stream};
 use crate::{assert_whole, plain};
 
@@ -38,30 +37,17 @@ fn a_stumble_just_after_a_surge_costs_no_query() {
 }
 
 #[test]
-fn a_lease_is_renewed_earlier_once_a_renewal_was_slow() {
-    let (mut cluster, _) = holding();
-    cluster.stamp = None;
-    let asked_at = cluster.now;
-    cluster.wait(millis(150));
-    cluster.notify(CELL, Notice::CopyLease { cell: CELL, stamp: FIRST, asked_at, span: LEASE });
-    cluster.controls.clear();
-    cluster.wait(LEASE - 2 * millis(150) - millis(50));
-    assert!(cluster.controls.iter().any(|(_, it)| matches!(it, Control::RenewCopies { .. })));
-}
-
-#[test]
 fn copies_are_not_replaced_while_their_readers_wait_for_a_confirmation() {
     let (mut cluster, shared) = holding_copies(3, 3);
     let others = keys("b", 3);
-    cluster.refills = true;
     cluster.put(&others, None);
     cluster.items.values_mut().for_each(|item| item.offer = CopyOffer::Advised);
     let all = [shared.clone(), others].concat();
     (0..20).for_each(|_| _ = cluster.read(&all));
-    cluster.stamp = None;
+    delay_cell(&mut cluster, CELL, 50);
     cluster.controls.clear();
     stream(&mut cluster, &all, 1, 30);
-    assert!(!cluster.controls.iter().any(|(_, it)| matches!(it, Control::Refill { .. })));
+    assert!(!said(&cluster).any(is_fill));
 }
 
 #[test]

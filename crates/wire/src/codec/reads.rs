@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, router, mode, wants_values, summary, limit, asks, repeat), count: u32,
+//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
-//! reply    1, postcard(id, term, leader, load, grant, dates),
+//! reply    1, postcard(id, term, leader, load, news, dates),
 //!          count: u32, bytes of all values: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then all the values, end to end
@@ -12,19 +12,17 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
-use super::mirror_reads::{self, MIRROR_READ, TRUSTING_MIRROR_READ};
+use super::mirror_reads::{self, MIRROR_READ};
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
 
 const POSTCARD: u8 = 0;
 const READ: u8 = 1;
 
-const WANTS_COPY: u8 = 1;
-const HAS_PROOF: u8 = 2;
+const HAS_PROOF: u8 = 1;
 
 const VALUE: u8 = 0;
 const VALUE_COPY_ADVISED: u8 = 1;
-const VALUE_COPY_GRANTED: u8 = 2;
 const PRESENT: u8 = 3;
 const ABSENT: u8 = 4;
 const REDIRECT: u8 = 5;
@@ -48,18 +46,26 @@ impl Message for Request {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
-        let Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat } =
-            read;
+        let Read {
+            fences_after,
+            mode,
+            wants_values,
+            lookups,
+            asks,
+            reply_bytes_max,
+            summary,
+            repeat,
+        } = read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
         put_postcard(
             head,
-            &(self.id, self.cell, self.history, router, mode, wants_values, summary),
+            &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
         );
         put_postcard(head, &(reply_bytes_max, asks, repeat));
         head.put_u32_le(lookups.len() as u32);
-        for Lookup { key, proof, wants_copy } in lookups {
-            head.put_u8(u8::from(*wants_copy) * WANTS_COPY + u8::from(proof.is_some()) * HAS_PROOF);
+        for Lookup { key, proof } in lookups {
+            head.put_u8(u8::from(proof.is_some()) * HAS_PROOF);
             if let Some(proof) = proof {
                 put_postcard(head, proof);
             }
@@ -69,14 +75,14 @@ impl Message for Request {
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        if let Some(&(MIRROR_READ | TRUSTING_MIRROR_READ)) = frame.first() {
+        if frame.first() == Some(&MIRROR_READ) {
             return mirror_reads::take_request(&frame);
         }
         let mut cursor = Cursor(&frame);
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, cell, history, router, mode, wants_values, summary) = cursor.postcard()?;
+        let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
         let (reply_bytes_max, asks, repeat) = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
@@ -85,11 +91,19 @@ impl Message for Request {
             let proof = if flags & HAS_PROOF == 0 { None } else { Some(cursor.postcard()?) };
             let length = cursor.length()?;
             let key = frame.slice_ref(cursor.take(length)?);
-            lookups.push(Lookup { key, proof, wants_copy: flags & WANTS_COPY != 0 });
+            lookups.push(Lookup { key, proof });
         }
         cursor.finish()?;
-        let read =
-            Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat };
+        let read = Read {
+            fences_after,
+            mode,
+            wants_values,
+            lookups,
+            asks,
+            reply_bytes_max,
+            summary,
+            repeat,
+        };
         Ok(Self { id, cell, history, body: RequestBody::Read(read) })
     }
 }
@@ -99,13 +113,13 @@ impl Message for Reply {
         if let ReplyBody::Mirror(body) = &self.body {
             return mirror_reads::put_reply(head, self, body);
         }
-        let ReplyBody::Read { answers, grant, dates } = &self.body else {
+        let ReplyBody::Read { answers, news, dates } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
         head.reserve(128 + 5 * answers.len());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.leader, self.load, grant, dates));
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates));
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
         answers.iter().for_each(|answer| put_answer(head, answer));
@@ -131,7 +145,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, grant, dates) = cursor.postcard()?;
+        let (id, term, leader, load, news, dates) = cursor.postcard()?;
         let count = cursor.count()?;
         let value_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
@@ -142,7 +156,7 @@ impl Message for Reply {
         }
         head.finish()?;
         cursor.finish()?;
-        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, grant, dates } })
+        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, news, dates } })
     }
 }
 
@@ -152,7 +166,6 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
             head.put_u8(match copy {
                 CopyOffer::None => VALUE,
                 CopyOffer::Advised => VALUE_COPY_ADVISED,
-                CopyOffer::Granted => VALUE_COPY_GRANTED,
             });
             head.put_u32_le(value.len() as u32);
         }
@@ -179,7 +192,6 @@ fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<
     let copy = match head.byte()? {
         VALUE => CopyOffer::None,
         VALUE_COPY_ADVISED => CopyOffer::Advised,
-        VALUE_COPY_GRANTED => CopyOffer::Granted,
         PRESENT => return Ok(Answer::Present),
         NOT_A_STRING => return Ok(Answer::NotAString),
         TOLD => return head.postcard().map(|(exists, told)| Answer::Told { exists, told }),

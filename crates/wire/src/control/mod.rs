@@ -13,16 +13,14 @@ use serde::{Deserialize, Serialize};
 use self::survey::{RecoverRequest, Survey};
 use crate::backup::{BackupId, BackupReply, BackupRequest};
 use crate::coordination::{Effect, Order, Overview};
-use crate::data::CopyStamp;
+use crate::copies::{ToGrantor, ToHolder};
 use crate::feed::News;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
-use crate::snapshot::Age;
 use crate::waits::Wait;
-use crate::{CellId, KeyHash, Map, RequestId, RouterId, ServerId};
-use huddle_base::Time;
+use crate::{CellId, KeyHash, Map, RequestId, ServerId};
 
 /// From a router or an operator to a server.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,11 +41,8 @@ pub enum Control {
     /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
     /// upward.
     GetHints { list: HintList, from: KeyHash },
-    /// Asks a leader to start or extend the router's lease on copies. It answers only once it
-    /// has made sure that it still leads. `history` is as in a request.
-    RenewCopies { router: RouterId, asked_at: Time, history: u32 },
-    /// Confirms that every revocation up to `stamp` has been carried out.
-    Revoked { router: RouterId, stamp: CopyStamp },
+    /// From a router that holds copies. `history` is as in a request.
+    Copies { history: u32, message: ToGrantor },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
     /// needs one. The leader may then hand over. There is no reply.
     LeaderUnreachable { leader: ServerId, silent_for: Duration },
@@ -70,9 +65,6 @@ pub enum Control {
     Recover(RecoverRequest),
     /// Asks a leader for the [`Notice::CopyHolders`] of an item.
     GetCopyHolders { id: RequestId, item: KeyHash },
-    /// Asks a leader for a [`Notice::Refilled`] of each key, once the change that revoked its copy
-    /// has been applied.
-    Refill { router: RouterId, keys: Vec<Bytes> },
     /// Asks a leader for the number of its [`Notice::Subscribers`].
     CountSubscribers,
     /// Asks any server for [`Notice::Relayed`], for as long as the connection lasts.
@@ -115,11 +107,8 @@ pub enum Notice {
     Feed { cell: CellId, map_version: u64, after: u64, through: u64, arrived: Vec<KeyHash> },
     /// A page of a list of displaced items that `cell` owns, and where the next page starts.
     Hints { cell: CellId, list: HintList, owned: Vec<KeyHash>, next: Option<KeyHash> },
-    /// Copies from `cell` hold until `span` after `asked_at`. The span allows for clock drift. A
-    /// router that hasn't carried out exactly the revocations in `stamp` must first drop them all.
-    CopyLease { cell: CellId, stamp: CopyStamp, asked_at: Time, span: Duration },
-    /// The router must drop these copies. `stamp` counts this revocation.
-    Revoke { cell: CellId, stamp: CopyStamp, items: Vec<KeyHash> },
+    /// To a router that holds copies.
+    Copies(ToHolder),
     /// How many items a [`Control::Move`] moved, and which keys this cell didn't own.
     Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
     /// In visits: the rent that an item has paid toward other cells, what moving it is expected to
@@ -145,8 +134,6 @@ pub enum Notice {
     NotLeader { id: Option<RequestId>, leader: Option<ServerId> },
     /// Who holds copies of an item.
     CopyHolders { id: RequestId, holders: CopyHolders },
-    /// A new copy that a [`Control::Refill`] asked for, unless none can be granted.
-    Refilled { cell: CellId, key: Bytes, copy: Option<Refill> },
     /// How many routers subscribe to this replica's feed, or have left it for a relay.
     Subscribers(u32),
     /// The latest parts of any cells' feeds, though some may have been lost. Without news, an empty
@@ -204,15 +191,4 @@ pub struct CellStatus {
     pub check_messages: u64,
     /// How far this server's time of day is ahead of the one on which its cell agrees.
     pub clock_skew_millis: i64,
-}
-
-/// A copy that is granted outside any query.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Refill {
-    /// That of the holder's lease.
-    pub stamp: CopyStamp,
-    /// The item's value.
-    pub value: Bytes,
-    /// How new that is.
-    pub age: Age,
 }

@@ -4,23 +4,22 @@
 //! is slow. A query asks one mirror at most. Mirrored keys are left out of its summary, as copied
 //! ones are, so they don't pull its other items toward their owners.
 
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_placement::{ReadWork, Unread};
 use huddle_wire::data::RequestBody;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
-use huddle_wire::snapshot::{Age, Origin};
 use huddle_wire::{CellId, KeyHash, ServerId};
 
+use super::loans::{Lent, Loan, Witnesses};
 use super::rounds::Round;
 use super::{Query, asks_of};
+use crate::Want;
 use crate::in_flight::{Purpose, SentRequest};
-use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::search::SubRequest;
 use crate::server::Link;
 use crate::shared::Shared;
-use crate::{Found, Want};
 
 /// It changes with nearly every write. One that doesn't only makes an item seem steadier.
 pub(super) fn digest_of(value: &[u8]) -> u16 {
@@ -93,9 +92,18 @@ impl Query {
         };
         let key =
             |&at: &u32| (self.search.per_key[at as usize].cell, self.keys[at as usize].clone());
-        let keys = positions.iter().map(key).collect();
-        let read =
-            MirrorRead { width: width as u16, trusts_clocks: shared.options.trusts_clocks, keys };
+        let keys = Vec::from_iter(positions.iter().map(key));
+        // It will most likely answer in the same session, so the witnesses needn't wait for that.
+        let session = shared.mirror_sessions.get(&server).copied();
+        if let Some(session) = session {
+            let mut owners = Vec::from_iter(keys.iter().map(|&(owner, _)| owner));
+            owners.sort_unstable();
+            owners.dedup();
+            let witnesses = Witnesses::choose(now, session, &owners, shared);
+            witnesses.ask(self.search.ticket, self.round_mark(shared), &owners, shared);
+        }
+        let fence = session.and_then(|session| shared.common.fences.ending(session));
+        let read = MirrorRead { width: width as u16, fence, keys };
         let part = SubRequest { cell, server, positions };
         self.search.send(now, part, Purpose::Mirror, RequestBody::Mirror(read), shared);
     }
@@ -111,6 +119,8 @@ impl Query {
         let width = shared.counters.mirror_width as usize;
         shared.mirrors.width.record_utilization(now, width, load as f32 / 1000.0);
         let mut answered = ReadWork { visits: 1, ..ReadWork::default() };
+        shared.mirror_sessions.insert(sent.server, reply.session);
+        let (mut loan, expires_at) = (Loan::new(reply.session), reply.expires_at);
         for (&position, answer) in sent.positions.iter().zip(reply.answers) {
             let key_search = &mut self.search.per_key[position as usize];
             match answer {
@@ -119,24 +129,19 @@ impl Query {
                         && self.rounds.wants(position as usize, asked) =>
                 {
                     shared.common.progress.note(origin.changed());
-                    let age = if planted::is_on(Bug::MixMirrorsCopies) {
-                        Age::default()
-                    } else {
-                        origin.age
-                    };
-                    self.rounds.take_copy(position as usize, asked, Origin { age, ..origin });
-                    key_search.cell = origin.cell;
-                    (key_search.stage, key_search.reason) = (Stage::Done, Reason::Copy);
                     (answered.items, answered.bytes) =
                         (answered.items + 1, answered.bytes + value.len());
                     shared.mirrors.answered(key_search.hash, digest_of(&value));
-                    self.keep(position as usize, value.len(), Found::Value(value), shared);
+                    loan.add(
+                        key_search,
+                        Lent { position: position as usize, value, origin, expires_at },
+                    );
                 }
                 MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),
                 MirrorAnswer::Value(..) | MirrorAnswer::Missing => {}
             }
         }
-        self.unanswered -= answered.items;
+        self.borrow(now, loan, asked, shared);
         if asked == 0 {
             self.mirroring.answered = answered;
         }
@@ -144,7 +149,6 @@ impl Query {
         shared.counters.mirror_hits += answered.items as u64;
         shared.counters.mirror_misses += (sent.positions.len() - answered.items) as u64;
         self.leave_mirror(&sent.positions);
-        self.check_size(shared);
     }
 
     /// Sends those of the keys that still wait for the mirror to their owners.

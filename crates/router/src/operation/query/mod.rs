@@ -4,10 +4,11 @@
 //! be dropped silently. The answers that it ends with go together (`rounds`), for which it
 //! may ask again (`repeating`). Each cell is sent the query's summary at most once.
 //!
-//! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`). The rest is
+//! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`), both by `loans`. The rest is
 //! asked of cells, in `sending` and `receiving`.
 
 mod copied;
+mod loans;
 mod mirroring;
 mod receiving;
 mod repeating;
@@ -21,14 +22,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_copies::Mark;
 use huddle_placement::ReadWork;
 use huddle_wire::ask::Ask;
 use huddle_wire::{CellId, ServerId};
 
+use self::loans::OpenLoan;
 use self::mirroring::Mirroring;
 use self::repeating::Repeating;
-use self::rounds::{Round, Rounds};
+use self::rounds::Rounds;
+use crate::contacts::Mark;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::redirects::Redirects;
@@ -56,12 +58,11 @@ pub(crate) struct Query {
     /// Those of them that are no longer searched for.
     given_up: usize,
     has_given_way: bool,
-    /// The positions of those that wait for their copy to be confirmed or refilled.
-    awaiting_copies: Vec<u32>,
-    /// Copies count only if they are confirmed after this. None if clocks are trusted.
+    /// The positions of those that wait for their copy to be refilled.
+    awaiting_refills: Vec<u32>,
+    loans: Vec<OpenLoan>,
+    /// The start of its latest round, or a later moment. None until a copy needs it.
     mark: Option<Mark>,
-    /// The round in which that was taken.
-    mark_round: Round,
     rounds: Rounds,
     repeating: Repeating,
     has_awaited_refill: bool,
@@ -102,7 +103,7 @@ impl Query {
         search.consult_hints(shared);
         let unreported_cells = starving::admit(now, &search, shared)?;
         search.attach_proofs(&keys, shared);
-        let rounds = Rounds::new(keys.len(), is_snapshot, shared.heard(now));
+        let rounds = Rounds::new(keys.len(), is_snapshot, shared.common.progress.heard());
         let (summarized_to, slow) = Default::default();
         let mut query = Self {
             search,
@@ -114,9 +115,9 @@ impl Query {
             unanswered: 0,
             given_up: 0,
             has_given_way: false,
-            awaiting_copies: Vec::new(),
+            awaiting_refills: Vec::new(),
+            loans: Vec::new(),
             mark: None,
-            mark_round: 0,
             rounds,
             repeating: Repeating::new(now),
             has_awaited_refill: false,

@@ -1,4 +1,4 @@
-//! What becomes of a query's requests: answers, redirects, offers of copies, and failures.
+//! What becomes of a query's requests: answers, redirects, advice on copies, and failures.
 //!
 //! Replies may come in any order, and a key may be in several. The first answer of its latest
 //! round counts.
@@ -6,7 +6,7 @@
 use huddle_base::{Time, probe};
 use huddle_wire::RequestId;
 use huddle_wire::ask::Told;
-use huddle_wire::data::{Answer, CopyOffer, CopyStamp, Reply, ReplyBody};
+use huddle_wire::data::{Answer, CopyOffer, Reply, ReplyBody};
 use huddle_wire::item::unshare;
 use huddle_wire::snapshot::{Entry, Origin};
 
@@ -28,8 +28,8 @@ impl Query {
     ) {
         self.waits.note_ended(now, &sent);
         let round = self.rounds.round_of(reply.id);
-        let (answers, grant, dates) = match (reply.body, &sent.purpose) {
-            (ReplyBody::Read { answers, grant, dates }, _) => (answers, grant, dates),
+        let (answers, dates) = match (reply.body, &sent.purpose) {
+            (ReplyBody::Read { answers, dates, .. }, _) => (answers, dates),
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
@@ -41,7 +41,7 @@ impl Query {
             Purpose::Read { .. } if answers.len() == sent.positions.len() => {
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
-                self.take_offers(now, &sent, &answers, (grant, origin), shared);
+                self.take_advice(&sent, &answers, shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
                 self.rounds.begin_reply(round, origin, applied, dates.times);
                 self.take_answers(now, (&sent, round), answers, shared);
@@ -54,15 +54,8 @@ impl Query {
         }
     }
 
-    /// Takes the advice and the copies that came with some answers.
-    fn take_offers(
-        &self,
-        now: Time,
-        sent: &SentRequest,
-        answers: &[Answer],
-        (grant, origin): (Option<CopyStamp>, Origin),
-        shared: &mut Shared,
-    ) {
+    /// Takes the advice that came with some answers.
+    fn take_advice(&self, sent: &SentRequest, answers: &[Answer], shared: &mut Shared) {
         let mut copies = None;
         for (&position, answer) in sent.positions.iter().zip(answers) {
             let Answer::Value { value, copy: offer } = answer else { continue };
@@ -76,17 +69,13 @@ impl Query {
             if *offer == CopyOffer::None || !is_wanted() {
                 continue;
             }
-            let copies = copies.get_or_insert_with(|| shared.common.copies());
-            if *offer == CopyOffer::Advised {
-                copies.advised(now, sent.cell, hash);
-                if shared.may_use_mirrors() {
-                    shared.mirrors.advised(hash);
-                    shared.mirrors.answered(hash, mirroring::digest_of(value));
-                }
-            } else if *offer == CopyOffer::Granted
-                && grant.is_some_and(|stamp| copies.accepts(now, sent.cell, stamp))
-            {
-                copies.keep(origin, hash, &self.keys[position], value);
+            // Advice that is left out is soon given again.
+            if let Some(copies) = copies.get_or_insert_with(|| shared.common.copies_if_free()) {
+                copies.advised(sent.cell, hash);
+            }
+            if shared.may_use_mirrors() {
+                shared.mirrors.advised(hash);
+                shared.mirrors.answered(hash, mirroring::digest_of(value));
             }
         }
     }

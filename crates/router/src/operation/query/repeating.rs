@@ -81,7 +81,7 @@ impl Query {
         shared.counters.queries_repeated += u64::from(round == 1);
         shared.counters.queries_held += u64::from(round == HOLDING_ROUND);
         self.rounds.begin_next(&outrun, shared.common.progress.heard(), shared.in_flight.last_id());
-        self.repeating.round_began_at = now;
+        (self.mark, self.repeating.round_began_at) = (Some(shared.guard.mark()), now);
         self.unanswered += outrun.len();
         let mut copied = Vec::new();
         for position in outrun {
@@ -95,6 +95,7 @@ impl Query {
             }
         }
         self.read_copies_again(now, &mut copied, shared);
+        self.settle_loans(now, shared);
         self.ask_mirror_again(copied);
     }
 
@@ -127,11 +128,11 @@ impl Query {
         let Some(hold) = self.repeating.hold.take() else { return };
         let repeat =
             Repeat { hold: Some(Hold { span: Duration::ZERO, ..hold }), ..Repeat::default() };
-        let Shared { id, cluster, in_flight, .. } = shared;
+        let Shared { cluster, in_flight, .. } = shared;
         for holder in self.repeating.holders.drain(..) {
             if cluster.server(holder.1).link == Link::Open {
                 let (mode, repeat) = (ReadMode::Checked, Some(Box::new(repeat)));
-                let read = RequestBody::Read(Read { mode, repeat, ..Read::sign_of_life(*id) });
+                let read = RequestBody::Read(Read { mode, repeat, ..Read::sign_of_life() });
                 in_flight.send(now, cluster, holder, Purpose::Ping, read);
             }
         }

@@ -33,7 +33,8 @@ impl Query {
     pub fn advance(&mut self, now: Time, shared: &mut Shared) {
         self.report_slow_cells(now, shared);
         self.unshare(now);
-        self.read_awaited_copies(now, shared);
+        self.read_refilled_copies(now, shared);
+        self.settle_loans(now, shared);
         self.review_answers(now, shared);
         self.ask_mirror(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
@@ -67,8 +68,8 @@ impl Query {
         let slow = self.slow.iter().rfind(|slow| slow.0 == cell).map(|slow| slow.1);
         let may_fill =
             self.want == Want::Values && shared.options.copies > 0 && self.rounds.latest() == 0;
-        // No read goes to a slow leader for a copy. But fills do: reads may be what makes it slow.
-        let may_copy = may_fill
+        // No read goes to a slow leader for advice. But fills do: reads may be what makes it slow.
+        let may_seek_advice = may_fill
             && slow.is_none()
             && (shared.options.reads != Reads::AnyReplica || !shared.cluster.has_slow_leader(cell));
         let positions: Vec<u32> = keys.iter().map(|&(_, position)| position).collect();
@@ -77,14 +78,15 @@ impl Query {
         // Reads would hold up the copies that are to replace them.
         let spares_leader =
             is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
-        let mut lookups =
-            self.lookups_with_copies(now, cell, &positions, copies.as_deref_mut(), shared);
-        lookups.iter_mut().for_each(|lookup| lookup.wants_copy &= may_copy);
+        if let Some(copies) = &mut copies {
+            self.ask_for_copies(now, cell, &positions, copies, shared);
+        }
         drop(copies);
-        let needs_leader = lookups.iter().any(|lookup| lookup.wants_copy)
-            || self.repeating.is_holding()
+        let lookups = positions.iter().map(|&position| self.lookup(position as usize)).collect();
+        let needs_leader = self.repeating.is_holding()
             || self.has_key_for_leader(&positions, shared)
-            || may_copy && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
+            || may_seek_advice
+                && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let mode = if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
         let need = match shared.options.reads {
             Reads::AnyReplica if !needs_leader && spares_leader => Need::Follower,
@@ -114,10 +116,18 @@ impl Query {
         });
         // One byte more than it has room for shows that it is too large.
         let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
-        let (router, reply_bytes_max) = (shared.id, room_bytes.try_into().unwrap_or(u32::MAX));
+        let reply_bytes_max = room_bytes.try_into().unwrap_or(u32::MAX);
         let repeat = self.repeat((cell, server), &positions);
-        let read =
-            Read { router, mode, wants_values, lookups, asks, reply_bytes_max, summary, repeat };
+        let read = Read {
+            fences_after: 0,
+            mode,
+            wants_values,
+            lookups,
+            asks,
+            reply_bytes_max,
+            summary,
+            repeat,
+        };
         let mut part = SubRequest { cell, server, positions };
         if may_choose && answerer.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
@@ -142,26 +152,25 @@ impl Query {
         part.server = other;
     }
 
-    /// The look-ups for `positions`. Given `copies`, they ask for the copies that the router wants
-    /// and can't have fetched in the background.
-    fn lookups_with_copies(
-        &self,
+    /// Has the copies that the router wants fetched in the background.
+    fn ask_for_copies(
+        &mut self,
         now: Time,
         cell: CellId,
         positions: &[u32],
-        mut copies: Option<&mut Copies>,
+        copies: &mut Copies,
         shared: &Shared,
-    ) -> Vec<Lookup> {
-        self.lookups(positions, |position, key_search| {
-            key_search.reason != Reason::Guess
+    ) {
+        for position in positions.iter().map(|&position| position as usize) {
+            let key_search = &mut self.search.per_key[position];
+            if key_search.reason != Reason::Guess
                 && asks_of(&self.asks, position).is_empty()
-                && copies.as_mut().is_some_and(|copies| {
-                    let (hash, key) = (key_search.hash, &self.keys[position]);
-                    let is_wanted =
-                        key_search.wants_copy || shared.wants_own_copy(now, copies, cell, hash);
-                    is_wanted && !copies.fill_later(now, cell, hash, key)
-                })
-        })
+                && (std::mem::take(&mut key_search.wants_copy)
+                    || shared.wants_own_copy(now, copies, cell, key_search.hash))
+            {
+                copies.fill(now, cell, key_search.hash, &self.keys[position]);
+            }
+        }
     }
 
     /// Whether a follower has sent one of the keys to the leader or would, or a mirrored one needs the
@@ -180,21 +189,8 @@ impl Query {
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);
     }
 
-    fn lookups(
-        &self,
-        positions: &[u32],
-        mut wants_copy: impl FnMut(usize, &KeySearch) -> bool,
-    ) -> Vec<Lookup> {
-        let lookup = |&position: &u32| {
-            let (key, key_search) =
-                (&self.keys[position as usize], &self.search.per_key[position as usize]);
-            Lookup {
-                key: key.clone(),
-                proof: key_search.proof,
-                wants_copy: wants_copy(position as usize, key_search),
-            }
-        };
-        positions.iter().map(lookup).collect()
+    fn lookup(&self, position: usize) -> Lookup {
+        Lookup { key: self.keys[position].clone(), proof: self.search.per_key[position].proof }
     }
 
     /// While keys are unlocated, a summary would describe hashing rather than where the items are.

@@ -137,6 +137,12 @@ impl Guard {
         }
     }
 
+    /// The mark with which the operation began, or a new one if it has none.
+    pub fn mark_of(&self, ticket: Ticket) -> Mark {
+        let known = self.by_ticket.get(&ticket).map(|it| it.mark);
+        known.filter(|&mark| mark > Mark::default()).unwrap_or_else(|| self.mark())
+    }
+
     /// An operation has begun, whose results rest on no clock.
     pub fn begin(&mut self, ticket: Ticket) {
         let mark = self.mark();
@@ -183,19 +189,16 @@ impl Guard {
     }
 
     /// Whether the cell has answered a read or a ping that was sent after the mark.
-    #[expect(dead_code)]
     pub fn has_answered(&self, cell: CellId, mark: Mark) -> bool {
         self.cells.get(&cell).is_some_and(|it| it.answered >= mark)
     }
 
     /// Whether it is likely to do so soon.
-    #[expect(dead_code)]
     pub fn is_prompt(&self, now: Time, cell: CellId) -> bool {
         self.cells.get(&cell).is_some_and(|it| !it.is_late(now))
     }
 
     /// Sees to it that the cell is asked.
-    #[expect(dead_code)]
     pub fn want(&mut self, ticket: Ticket, cell: CellId, mark: Mark) {
         let Some(record) = self.cells.get_mut(&cell) else { return };
         record.want(mark, || self.wanted.push(cell));

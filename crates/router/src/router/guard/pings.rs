@@ -185,7 +185,7 @@ impl Pinging<'_> {
         let slow = last.filter(|sent| sent.late).map(|sent| sent.server);
         let Some(server) = self.cluster.pick(now, cell, Need::Follower, slow) else { return };
         let body = RequestBody::Read(match planted::is_on(Bug::PingWithoutCheck) {
-            true => Read::sign_of_life(self.read.router),
+            true => Read::sign_of_life(),
             false => self.read.clone(),
         });
         let id = self.in_flight.send(now, self.cluster, (cell, server), Purpose::Ping, body);

@@ -10,14 +10,13 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use huddle_base::Time;
+use huddle_base::{Time, UnixMillis};
 use huddle_commands::changes::{Change, Written, commit_of, written};
 use huddle_router::{Answered, Options, Output, Port, Resolution, Router, Ticket, Want};
 use huddle_wire::control::{Control, Notice};
+use huddle_wire::copies::*;
 use huddle_wire::data::*;
 use huddle_wire::*;
-
-pub const LEASE: Duration = Duration::from_millis(500);
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -72,11 +71,13 @@ pub struct FakeCluster {
     pub loads: BTreeMap<ServerId, u32>,
     /// How long a connection takes to open.
     pub handshake: Duration,
-    /// The stamp of every lease and grant; none refuses leases.
-    pub stamp: Option<CopyStamp>,
-    /// Whether a request for a refill gets a copy. Otherwise only a read does.
-    pub refills: bool,
-    /// Whether it is answered at all.
+    /// The place of every grant. With none, requests for copies are refused.
+    pub granting: Option<Place>,
+    /// When the copies that it grants expire.
+    pub expires_at: UnixMillis,
+    /// What each cell's replies say of fences.
+    pub news: BTreeMap<CellId, FenceNews>,
+    /// Whether a request for copies is answered at all.
     pub answers_refills: bool,
     /// Cells that have heard of no recovery. They answer every router, and give it no map.
     pub given_up: BTreeSet<CellId>,
@@ -131,6 +132,7 @@ impl FakeCluster {
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag: true,
+            uses_panels: true,
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let now = Time::ZERO + Duration::from_secs(100);
@@ -151,8 +153,9 @@ impl FakeCluster {
             deposed: BTreeMap::new(),
             loads: BTreeMap::new(),
             handshake: Duration::ZERO,
-            stamp: None,
-            refills: false,
+            granting: None,
+            expires_at: UnixMillis::NEVER,
+            news: BTreeMap::new(),
             answers_refills: true,
             given_up: BTreeSet::new(),
             pings: Vec::new(),
@@ -386,11 +389,9 @@ impl FakeCluster {
                 let reply = self.serve(server, request);
                 self.router.handle_reply(now, server, reply);
             }
-            Output::Control(_, Control::Refill { router, keys }) => {
-                for key in keys {
-                    let notice =
-                        self.answer(server, Control::Refill { router, keys: vec![key] })?;
-                    self.router.handle_notice(now, server, notice);
+            Output::Control(_, Control::Copies { message, .. }) => {
+                for grant in self.grant(server, message) {
+                    self.router.handle_notice(now, server, Notice::Copies(grant));
                 }
             }
             Output::Control(_, control) => {

@@ -43,7 +43,8 @@ impl FakeCluster {
                 ReadMode::Lease | ReadMode::Checked => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
-                    ReplyBody::Read { answers, grant: self.stamp, dates: Default::default() }
+                    let news = self.news.get(&cell).cloned().unwrap_or_default();
+                    ReplyBody::Read { answers, news, dates: Default::default() }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
@@ -64,11 +65,26 @@ impl FakeCluster {
             (None, None) => Answer::Absent,
             _ if self.deposed.contains_key(&server) => Answer::Absent,
             (None, Some(_)) if !wants_value => Answer::Present,
-            (None, Some(item)) => {
-                let copy = if lookup.wants_copy { CopyOffer::Granted } else { item.offer };
-                Answer::Value { value: item.value.clone(), copy }
-            }
+            (None, Some(item)) => Answer::Value { value: item.value.clone(), copy: item.offer },
         }
+    }
+
+    pub(super) fn grant(&self, server: ServerId, message: ToGrantor) -> Vec<ToHolder> {
+        let ToGrantor { cell, session, body: HolderSays::Fill(wanted) } = message else {
+            return Vec::new();
+        };
+        let answers = self.answers_refills && self.view(server).1 == Some(server);
+        let grant = |Wanted { key, .. }| {
+            let value = self.granting.and(self.items.get(&key)).map(|item| item.value.clone());
+            let copy = value.is_some().then(|| Granted {
+                value,
+                age: Default::default(),
+                expires_at: self.expires_at,
+            });
+            let place = self.granting.unwrap_or_default();
+            ToHolder { cell, session, place, body: GrantorSays::Grant(key, copy) }
+        };
+        wanted.into_iter().filter(|_| answers).map(grant).collect()
     }
 
     fn page(&self, cell: CellId, list: HintList, from: KeyHash) -> Notice {
@@ -106,24 +122,8 @@ impl FakeCluster {
                 Notice::Feed { cell, map_version, after, through: after, arrived: Vec::new() }
             }
             Control::GetHints { list, from } => self.page(cell, list, from),
-            Control::GetClusterPrices | Control::RenewCopies { .. } if !leads => {
-                Notice::NotLeader { id: None, leader }
-            }
+            Control::GetClusterPrices if !leads => Notice::NotLeader { id: None, leader },
             Control::GetClusterPrices => Notice::ClusterPrices(Arc::default()),
-            Control::RenewCopies { asked_at, .. } => {
-                Notice::CopyLease { cell, stamp: self.stamp?, asked_at, span: LEASE }
-            }
-            // The caller passes one key at a time.
-            Control::Refill { mut keys, .. } if self.answers_refills => {
-                let key = keys.pop()?;
-                let copy = self.stamp.zip(self.items.get(&key).map(|item| item.value.clone()));
-                let copy = copy.map(|(stamp, value)| huddle_wire::control::Refill {
-                    stamp,
-                    value,
-                    age: Default::default(),
-                });
-                Notice::Refilled { cell, key, copy: copy.filter(|_| self.refills) }
-            }
             _ => return None,
         })
     }

@@ -1,4 +1,4 @@
-//! Holders that keep writes waiting get no lease for a while.
+//! Holders that keep writes waiting get no copies for a while.
 //!
 //! One pause counts once, however many revocations it delays. So a leader that was itself paused
 //! doesn't turn all its holders away, and have their reads come back to it. Nor does a leader
@@ -12,7 +12,7 @@ use huddle_wire::RouterId;
 
 /// A confirmation is late after this long. Guessed: far more than a busy gateway needs.
 const LATE_AFTER: Duration = Duration::from_millis(150);
-/// Late confirmations belong to one pause if they end this close together. Derived: a lease.
+/// Late confirmations belong to one pause if they end this close together. Derived: longer than a fence takes.
 const ONE_PAUSE: Duration = Duration::from_millis(600);
 /// A holder is barred after this many pauses. Guessed.
 const PAUSES_MAX: u32 = 3;
@@ -21,7 +21,7 @@ const FEW_HOLDERS: usize = 3;
 /// Its pauses are forgotten, and so a bar ends, this long after the last. Guessed.
 const MEMORY: Duration = Duration::from_secs(20);
 
-/// Only holders of a lease are listed, and only for [`MEMORY`].
+/// Only holders that were on the roster are listed, and only for [`MEMORY`].
 #[derive(Debug, Default)]
 pub(super) struct Lateness(BTreeMap<RouterId, Pauses>);
 

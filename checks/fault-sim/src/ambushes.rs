@@ -1,0 +1,137 @@
+//! Freezes and cuts that are aimed at the messages about copies, since chance seldom hits those moments.
+//!
+//! A leader is deposed as it grants. A holder is frozen or cut off as its copy is revoked, and followers
+//! then hear late what their leader has applied. Whatever mirrors and leaders say may be overtaken.
+
+use huddle_base::probe;
+use huddle_router::Reads;
+use huddle_wire::control::Notice;
+use huddle_wire::copies::{GrantorSays, ToHolder};
+use huddle_wire::panels::PANEL_CELLS;
+use huddle_wire::peer::{CellMessage, Output, PeerMessage};
+use huddle_wire::replica::{Body, ReplicaMessage};
+use huddle_wire::{CellId, ServerId};
+use rand::Rng;
+
+use crate::faults::Fault;
+use crate::network::Process;
+use crate::scenario::{Scenario, pick};
+use crate::world::{Event, MILLISECOND, Micros, SECOND, World};
+
+#[derive(Default)]
+pub(crate) struct Ambushes {
+    next_at: Micros,
+    /// When no follower hears what has been applied.
+    hush: std::ops::Range<Micros>,
+}
+
+impl Ambushes {
+    /// Makes copies pay, and lets the cluster have panels if it is to.
+    pub fn plan(scenario: &mut Scenario, has_panels: bool, seed: u64) -> Self {
+        (scenario.keys, scenario.write_odds) = (if has_panels { 20 } else { 10 }, 0.1);
+        (scenario.operation_gap, scenario.fault_gap) = (5 * MILLISECOND, 3 * SECOND);
+        scenario.fault_phase = scenario.fault_phase.min(12 * SECOND);
+        scenario.settings.capacity_bytes = 1 << 20;
+        scenario.routers.iter_mut().for_each(|router| router.reads = Reads::AnyReplica);
+        if has_panels {
+            // A cell that is added or drained then makes a panel, or retires one.
+            let cells = if scenario.reshapes { [7, 8, 12][seed as usize % 3] } else { 8 };
+            scenario.founders = 3 * cells;
+            // No earlier cluster is so large.
+            scenario.faults.retain(|&fault| fault != Fault::ForeignDisk);
+        }
+        Self::default()
+    }
+}
+
+impl World {
+    /// Call it before the server's output leaves.
+    pub fn ambush(&mut self, server: usize, output: &Output) {
+        let (holder, message) = match output {
+            _ if self.ambushes.as_ref().is_none_or(|it| self.now < it.next_at) => return,
+            Output::Peer(to, PeerMessage::ToHolder(it)) => (Process::Server(to.0 as usize), it),
+            Output::Notice(link, Notice::Copies(it)) => {
+                (Process::Router(self.network.links[link.0 as usize].router), it)
+            }
+            _ => return,
+        };
+        let (now, leader) = (self.now, Process::Server(server));
+        let (mut until, mut hush) = (now + self.random.random_range(SECOND / 2..2 * SECOND), 0..0);
+        // A leader's first grants follow a session's entry.
+        let grant_odds = if message.place.position <= 2 { 0.2 } else { 0.01 };
+        match message.body {
+            GrantorSays::Grant(_, Some(_)) if self.should_inject(grant_odds) => {
+                probe::hit("sim: a leader was deposed as it granted");
+                let others =
+                    (0..self.servers.len()).map(Process::Server).filter(|&it| it != holder);
+                self.network.cuts.extend(others.map(|it| ((leader, it), until + SECOND / 2)));
+            }
+            GrantorSays::Revoke(_) if self.should_inject(0.05) => {
+                probe::hit("sim: a holder was cut off as its copy was revoked");
+                self.network.cuts.insert((leader, holder), until);
+                hush =
+                    now + 200 * MILLISECOND..now + pick(&mut self.random, &[0, 550]) * MILLISECOND;
+            }
+            GrantorSays::Revoke(_) if self.should_inject(0.05) => {
+                probe::hit("sim: a holder froze as its copy was revoked");
+                let Some(follower) = self.follower_of(message.cell, server) else { return };
+                if self.random.random_bool(0.3) {
+                    self.freeze_together(&[follower, holder], until);
+                } else {
+                    // Other cells then have no time to fence it.
+                    until = now + 250 * MILLISECOND;
+                    self.freeze(holder, until);
+                    self.hide_fence(holder, message, until + SECOND / 2);
+                }
+                if let Process::Router(router) = holder {
+                    self.schedule(until, Event::ReadAll(router));
+                }
+            }
+            _ => return,
+        }
+        self.note(format_args!("an ambush of {leader:?} and {holder:?}, until {until}"));
+        self.tally.faults += 1;
+        self.ambushes = Some(Ambushes { next_at: until, hush });
+    }
+
+    /// Cuts the holder from the owner, and perhaps from the cells that are first asked to save its fence.
+    fn hide_fence(&mut self, holder: Process, revocation: &ToHolder, until: Micros) {
+        let Some(map) = self.newest_map() else { return };
+        let first =
+            Some(revocation.session.fence().counter % PANEL_CELLS).filter(|_| self.random.random());
+        let has_fence =
+            |cell: CellId| cell == revocation.cell || Some(cell.0 % PANEL_CELLS) == first;
+        let servers =
+            map.live_cells().filter(|it| has_fence(it.0)).flat_map(|it| it.1.seats.servers);
+        self.network
+            .cuts
+            .extend(servers.map(|it| ((Process::Server(it.0 as usize), holder), until)));
+    }
+
+    fn follower_of(&mut self, cell: CellId, leader: usize) -> Option<Process> {
+        let seats = self.newest_map()?.cell(cell)?.seats.servers;
+        let others = Vec::from_iter(seats.into_iter().filter(|&it| it != ServerId(leader as u32)));
+        Some(Process::Server(pick(&mut self.random, &others).0 as usize))
+    }
+
+    /// How much longer a message between servers takes. None if it is lost.
+    pub fn waylay(&mut self, message: &PeerMessage) -> Option<Micros> {
+        let Some(is_hushed) = self.ambushes.as_ref().map(|it| it.hush.contains(&self.now)) else {
+            return Some(0);
+        };
+        match message {
+            PeerMessage::ToHolder(_) | PeerMessage::ToGrantor(_) if self.should_inject(0.2) => {
+                Some(self.random.random_range(0..200 * MILLISECOND))
+            }
+            PeerMessage::Cell {
+                message:
+                    CellMessage::Replica(ReplicaMessage::Linked {
+                        body: Body::Applied(_) | Body::Ping(_),
+                        ..
+                    }),
+                ..
+            } if is_hushed => None,
+            _ => Some(0),
+        }
+    }
+}

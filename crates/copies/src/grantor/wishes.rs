@@ -1,0 +1,54 @@
+//! The holders' requests for copies. They wait here, in bounded number, until the cell can answer them.
+
+use bytes::Bytes;
+use huddle_base::SeededMap;
+use huddle_wire::KeyHash;
+use huddle_wire::copies::Session;
+
+/// Further requests are dropped while this many wait. Derived: a batch of writes to a whole set of
+/// 250 items, which 64 routers hold.
+const REQUESTS_MAX: usize = 16_384;
+
+/// An item of which copies are wanted.
+#[derive(Debug)]
+pub struct Wish {
+    /// The key's hash.
+    pub item: KeyHash,
+    /// The key.
+    pub key: Bytes,
+    /// Each with the version that it has.
+    pub(super) askers: Vec<(Session, Option<u64>)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Wishes {
+    /// In the order of their first requests.
+    pub all: Vec<Wish>,
+    positions: SeededMap<KeyHash, usize>,
+    requests: usize,
+}
+
+impl Wishes {
+    pub fn has(&self, item: KeyHash) -> bool {
+        self.positions.contains_key(&item)
+    }
+
+    pub fn has_any_of(&self, session: Session) -> bool {
+        self.all.iter().flat_map(|wish| &wish.askers).any(|asker| asker.0 == session)
+    }
+
+    pub fn add(&mut self, item: KeyHash, key: &[u8], asker: (Session, Option<u64>)) {
+        if self.requests >= REQUESTS_MAX {
+            return;
+        }
+        let position = *self.positions.entry(item).or_insert(self.all.len());
+        if position == self.all.len() {
+            self.all.push(Wish { item, key: Bytes::copy_from_slice(key), askers: Vec::new() });
+        }
+        // Another key with the same hash is asked for again later.
+        if self.all[position].key == key {
+            self.all[position].askers.push(asker);
+            self.requests += 1;
+        }
+    }
+}

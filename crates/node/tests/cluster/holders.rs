@@ -1,0 +1,40 @@
+//! Holders of copies that a test plays by hand, on the operator's connection.
+
+use std::ops::Range;
+
+use huddle_wire::control::{Control, Notice};
+use huddle_wire::copies::{GrantorSays, HolderSays, Session, ToGrantor, ToHolder, Wanted};
+use huddle_wire::{KeyHash, RouterId};
+
+use crate::shop::{Shop, key};
+
+pub fn session(holder: u64, number: u32) -> Session {
+    Session { holder: RouterId(holder), number, panels: 0 }
+}
+
+pub fn fill(items: Range<u32>) -> HolderSays {
+    HolderSays::Fill(items.map(|item| Wanted { key: key(item), version: None }).collect())
+}
+
+/// For that server's cell.
+pub fn control(shop: &mut Shop, server: u32, session: Session, body: HolderSays) -> Control {
+    let node = shop.node(server);
+    let (cell, history) = (node.cell().unwrap().id(), node.map().unwrap().history());
+    Control::Copies { history, message: ToGrantor { cell, session, body } }
+}
+
+pub fn say(shop: &mut Shop, server: u32, session: Session, body: HolderSays) {
+    let control = control(shop, server, session, body);
+    shop.tell(server, control);
+}
+
+pub fn is_grant(notice: &Notice) -> bool {
+    matches!(notice, Notice::Copies(ToHolder { body: GrantorSays::Grant(_, Some(_)), .. }))
+}
+
+pub fn revoked(notice: &Notice) -> Option<&[KeyHash]> {
+    match notice {
+        Notice::Copies(ToHolder { body: GrantorSays::Revoke(items), .. }) => Some(items),
+        _ => None,
+    }
+}

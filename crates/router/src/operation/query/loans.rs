@@ -1,0 +1,222 @@
+//! Values from copies, which a query holds aside until it knows that their session had no fence.
+//!
+//! It looks each copy up once. The value counts when the owner, or one whole panel, has answered requests that
+//! were sent after the round began. Those go beside the query's visits, and are shared with other queries. No
+//! clock is involved: a timer only decides when to ask the owner for the value instead.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis, probe};
+use huddle_copies::Grantor;
+use huddle_wire::CellId;
+use huddle_wire::copies::Session;
+use huddle_wire::panels::panel_cells;
+use huddle_wire::snapshot::{Age, Origin};
+
+use super::Query;
+use super::rounds::Round;
+use crate::contacts::Mark;
+use crate::operation::key_search::{KeySearch, Reason, Stage};
+use crate::shared::Shared;
+use crate::{Found, Ticket};
+
+/// With no more owners than this, they are asked in place of a panel. Derived: with a visit or two, they
+/// make up the four cells that the guard must hear.
+const ASKED_OWNERS_MAX: usize = 2;
+/// A loan waits for this many times as long as a read may take before it is late. Derived: one late ping,
+/// the next, and one to spare.
+const WAITED_READS: u32 = 3;
+/// It waits no longer than this. Guessed.
+const WAIT_MAX: Duration = Duration::from_millis(300);
+/// A key that is in a loan isn't asked for.
+const ON_LOAN: Stage = Stage::Ready(Time::NEVER);
+
+/// Copies of one session.
+pub(super) struct Loan {
+    session: Session,
+    copies: Vec<Lent>,
+    owners: Vec<CellId>,
+}
+
+pub(super) struct Lent {
+    pub position: usize,
+    pub value: Bytes,
+    pub origin: Origin,
+    pub expires_at: UnixMillis,
+}
+
+pub(super) struct OpenLoan {
+    loan: Loan,
+    /// None until the query has advanced.
+    mark: Option<Mark>,
+    round: Round,
+    witnesses: Option<Witnesses>,
+    until: Time,
+}
+
+/// Who is to show that a session has no fence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Witnesses {
+    Owners,
+    Panel(u16),
+}
+
+impl Loan {
+    pub fn new(session: Session) -> Self {
+        Self { session, copies: Vec::new(), owners: Vec::new() }
+    }
+
+    #[inline]
+    pub fn add(&mut self, key_search: &mut KeySearch, lent: Lent) {
+        // After a slow mirror, the owner may have been asked as well.
+        if !matches!(key_search.stage, Stage::Sent(_)) {
+            key_search.direct_to(lent.origin.cell, Reason::Copy);
+            key_search.stage = ON_LOAN;
+        }
+        if !self.owners.contains(&lent.origin.cell) {
+            self.owners.push(lent.origin.cell);
+        }
+        self.copies.push(lent);
+    }
+}
+
+impl Witnesses {
+    /// All of a process's queries keep to one panel while that is prompt, so that they share its pings.
+    pub fn choose(now: Time, session: Session, owners: &[CellId], shared: &Shared) -> Self {
+        let is_prompt = |cell| shared.guard.is_prompt(now, cell);
+        if session.panels == 0
+            || owners.len() <= ASKED_OWNERS_MAX && owners.iter().copied().all(is_prompt)
+        {
+            return Self::Owners;
+        }
+        let all = shared.cluster.map().panels_in_service(session.panels);
+        let first = (shared.id.0 % u64::from(session.panels)) as u16;
+        let will_do = |cell| is_prompt(cell) && !shared.common.fences.is_retired(cell);
+        let mut in_turn = all.clone().skip_while(|&panel| panel < first).chain(all);
+        in_turn.find(|&panel| panel_cells(panel).all(will_do)).map_or(Self::Owners, Self::Panel)
+    }
+
+    pub fn ask(self, ticket: Ticket, mark: Mark, owners: &[CellId], shared: &mut Shared) {
+        let want = |cell| shared.guard.want(ticket, cell, mark);
+        match self {
+            Self::Owners => owners.iter().copied().for_each(want),
+            Self::Panel(panel) => panel_cells(panel).for_each(want),
+        }
+    }
+}
+
+impl OpenLoan {
+    /// The owners that have been spoken for, each with its witnesses' time of day. None while it waits on.
+    fn heard(&self, now: Time, mark: Mark, shared: &Shared) -> Option<Vec<(CellId, UnixMillis)>> {
+        let (owners, fences) = (self.loan.owners.iter().copied(), &shared.common.fences);
+        let has_answered = |cell: CellId| shared.guard.has_answered(cell, mark);
+        let is_own = self.loan.session.holder == shared.id;
+        if planted::is_on(if is_own {
+            Bug::UseUnconfirmedCopy
+        } else {
+            Bug::MirrorUsesUnconfirmedCopy
+        }) {
+            return Some(owners.map(|cell| (cell, UnixMillis::default())).collect());
+        }
+        if let Some(Witnesses::Panel(panel)) = self.witnesses {
+            let needed = if planted::is_on(Bug::TrustPartOfPanel) { 1 } else { usize::MAX };
+            let cells = panel_cells(panel).take(needed);
+            if cells.clone().all(has_answered) && !cells.clone().any(|it| fences.is_retired(it)) {
+                probe::hit("router: a panel spoke for owners");
+                let wall_time = cells.map(|cell| fences.wall_time(cell)).max()?;
+                return Some(owners.map(|cell| (cell, wall_time)).collect());
+            }
+        }
+        let is_over = self.until <= now || fences.ending(self.loan.session).is_some();
+        (is_over || owners.clone().all(has_answered)).then(|| {
+            owners.filter(|&it| has_answered(it)).map(|it| (it, fences.wall_time(it))).collect()
+        })
+    }
+}
+
+impl Query {
+    pub(super) fn round_mark(&mut self, shared: &Shared) -> Mark {
+        *self.mark.get_or_insert_with(|| shared.guard.mark_of(self.search.ticket))
+    }
+
+    /// Takes copies that were looked up in `round`, or later.
+    pub(super) fn borrow(&mut self, now: Time, loan: Loan, round: Round, shared: &Shared) {
+        if loan.copies.is_empty() {
+            return;
+        }
+        // The owner must still have time to answer.
+        let spare = (self.search.deadline - now).saturating_sub(shared.options.deadline / 2);
+        let until = now + (shared.in_flight.read_timeout() * WAITED_READS).min(WAIT_MAX).min(spare);
+        self.loans.push(OpenLoan { loan, mark: None, round, witnesses: None, until });
+    }
+
+    /// Takes the values that may be used, and lets the keys go whose copy won't be.
+    pub(super) fn settle_loans(&mut self, now: Time, shared: &mut Shared) {
+        let mut at = 0;
+        while at < self.loans.len() {
+            let (mark, open) = (self.round_mark(shared), &mut self.loans[at]);
+            let mark = *open.mark.get_or_insert(mark);
+            let witnesses = Witnesses::choose(now, open.loan.session, &open.loan.owners, shared);
+            let are_new = open.witnesses.replace(witnesses) != Some(witnesses);
+            if let Some(heard) = open.heard(now, mark, shared) {
+                let OpenLoan { loan, round, .. } = self.loans.remove(at);
+                self.settle(now, (loan, round), &heard, shared);
+                continue;
+            }
+            if are_new {
+                witnesses.ask(self.search.ticket, mark, &open.loan.owners, shared);
+            }
+            at += 1;
+        }
+    }
+
+    fn settle(
+        &mut self,
+        now: Time,
+        (loan, round): (Loan, Round),
+        heard: &[(CellId, UnixMillis)],
+        shared: &mut Shared,
+    ) {
+        // Only now, so that it has the fences of all the answers that were counted.
+        let fence = shared.common.fences.ending(loan.session);
+        let is_own = loan.session.holder == shared.id;
+        if let Some(fence) = fence {
+            probe::hit("router: a copy's session had been fenced");
+            if is_own {
+                shared.common.copies().handle_fence(now, fence);
+            }
+        }
+        let is_undated =
+            planted::is_on(if is_own { Bug::MixCopies } else { Bug::MixMirrorsCopies });
+        for Lent { position, value, origin, expires_at } in loan.copies {
+            let key_search = &mut self.search.per_key[position];
+            // Its leader would have revoked it a second before its expiry, unless that was frozen too.
+            let speaks_for_it = |&(cell, wall_time)| {
+                cell == origin.cell && Grantor::may_copy(0, expires_at, wall_time)
+            };
+            if key_search.stage == Stage::Done || !self.rounds.wants(position, round) {
+                continue;
+            }
+            if fence.is_some() || !heard.iter().any(speaks_for_it) {
+                probe::hit("router: a copy wasn't confirmed");
+                if key_search.stage == ON_LOAN {
+                    key_search.direct_to(origin.cell, Reason::Hint);
+                }
+                continue;
+            }
+            (key_search.stage, key_search.reason, key_search.cell) =
+                (Stage::Done, Reason::Copy, origin.cell);
+            let age = if is_undated { Age::default() } else { origin.age };
+            self.rounds.take_copy(position, round, Origin { age, ..origin });
+            self.unanswered -= 1;
+            shared.counters.copy_hits += u64::from(is_own);
+            // The router's own copy takes no more memory.
+            self.keep(position, if is_own { 0 } else { value.len() }, Found::Value(value), shared);
+        }
+        if !is_own {
+            self.check_size(shared);
+        }
+    }
+}
