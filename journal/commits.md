@@ -93,6 +93,26 @@ Each is CPU time of all processes for one `SET`, in microseconds, in two runs.
 
 A longer run of the last gave 76,000 a second against 101,000, with 1.85 times the CPU. Its profile is flat, and a fifth of it is the allocator: a step's key, words, value and reply are each allocated.
 
+### Where a lone `SET` loses
+
+We expected the commit's own CPU time, but its profile is flat: no function of ours has 1%. So we counted how often any process was scheduled for one `SET`.
+These are three alternating runs on three cores of a crowded machine, with data in memory. Our build had no link-time optimization, so trust the counts more than the times.
+
+| servers, clients | 0.5: wake-ups | CPU, microseconds | `1ece2fad`: wake-ups | CPU, microseconds |
+|---|---|---|---|---|
+| 18, 1 | 22.8, 22.2, 22.2 | 953, 1,278, 1,082 | 31.6, 31.5, 31.5 | 1,721, 1,562, 1,753 |
+| 18, 64 | 3.9, 3.8, 3.6 | 259, 301, 267 | 3.4, 3.4, 3.0 | 306, 253, 238 |
+| 6, 1 | 17.7, 16.5, 16.7 | 376, 862, 601 | 16.2, 16.6, 16.8 | 1,040, 1,020, 607 |
+| 6, 64 | 1.0, 1.1, 1.1 | 64, 94, 96 | 1.2, 1.3, 1.1 | 122, 128, 103 |
+
+The nine further wake-ups come only with three cells or more, and only while few writes share them. That points to the guard's pings. **A lone `SET` is still slower.**
+One of those pings could go, if a Decide that its own request got applied counted as its cell's answer. That is untried.
+
+### Scripts between writes
+
+A pipeline of `MSET`, `RENAME` and `INCR`, a hundred times over, took a batch at each change of kind: 201. Up to 16 keys' writes now run beside the gateway with the script or `RENAME` before them, and it takes 26.
+Those writes must then read their records first, and can meet a conflict. We didn't time it.
+
 ## Not built
 
 Commits' keys are not shown to the ledger. It prices reads, and its rates also advise copies, which a written key shouldn't get. And an item that is written while it is on offer stays, so busy keys would spend permits in vain.
