@@ -55,6 +55,13 @@ impl Asks {
         &self.lists[position]
     }
 
+    /// One for each position, as they were given.
+    pub fn into_asks(self) -> Vec<Ask> {
+        let ask =
+            |&(first, place): &(u32, u32)| self.of(first as usize).get(place as usize).cloned();
+        self.places.iter().map(|it| ask(it).unwrap_or(Ask::String)).collect()
+    }
+
     pub fn keep(&mut self, position: usize, told: Vec<Told>) {
         self.told[position] = told;
     }

@@ -1,7 +1,8 @@
 //! Following the cluster into a new generation.
 //!
 //! Nothing that a router knows outlasts a recovery: logs may have been cut, and cells given up. So it
-//! begins again, under another id, and keeps only its tickets and its totals.
+//! begins again, under another id, and keeps only its tickets and its totals. Its queries begin again too.
+//! Commits fail instead, since a salvaged disk may have an attempt that the router was told had failed.
 //!
 //! Invariant: no operation has answers of two generations.
 
@@ -11,16 +12,23 @@ use huddle_base::{Time, probe};
 
 use super::Router;
 use crate::background::Background;
+use crate::operation::{Operation, Query};
 use crate::shared::Shared;
 
 impl Router {
     /// Moves on, if it or a sibling has heard of a generation that descends from its own. Advancing does so
-    /// too, and fails all that is unfinished. So call this before beginning anything.
+    /// too, and fails all but queries. So call this before beginning anything.
     pub fn follow_generation(&mut self, now: Time) {
         let Some(common) = self.shared.common.successor() else { return };
         probe::hit("router: followed a new generation");
         self.shared.guard.review(now, &mut self.to_advance);
+        let mut queries = Vec::new();
         for (ticket, mut operation) in std::mem::take(&mut self.operations) {
+            let (deadline, _) = operation.patience();
+            if let Operation::Query(mut query) = operation {
+                queries.push((ticket, deadline, query.take_servers(), query.into_request()));
+                continue;
+            }
             if !self.shared.guard.has_passed(now, ticket) {
                 operation.withhold(now, &mut self.shared);
             }
@@ -35,6 +43,18 @@ impl Router {
         self.shared.in_flight.skip_to(in_flight.last_id());
         if self.background.is_some() {
             self.background = Some(Background::new(now, &mut self.shared));
+        }
+        for (ticket, deadline, servers, request) in queries {
+            let keys = request.keys.len();
+            if let Some(query) = Query::new(now, ticket, request, &mut self.shared) {
+                let mut operation = Operation::Query(query);
+                servers.into_iter().for_each(|server| operation.set_counted(server, true));
+                self.begin(now, ticket, operation);
+                self.end_by(ticket, deadline);
+            } else {
+                self.admission.finish(now, ticket, None);
+                self.refuse(ticket, keys);
+            }
         }
     }
 }

@@ -103,7 +103,7 @@ impl Router {
         }
     }
 
-    fn refuse(&mut self, ticket: Ticket, keys: usize) {
+    pub(super) fn refuse(&mut self, ticket: Ticket, keys: usize) {
         self.keys_in_flight -= keys;
         self.shared.counters.overloaded += 1;
         self.shared.cluster.outputs.push_back(Output::Refused(ticket));
@@ -167,7 +167,7 @@ impl Router {
         Ok(self.last_ticket)
     }
 
-    fn begin(&mut self, now: Time, ticket: Ticket, mut operation: Operation) -> Ticket {
+    pub(super) fn begin(&mut self, now: Time, ticket: Ticket, mut operation: Operation) -> Ticket {
         if self.operations.is_empty() && now - self.ended_at >= IDLE_AFTER {
             operation.note_idle_router();
         }

@@ -206,6 +206,21 @@ impl Query {
         (self.unanswered, self.asks) = (self.keys.len(), None);
     }
 
+    /// Those that count toward its fan-out so far.
+    pub fn take_servers(&mut self) -> Vec<ServerId> {
+        self.search.take_servers()
+    }
+
+    /// What it was begun with, but for its deadline.
+    pub fn into_request(self) -> QueryRequest {
+        QueryRequest {
+            asks: self.asks.map(Asks::into_asks).unwrap_or_default(),
+            is_snapshot: self.rounds.is_snapshot,
+            value_bytes_max: self.value_bytes_max,
+            ..QueryRequest::new(self.keys, self.want)
+        }
+    }
+
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
         self.report_slow_cells(now, shared);

@@ -44,7 +44,7 @@ struct Known {
 
 #[derive(Debug)]
 pub(super) struct Rounds {
-    is_snapshot: bool,
+    pub is_snapshot: bool,
     at_first: Heard,
     at_latest: Heard,
     /// The last request before each round but the first.
