@@ -71,3 +71,13 @@ confirmed before it began, and sent before it ended. It catches the planted bug 
 - There is no incremental backup, and no compression.
 - A backup can't leave out a cell that is down: write it off first.
 - The order of a backup's syncs and rename has not been tested with power cuts.
+
+## A cell that is removed during a backup
+
+A backup once asked a removed cell for its pages for a minute, and gave up. A cell that has a backup doesn't seal itself, so we had thought that impossible.
+But it may have sealed itself just *before*. The map still lists it, so it takes part in the cut, and the coordinator removes it on a report that was already on its way. It may also have given the backup up, and sealed itself afterwards.
+
+The client can't tell which. In the first case the cell had nothing, and in the second its items are missing. So a removed cell counts as one that has given the backup up. The tool empties its file and begins again under a new id, so the result is of one instant.
+Not reporting the seal during a backup would only narrow the race, and was not built.
+
+`a_cell_that_is_removed_during_one_had_nothing_at_its_instant`, in the node's tests, plays the race. `backups::removed_cells` gives the real tool a removed cell to read.

@@ -20,13 +20,17 @@ A *generation* is a count and a random id. It is in each folder's `identity`, in
 2. **Plan.** The newest map must have all that the others have, or else the operator names a side. Each cell is whole, salvaged or lost. The hash covers the verdicts and the surveyed processes.
 3. **Lock.** Each surveyed process halts its replicas, syncs the lock, and reports again. The plan is drawn anew from disks that can no longer change, and must have the same hash.
 4. **Commit.** Each server syncs the *charter*, seeds its disks, and starts again inside its process. The coordinator always starts anew.
-5. **Mend.** If anything was salvaged or lost, [the pass over all keys](recovery.md#a-lost-cell) gives each one owner.
+5. **Mend.** [The pass over all keys](recovery.md#a-lost-cell) gives each one owner.
 
 A folder of an earlier generation learns that from the first server that it meets. If it may have the only copy of a write, it stops and keeps its disks. Otherwise it sets them aside, and catches up.
 
 ## Choices
 
 - **Locks are ordered.** With plain locks, two runs at once could each commit on some servers. So a run's lock has a round above all that it saw, and a server commits only for the lock that it holds, or on the word that another has entered.
+- **Every recovery mends.** At first only one that salvaged or lost a cell did. But a cell that is rolled back unseen is whole by every disk, and a home then points to an item that it has forgotten. Such keys could be neither read, written nor deleted, and no command helped.
+  A survey could compare the cells' numbers of moves, but running cells answer at different times, and stopped ones only from their last checkpoint. An option would leave the operator to guess. The mend costs a whole cluster no query, and bars backups for 10 s or more.
+  Every cell also skips its numbers of moves, or the sources would cancel as many moves to it as it had forgotten (`unseen_rollbacks.rs`).
+- **A router begins its queries again in a new generation, and fails its commits.** We wrote the same for commits of which no attempt was open, and dropped it: a salvaged disk may have an attempt that was refused, and the commit would take effect twice.
 - **There is no abort.** A locked server can't know that no other has committed. Running the tool again is the one way on.
 - **A server that is still heard is never given up.** The survey tells whom each server hears, as TiKV's does. That catches an operator who is on the wrong side of a firewall.
 - **One word from the operator, not two.** We had planned a second option for when most servers are silent. Every such case that can do harm also gives up more cells than [the router's guard](#what-no-system-can-do) covers, so `--others-are-off` is enough.
@@ -42,6 +46,8 @@ A folder of an earlier generation learns that from the first server that it meet
 It gets the same messages in both cases, so it does the same. A rule can only choose how large a part must be to go on, and then stops every smaller part that really is the last one left.
 
 We put that line in the router, which answers only while it hears from half of the cells, or from four of a larger cluster. A plan that gives up fewer cells, [by every map that a router may have](the-guard.md#a-router-counts-by-its-own-map), is safe whatever they do. A plan that gives up that many asks for `--others-are-off`.
+Two cases seem to need fewer cells, and are the same. If the router and the cells have all missed an `add-cell`, they hear what they would in the smaller cluster, of which they are half.
+And a router that thaws with a frozen clock can't tell that time has passed, so it has only the answers to its present query. If a query may end after hearing some number of cells, that many fool it. To make that half of a large cluster, every query would have to visit half of it, which is [the fan-out that Huddle exists to avoid](frozen-clocks.md#why-not-half-of-a-large-cluster).
 This is what is left of bugs [29](bugs/29-written-off-while-cut-off.md), [97](bugs/97-override-leaves-two-running.md) and [98](bugs/98-frozen-written-off-cell-serves.md), and it is [an assumption](../docs/promises.md#what-the-promises-assume).
 
 **Know what no answering disk ever saw.** A salvaged disk lacks a delete, or its map lacks a cell. Either that never happened, or only the silent disks know of it. The survey is the same in both cases.
@@ -52,3 +58,7 @@ So the plan prints the time up to which the disk is complete, and says that late
 `crates/node/tests/cluster` has the faults of the three former tools, in `generations.rs`, `salvages.rs`, `new_coordinators.rs` and `write_offs.rs`. One judge, in `tool.rs`, requires that nothing is lost beyond what the plan printed, and that no old value is read after the commit.
 `huddle/tests/cluster/recovery.rs` runs the command on real processes, and `scripts/recovery_time.py` times it.
 With 30 servers and 20,000 items, in a debug build on a busy machine, the plan took 0.03 s and applying it 0.23 s. Whole cells served again after 1.3 s, and the mend ended after 12 s, of which 10 s are its fixed wait.
+On 399 servers with 50,000 items, the worst of three recoveries took 1.0 s to apply, 1.7 s until whole cells served, and 12.7 s to mend.
+
+With a million items that script didn't end in 100 s. We then ran it once on 18 servers, which shared three busy cores. Applying took 0.07 s, whole cells served after 0.7 s, and the mend ended after 16 s.
+But *writing the items* took 44 of its 75 s, since each `MSET` was a commit across every cell. The script now writes each cell's keys together. A million items on 399 servers have not been timed.

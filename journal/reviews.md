@@ -257,7 +257,7 @@ being synced. The review also had to guess which crate does that, since `replica
 | how long move steps wait for the log | `crates/cell/src/round.rs` | the first try |
 | when a router avoids a slow server | `crates/router/src/slowness.rs` | the first try |
 | the bounds on the measured price | `crates/placement/src/costs/mod.rs` | the first try, with doubt: `price.rs` and `crates/wire/src/move_price.rs` each bound the price in force, with the same two numbers |
-| one more check of the data folder at start | `crates/server/src/folder.rs` | the first try, with doubt: `crates/store/src/folder.rs` checks each replica's disk inside it |
+| one more check of the data folder at start | `crates/server/src/folder` | the first try, with doubt: `crates/store/src/folder.rs` checks each replica's disk inside it |
 
 It only found the places, and made none of the five changes.
 

@@ -45,7 +45,11 @@ These ran while it was being written, on several commits, and broke no promise. 
 | 20000000, 21000000, 25000000 | 5,000 | `--wide` |
 
 At `e1aedfca`, one of 1,500 seeds from 26000000 fails: 26001145, with keys unreachable at the end. A recovery commits 0.9 s before the last read, and one router still has the old generation then.
-Its query is refused. A router fails its unfinished operations when it learns of a generation, so we take that for the cause. Neither the router nor the check was changed.
+Its query is refused. The trace shows the new map arriving 50 µs later, and the router failing the query at that instant, with 3 s left. It now begins its queries again.
+The seed passes at later commits even without that, since they draw other faults.
+
+Seed 50070, with `--freezes` too, at `b72989ee`, showed nine moves in a minute of a budget of eight. The ninth never happened: a salvaged cell booked its one unspent permit as a move, and so did the status.
+It now gives such permits back. The new coordinator counts the whole budget as spent in any case.
 
 ## What it leaves out
 

@@ -46,7 +46,11 @@ the guard, and a further cell of D raises it by one at most. Below three, some m
 takes half of the counted cells, which is never fewer than the first takes. So if the plan doesn't ask, those cells can meet neither rule, by any map, once the survivors' last answers are 8 s old.
 
 The cost is that a cluster which was founded with one or two cells, or has drained three, is asked at every loss of a cell, however large it is now. If the word is false, a router with an old map is fooled
-by fewer than half of the cells ([bug 29](bugs/29-written-off-while-cut-off.md)). The first option would narrow both for clusters that have only grown.
+by fewer than half of the cells ([bug 29](bugs/29-written-off-while-cut-off.md)).
+
+So the second option was built as well, for growth (`crates/node/src/admission.rs`). A request names the last added cell that its map has started, and a server refuses one that names an earlier cell than its own map.
+It begins to only 5 s after it has taken that map. Routers ask for a newer one every second, so there is no round of refusals. That closes the cases that were seen, in which the gateway missed the `add-cell` and the servers didn't.
+The plan still asks, since the servers may have missed it too. Of two cells that are added at once, only the later number counts.
 
 ## What it costs
 

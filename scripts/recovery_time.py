@@ -17,7 +17,7 @@ from typing import Any
 import lab
 
 LOST, SALVAGED = 0, 1
-BATCH = 500
+BATCH = 2000
 PATIENCE_SECONDS = 1800
 
 
@@ -41,9 +41,12 @@ def stock(cluster: lab.Huddle, count: int) -> dict[int, list[str]]:
     """Writes keys whose values are their names, and returns each cell's."""
     owned: dict[int, list[str]] = {}
     for batch in batches([f"item:{number}" for number in range(count)]):
-        retry(cluster, "MSET", *(word for key in batch for word in (key, key)))
         for key, cell in zip(batch, retry(cluster, "HUDDLE.LOCATE", *batch), strict=True):
             owned.setdefault(int(cell), []).append(key)
+    # A write of every cell's keys at once would be a commit across all of them.
+    for keys in owned.values():
+        for batch in batches(keys):
+            retry(cluster, "MSET", *(word for key in batch for word in (key, key)))
     return owned
 
 

@@ -74,6 +74,8 @@ enum Order {
         #[arg(long)]
         now: bool,
     },
+    /// Forget a stopped server that has no seat, so that nothing waits for it
+    Retire { server: u32 },
     #[command(hide = true, alias = "rebuild-coordinator")]
     WriteOff {
         #[arg(allow_hyphen_values = true)]
@@ -104,6 +106,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
         Order::WriteOff { .. } => {
             bail!("write-off and rebuild-coordinator are gone. {REPLACED_BY_RECOVER}")
         }
+        Order::Retire { server } => ("RETIRE", Some(server.to_string()), "done"),
         Order::Replace { server, .. } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
     };
     let words: Vec<_> =

@@ -1,6 +1,6 @@
 # 29. A written-off cell that was only cut off goes on serving
 
-**Fixed in part.** Found by the reviews and tests of 0.4.
+**Fixed, but for [an assumption](../generations.md#what-no-system-can-do).** Found by the reviews and tests of 0.4.
 
 **How it showed.** `written_off_cell_was_only_cut_off`: a gateway beside it read `old`, and got `OK` for a write that vanished.
 
@@ -26,4 +26,4 @@ A fourth review wrote off cells that were dead, paused and cut off, of three, fi
 
 **In 0.6.** [The router's guard](../the-guard.md) has replaced passes. What is left is half of the cells or more, cut off or booted again, beside a router that reaches no survivor. `huddle recover` then asks for `--others-are-off`.
 
-The half is [by the router's own map](../the-guard.md#a-router-counts-by-its-own-map), so fewer cells fool one that has missed an `add-cell`. The plan asks then too. `one_cell_of_three_fools_no_router_that_knows_only_two`, in `old_maps.rs`, is expected to fail.
+The half is [by the router's own map](../the-guard.md#a-router-counts-by-its-own-map). Servers refuse a router that has missed an `add-cell` of which they know (`one_cell_of_three_fools_no_router_that_knows_only_two`, in `old_maps.rs`).

@@ -34,7 +34,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [26](26-partial-import.md) | `import` copies part of a Redis Cluster, and exits with 0 | fixed |
 | [27](27-vouched-for-by-an-empty-disk.md) | A written-off cell serves again, on the word of an empty disk | fixed |
 | [28](28-written-off-cells-boot-together.md) | Written-off cells serve again if many boot together, or if they stopped on 0.3 | fixed |
-| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | **fixed in part** |
+| [29](29-written-off-while-cut-off.md) | A written-off cell that was only cut off goes on serving | fixed, but for an assumption |
 | [30](30-override-reuses-numbers.md) | After the override, reused numbers of moves give a new key two owners | fixed |
 | [31](31-override-leaves-keys-unusable.md) | After the override, a key that had moved has two owners, or can never be used again | fixed |
 | [32](32-init-over-lost-identities.md) | `init` over lost identities makes saved keys absent | fixed |
@@ -103,7 +103,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [95](95-rebuild-forgets-seats.md) | A rebuild forgets a change of seats, or the end of a drain | fixed |
 | [96](96-capacity-beside-written-off-disk.md) | A lower capacity ignores written-off servers that are down | fixed |
 | [97](97-override-leaves-two-running.md) | Two servers that were only out of reach during an override serve old values | fixed |
-| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | **fixed in part** |
+| [98](98-frozen-written-off-cell-serves.md) | A cell that was frozen with its clocks, and written off, serves when it thaws | fixed, but for an assumption |
 | [99](99-superseded-witness.md) | A superseded process witnesses a quorum read, which gives an old value | fixed |
 | [100](100-wide-seeds-that-fail.md) | Four of 30,000 seeds of the wide simulation fail | fixed |
 | [101](101-gathering-makes-its-own-room.md) | A cell that gathers quickly passes the bound on its share | fixed |
@@ -180,7 +180,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [172](172-hosts-at-new-addresses.md) | Once the coordinator's seats have moved, a cluster that restarts on new addresses never serves | fixed |
 | [173](173-kept-disk-after-a-plain-start.md) | One start without the override makes a kept disk unusable | fixed |
 | [174](174-new-cells-stop-a-sound-one.md) | Two new cells that can't start stop a sound one | fixed |
-| [175](175-wait-for-a-retired-server.md) | Three machines wait for a fourth that was retired long ago | **open** |
+| [175](175-wait-for-a-retired-server.md) | Three machines wait for a fourth that was retired long ago | fixed |
 | [176](176-overridden-coordinator-overtakes-the-map.md) | An overridden coordinator overtakes the true map, and a sound cell vanishes | fixed |
 | [177](177-rebuild-from-an-overridden-map.md) | A rebuild from an overridden cell's old map forgets a sound cell | fixed |
 | [178](178-override-spends-the-budget-twice.md) | After an override of the coordinator, the move budget is spent twice | fixed |
@@ -193,7 +193,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [185](185-move-after-a-pause.md) | A leader that has missed a confirmed `pause` begins moves | fixed |
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |
-| [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | **open** |
+| [188](188-emptied-successor-refuses-its-budget.md) | A cell's latest successor that loses its disk refuses to start with the same command | fixed |
 | [189](189-drain-that-the-disks-cannot-take.md) | A drain that the disks can't take stalls in silence, and cancelling it doesn't bring writes back | **fixed in part** |
 | [190](190-joining-maps-drops-a-live-cell.md) | Joining a forked map to the true one drops a live cell | fixed |
 | [191](191-four-seeds-end-in-a-wait.md) | Four wide seeds end in waits | a promised wait, or gone with mixed releases |

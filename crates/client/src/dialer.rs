@@ -105,13 +105,42 @@ impl Dialer {
         }
     }
 
-    /// Asks every seed once more, and returns the newest map that any has of the generation of `known`, or
-    /// of a descendant.
-    pub async fn rediscover(self, known: Arc<Map>) -> Option<Arc<Map>> {
-        let attempts: JoinSet<_> =
-            self.seeds.iter().map(|seed| ask_seed(seed.clone(), self.options())).collect();
-        let maps = attempts.join_all().await.into_iter().flatten().map(|(_, map)| map);
-        maps.filter(|map| is_covered(known.generation(), map)).max_by_key(|map| map.version)
+    /// Asks every seed once more, and the `refuser`. Returns the newest map that any has of the generation of
+    /// `known`, or of a descendant.
+    pub async fn rediscover(self, known: Arc<Map>, refuser: Option<ServerId>) -> Option<Arc<Map>> {
+        let refuser = refuser.and_then(|it| known.server(it)).map(|it| &it.peer_address);
+        let ask = |address: &String| {
+            let (address, options) = (address.clone(), self.options());
+            async move { Some((ask_seed(address.clone(), options).await.ok()?.1, address)) }
+        };
+        let attempts: JoinSet<_> = self.seeds.iter().chain(refuser).map(ask).collect();
+        let answers = attempts.join_all().await.into_iter().flatten();
+        let (ours, others): (Vec<_>, Vec<_>) =
+            answers.partition(|(map, _)| is_covered(known.generation(), map));
+        if let Some((map, address)) = others.first().filter(|_| self.may_warn()) {
+            let (own, its) = (known.generation(), map.generation());
+            let reason = match is_covered(its, &known) {
+                true => "A recovery has left that server behind: start it on an empty folder",
+                false => {
+                    "They come from two separate recoveries: run `huddle recover` with servers of \
+                     both as seeds, and choose one"
+                }
+            };
+            tracing::warn!(
+                address,
+                "refusing a server of generation {its}, since {own} is in use here. {reason}"
+            );
+        }
+        ours.into_iter().map(|(map, _)| map).max_by_key(|map| map.version)
+    }
+
+    fn may_warn(&self) -> bool {
+        let (mut next_warning, now) = (lock(&self.next_warning), Instant::now());
+        let is_due = now >= *next_warning;
+        if is_due {
+            *next_warning = now + WARNING_INTERVAL;
+        }
+        is_due
     }
 
     /// Those with which a seed of another cluster refuses.
@@ -152,9 +181,7 @@ impl Dialer {
             && error.is_refusal()
         {
             lock(&self.refusals).insert(id, (Instant::now(), error.to_string()));
-            let mut next_warning = lock(&self.next_warning);
-            if Instant::now() >= *next_warning {
-                *next_warning = Instant::now() + WARNING_INTERVAL;
+            if self.may_warn() {
                 tracing::warn!(address, %error, "can't use a server");
             }
         }

@@ -1,4 +1,4 @@
-//! Asks the seeds for a map again, while the router can reach no cell.
+//! Asks the seeds for a map again, while the router can reach no cell, or a server keeps refusing its map.
 //!
 //! A router normally gets new maps from the servers in its old one. If all of those have moved or
 //! been replaced, only the seeds, which may be names, still lead to the cluster.
@@ -25,11 +25,13 @@ pub(crate) struct Rediscovery {
     dialer: Dialer,
     attempt: Option<Attempt>,
     next_attempt: Time,
+    /// The version of the map that a server refused in the last interval.
+    refused_version: Option<u64>,
 }
 
 impl Rediscovery {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, attempt: None, next_attempt: Time::ZERO }
+        Self { dialer, attempt: None, next_attempt: Time::ZERO, refused_version: None }
     }
 
     /// It needs no timer of its own, since a router that is cut off keeps retrying.
@@ -37,8 +39,11 @@ impl Rediscovery {
         if self.attempt.is_none() && now >= self.next_attempt {
             self.next_attempt =
                 now + if router.is_in_crowd() { CROWD_ATTEMPT_INTERVAL } else { ATTEMPT_INTERVAL };
-            if router.is_cut_off() {
-                self.attempt = Some(Box::pin(self.dialer.clone().rediscover(router.map().clone())));
+            let (server, map) = (router.take_disagreeing_server(), router.map().clone());
+            let refused = std::mem::replace(&mut self.refused_version, server.map(|_| map.version));
+            let refuser = server.filter(|_| refused == Some(map.version));
+            if router.is_cut_off() || refuser.is_some() {
+                self.attempt = Some(Box::pin(self.dialer.clone().rediscover(map, refuser)));
             }
         }
         let Some(attempt) = &mut self.attempt else { return };

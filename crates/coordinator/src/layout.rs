@@ -93,6 +93,7 @@ impl Layout {
             capacity_serial: 0,
             losses: Default::default(),
             promised,
+            is_budget_ordered: false,
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag,

@@ -38,7 +38,8 @@ impl Observations<'_> {
     }
 
     pub fn set_move_budget(self, draft: &mut Draft<'_>, budget: MoveBudget) {
-        draft.to_mut().map_mut().settings.move_budget = budget;
+        let map = draft.to_mut().map_mut();
+        (map.settings.move_budget, map.is_budget_ordered) = (budget, true);
         self.promise_move_budget(draft);
     }
 

@@ -8,13 +8,13 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::coordination::{Order, Report};
 use huddle_wire::recovery::Losses;
-use huddle_wire::{CellStage, Map, MoveBudget, ServerId};
+use huddle_wire::{CellStage, Group, Map, MoveBudget, ServerId};
 
 use crate::bids::Bids;
-use crate::draining;
 use crate::layout::{Draft, Layout};
 use crate::liveness::Liveness;
 use crate::seat_assignment::SeatAssigner;
+use crate::{SILENCE, draining};
 
 /// Why an order wasn't carried out.
 pub(crate) enum Refusal {
@@ -68,6 +68,7 @@ impl<'a> Observations<'a> {
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,
             Order::ReplaceAtOnce(server) => self.replace_at_once(draft, server, overdue)?,
+            Order::Retire(server) => self.retire(draft, server)?,
         }
         Ok(())
     }
@@ -128,6 +129,40 @@ impl<'a> Observations<'a> {
         for trio in self.assigner(draft).new_trios(count).map_err(NotYet)? {
             draft.to_mut().add_cell(trio);
         }
+        Ok(())
+    }
+
+    /// A server that starts again is listed anew, as any spare is.
+    fn retire(self, draft: &mut Draft<'_>, server: ServerId) -> Result<(), Refusal> {
+        let map = &draft.map;
+        // An order of unknown outcome may be given again.
+        if map.server(server).is_none() {
+            return Ok(());
+        }
+        if !self.assigner(draft).groups_of(server).is_empty() {
+            return Err(Never(format!("server {server} has a seat: replace it first")));
+        }
+        if !self.liveness.silent(self.now, map, SILENCE).contains(&server) {
+            return Err(NotYet(format!("server {server} may still run: stop it first")));
+        }
+        let is_relied_on = |group| {
+            let seats = map.seats(group).filter(|it| it.seat_left_by(server).is_some());
+            seats.is_some_and(|seats| {
+                !seats.servers.iter().all(|&it| self.liveness.is_ready(self.now, it, group, seats))
+            })
+        };
+        let cells = map.live_cells().map(|(cell, _)| Group::Cell(cell));
+        if cells.chain([Group::Coordinator]).any(is_relied_on) {
+            return Err(NotYet(format!(
+                "the disk of server {server} may be needed until all of its former group are ready"
+            )));
+        }
+        if map.seating.successions.values().any(|it| it.successor == Some(server)) {
+            return Err(NotYet(format!("server {server} has been chosen for a seat")));
+        }
+        let map = draft.to_mut().map_mut();
+        map.servers.retain(|it| it.id != server);
+        map.seating.dismissed.remove(&server);
         Ok(())
     }
 }

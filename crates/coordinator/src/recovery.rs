@@ -1,4 +1,4 @@
-//! Leading the cells through a *mend*, after a recovery has salvaged or lost one of them.
+//! Leading the cells through a *mend*, which follows every recovery.
 //!
 //! The new generation's first map begins it. The map then names one step at a time, and the next only
 //! when every cell has reported that it finished that one. Between `Settle` and `Announce` no slot

@@ -8,6 +8,7 @@
 //! - `membership` keeps the map, and the server's contact with the coordinator.
 //! - `replicas` opens and closes replicas as seats are gained and lost.
 //! - `duplicates` ignores a second machine with a running server's id.
+//! - `admission` refuses routers whose maps are too old.
 //! - `last_writes` ignores a write whose frame comes twice.
 //! - `relay` merges all cells' feeds for some of the routers.
 //! - `stopping` lets a server stop without failing a request.
@@ -26,6 +27,7 @@
 //! An *incarnation* is one run of the process, from a start to a stop. The crate leaves out
 //! sockets, threads and files (`huddle-server`).
 
+mod admission;
 mod agreed_time;
 mod config;
 mod duplicates;

@@ -183,7 +183,10 @@ impl Membership {
             || held.losses != map.losses
         {
             MapSync::First
-        } else if changes_hosts || !held.has_same_essentials(map) {
+        } else if changes_hosts
+            || map.servers.len() < held.servers.len()
+            || !held.has_same_essentials(map)
+        {
             MapSync::Soon
         } else {
             MapSync::Never

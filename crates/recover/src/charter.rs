@@ -36,9 +36,8 @@ pub(crate) fn write(drawn: &Drawn, surveys: &[Survey], attempt: Attempt) -> Char
         BTreeMap::from_iter(entries.map(|it| (it.id, it.clone()))).into_values().collect();
     seat_cells(&mut map, &drawn.cells, &seeds);
     map.ancestry = ancestry(drawn, attempt);
-    if drawn.plan.needs_mend {
-        begin_mend(&mut map, &drawn.cells);
-    }
+    // Also if all cells are whole, since no survey shows that one has been rolled back.
+    begin_mend(&mut map, &drawn.cells);
     let kept = BTreeMap::from_iter(drawn.cells.iter().flat_map(|it| it.kept.clone()));
     let members = drawn.plan.answering.iter().map(|&it| (it, kept.get(&it).copied())).collect();
     Charter { attempt, hash: drawn.plan.hash, map: Arc::new(map), seeds, members }

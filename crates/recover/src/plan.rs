@@ -40,8 +40,6 @@ pub struct Plan {
     pub passed_over: Vec<ServerId>,
     /// Whether the missing servers could serve by themselves, so that the operator must vouch for them.
     pub needs_others_off: bool,
-    /// Whether the directories must be rebuilt afterwards.
-    pub needs_mend: bool,
     /// Whether nothing shows that the cluster needs a recovery.
     pub is_needless: bool,
     /// Whether an earlier run has locked servers, which serve nothing until a plan is applied.
@@ -111,7 +109,6 @@ pub(crate) fn draw(surveys: &[Survey], keep: &[ServerId]) -> Result<Drawn, Obsta
         set_aside: unused_disks(surveys, &cells),
         needs_others_off: may_serve_alone(&map, &cells, surveys)
             && !planted::is_on(Bug::NeverAskForOthersOff),
-        needs_mend,
         is_needless: !needs_mend && !is_paused && counts.is_some() && passed_over.is_empty(),
         is_paused,
         passed_over,

@@ -74,14 +74,17 @@ impl Plan {
                 "No cell is whole, so these servers' map may be old. Any cell that it lacks is lost too."
             )?;
         }
-        if self.needs_mend {
-            writeln!(
-                formatter,
+        let mend = match damaged.is_empty() {
+            true => {
+                "They serve again at once, while the cluster goes through all its keys. If a cell was \
+                 restored from old disks, the keys that it has forgotten then become absent."
+            }
+            false => {
                 "Whole cells serve again at once. The other keys wait until the cluster has gone \
                  through all its keys."
-            )?;
-        }
-        Ok(())
+            }
+        };
+        writeln!(formatter, "{mend}")
     }
 
     fn write_servers(&self, formatter: &mut Formatter<'_>) -> fmt::Result {

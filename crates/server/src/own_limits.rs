@@ -35,10 +35,17 @@ impl OwnLimits {
         let budget = map.settings.move_budget;
         let lower_budget = self.move_budget.and_then(|own| {
             let MoveBudget::Items(own) = own else { return None };
-            // The map doesn't say whether an order set the budget, so only a member may assume so.
+            // An order from before format 8 doesn't show, so a member may assume one.
             let is_member = !is_first || map.cells.iter().any(|it| self.has_served_in(it));
             let is_lower = budget == MoveBudget::Auto || own < budget.items(0);
-            is_lower.then(|| conflict("move-budget", own, budget, !is_member))
+            is_lower.then(|| {
+                conflict(
+                    "move-budget",
+                    own,
+                    budget,
+                    is_new || !(map.is_budget_ordered || is_member),
+                )
+            })
         });
         lower_capacity.into_iter().chain(lower_budget).collect()
     }

@@ -166,6 +166,8 @@ pub enum Order {
     SetAutomaticMoveBudget,
     /// Lets holders of copies use panels, or not.
     UsePanels(bool),
+    /// Takes a stopped server that has no seat out of the map.
+    Retire(ServerId),
 }
 
 /// What became of an order that wasn't refused.

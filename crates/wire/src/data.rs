@@ -22,8 +22,8 @@ pub struct Request {
     pub id: RequestId,
     /// The cell that the router takes this server to be in.
     pub cell: CellId,
-    /// That of the router's map: see [`Map::history`](crate::Map::history). A server of another refuses.
-    pub history: u32,
+    /// That of the router's map: see [`Map::history`](crate::Map::history). A server refuses one that is out of date.
+    pub history: u64,
     /// What is asked.
     pub body: RequestBody,
 }

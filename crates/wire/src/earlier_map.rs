@@ -35,6 +35,7 @@ impl From<EarlierMap> for Map {
             capacity_serial: map.capacity_serial,
             promised: map.promised,
             losses: map.losses,
+            is_budget_ordered: false,
             ancestry: Ancestry::default(),
             seating: Default::default(),
             places_by_tag: false,

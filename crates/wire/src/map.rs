@@ -38,6 +38,8 @@ pub struct Map {
     pub promised: Promised,
     /// The cells that were lost for good.
     pub losses: Losses,
+    /// Whether an order has set the move budget. Formats 5 to 7 don't say.
+    pub is_budget_ordered: bool,
     /// Its generation, and those before it.
     pub ancestry: Ancestry,
     /// The seats that are about to change hands.

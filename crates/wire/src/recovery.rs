@@ -173,9 +173,22 @@ impl Map {
             && earlier.live_cells().all(counts_histories)
     }
 
+    /// What a router's requests say of its map. The low half stands for the generation and the losses. The high
+    /// half is the number of the last added cell that has started, or zero.
+    pub fn history(&self) -> u64 {
+        let last = self.cells.iter().rposition(|it| !it.is_being_added());
+        let added = last.filter(|&it| self.cells[it].founding_slots.is_none());
+        (added.unwrap_or(0) as u64) << u32::BITS | u64::from(self.mark_of_losses())
+    }
+
+    /// Whether a map with that [history](Self::history) differs from this one only by added cells.
+    pub fn has_losses_of(&self, history: u64) -> bool {
+        history as u32 == self.mark_of_losses()
+    }
+
     /// Differs between maps of two generations, and between two that have given up different cells. It is
     /// zero until the first recovery.
-    pub fn history(&self) -> u32 {
+    fn mark_of_losses(&self) -> u32 {
         let generation = self.generation();
         match generation.count {
             // Only folders of format 7 have losses in the first generation.

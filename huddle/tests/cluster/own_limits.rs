@@ -79,9 +79,7 @@ fn a_founder_that_is_a_spare_refuses_a_lower_budget_however_late_it_gets_its_map
     assert_refuses(&mut cluster, spare, "this server has --move-budget 10");
 }
 
-// Expected to fail: bug 188.
 #[test]
-#[should_panic(expected = "the successor refused")]
 fn an_order_replaces_the_budget_of_a_successor_that_loses_its_folder() {
     let mut cluster = TestCluster::start(4);
     let successor = Process::Server(3);

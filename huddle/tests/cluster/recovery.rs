@@ -1,5 +1,7 @@
 //! The guide's way back from losing a cell and the coordinator for good, on real processes.
 
+use std::process::Command;
+
 use huddle_client::{Client, Options};
 use huddle_launch::Process;
 use redis::{Commands, RedisResult};
@@ -104,6 +106,35 @@ fn a_client_refuses_seeds_of_two_halves_that_were_recovered_apart() {
         runtime.block_on(Client::connect(&seeds, options.clone())).err()
     });
     assert!(error.to_string().contains("two separate recoveries"), "{error}");
+}
+
+#[test]
+fn a_gateway_says_why_it_refuses_an_unrelated_generation() {
+    let mut cluster = TestCluster::start(3);
+    let folders = Vec::from_iter(cluster.manifest.servers.iter().map(|it| it.dir.clone()));
+    // The same folders are recovered twice.
+    for is_first in [true, false] {
+        (0..3).for_each(|server| cluster.kill(Process::Server(server)));
+        for (folder, copy) in folders.iter().map(|it| (it, it.with_extension("copy"))) {
+            if is_first {
+                succeeds(Command::new("cp").arg("-a").args([folder, &copy]).output().unwrap());
+            } else {
+                std::fs::remove_dir_all(folder).unwrap();
+                std::fs::rename(copy, folder).unwrap();
+            }
+        }
+        (0..3).for_each(|server| cluster.restart(Process::Server(server)).unwrap());
+        cluster.recover(0..3);
+        if is_first {
+            wait_until("the gateway follows", || cluster.redis().del::<_, ()>("key").is_ok());
+        }
+    }
+
+    wait_until("it has logged the reason", || {
+        assert!(cluster.redis().get::<_, Option<String>>("key").is_err());
+        let log = std::fs::read_to_string(cluster.log_path(Process::Gateway(0))).unwrap();
+        log.contains("two separate recoveries")
+    });
 }
 
 #[test]

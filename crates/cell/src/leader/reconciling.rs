@@ -39,10 +39,19 @@ impl Context {
 /// The entry that a salvaged cell needs before it begins the mend.
 pub(super) fn opening(context: &Context) -> Option<ReconcileCommand> {
     let serial = context.mend_needed().filter(|_| context.awaits_mend())?;
-    let cells = (0..).map(CellId).zip(&context.map.cells);
-    let gone = cells.filter(|(_, entry)| entry.stage == CellStage::Removed).map(|(id, _)| id);
     let is_logged = context.state.reconciling.serial == Some(serial);
-    (!is_logged).then(|| ReconcileCommand::Salvage { serial, gone: gone.collect() })
+    (!is_logged).then(|| ReconcileCommand::Salvage { serial, gone: removed_cells(context) })
+}
+
+/// The entry that any other cell needs once it has begun the mend.
+pub(super) fn skipping(context: &Context, serial: u32) -> Option<ReconcileCommand> {
+    let is_due = !context.state.has_skipped_moves();
+    is_due.then(|| ReconcileCommand::SkipMoves { serial, gone: removed_cells(context) })
+}
+
+fn removed_cells(context: &Context) -> Vec<CellId> {
+    let cells = (0..).map(CellId).zip(&context.map.cells);
+    cells.filter(|(_, entry)| entry.stage == CellStage::Removed).map(|(id, _)| id).collect()
 }
 
 /// Gives up the first slots that this cell holds and the recovery has given to another.

@@ -168,6 +168,9 @@ impl Recovering {
         }
         let finished = recovery.progress?.finished;
         let Some(asked) = losses.step else { return Some(RecoveryCommand::Resume { serial }) };
+        if let Some(command) = reconciling::skipping(context, serial) {
+            return Some(RecoveryCommand::Reconcile(command));
+        }
         let finish = |finished| RecoveryCommand::Finish(Progress { serial, finished });
         match finished {
             _ if finished >= asked => None,

@@ -42,7 +42,7 @@ const READS_PER_ADVICE: u64 = 4;
 /// One replica of a cell as it was at one instant. Any thread may use it.
 pub struct Reader {
     cell: CellId,
-    history: u32,
+    history: u64,
     versions: Versions,
     authority: ReadAuthority,
     applied: u64,

@@ -71,9 +71,16 @@ pub(crate) enum ReconcileCommand {
     Name { override_count: u64, name: u64 },
     /// Waits for the mend with this serial. Moves from the cells that are `gone` ended long ago.
     Salvage { serial: u32, gone: Vec<CellId> },
+    /// Leaves earlier moves behind in the same way, but goes on serving. Its disks may be old unseen.
+    SkipMoves { serial: u32, gone: Vec<CellId> },
 }
 
 impl State {
+    /// Whether its next move's number is above all that it can have used before its last recovery.
+    pub fn has_skipped_moves(&self) -> bool {
+        self.totals.moves_staged >> MOVE_BITS_PER_RECOVERY >= self.totals.recovery.serial.into()
+    }
+
     /// Whether any cell was salvaged or lost before the last recovery that this one began.
     pub fn expects_second_owners(&self) -> bool {
         self.is_lost(Losses::SALVAGE)
@@ -107,13 +114,18 @@ impl Applier<'_> {
                 self.set_reconciling(Reconciling { history: (override_count, name), ..before });
             }
             ReconcileCommand::Begin { answer, gone } if before.mark == Some(answer.mark) => {
-                self.await_mend(answer, &gone);
+                self.count_permits_as_spent(answer);
+                self.await_mend(answer.serial, &gone);
             }
             ReconcileCommand::Salvage { serial, gone } => {
                 probe::hit("cell: it was salvaged");
                 self.cancel_handovers_in_parts();
-                self.await_mend(Reconciliation { serial, ..Reconciliation::default() }, &gone);
+                // It may have spent them, but the new coordinator presumes that of the whole budget.
+                let permits = &mut self.state.totals.permits;
+                permits.returned_total += permits.free(0);
+                self.await_mend(serial, &gone);
             }
+            ReconcileCommand::SkipMoves { serial, gone } => self.skip_moves(serial, &gone),
             ReconcileCommand::Clear { mark } if before.mark == Some(mark) => {
                 self.set_reconciling(Reconciling { is_cleared: true, ..before });
             }
@@ -131,10 +143,18 @@ impl Applier<'_> {
         }
     }
 
-    fn await_mend(&mut self, answer: Reconciliation, gone: &[CellId]) {
-        let serial = Some(answer.serial);
-        self.set_reconciling(Reconciling { mark: None, serial, ..self.state.reconciling });
-        self.skip_forgotten_numbers(answer);
+    fn await_mend(&mut self, serial: u32, gone: &[CellId]) {
+        self.set_reconciling(Reconciling {
+            mark: None,
+            serial: Some(serial),
+            ..self.state.reconciling
+        });
+        self.skip_moves(serial, gone);
+    }
+
+    fn skip_moves(&mut self, serial: u32, gone: &[CellId]) {
+        let (totals, first) = (&mut self.state.totals, u64::from(serial) << MOVE_BITS_PER_RECOVERY);
+        totals.moves_staged = totals.moves_staged.max(first);
         let stale = self.state.incoming.iter().filter(|(_, it)| gone.contains(&it.source));
         for number in Vec::from_iter(stale.map(|(&number, _)| number)) {
             self.settle(number, Decision::CANCELLED);
@@ -161,11 +181,8 @@ impl Applier<'_> {
     }
 
     /// Every permit that the coordinator hasn't had back may have been spent.
-    fn skip_forgotten_numbers(&mut self, answer: Reconciliation) {
-        let totals = &mut self.state.totals;
-        let first_move = u64::from(answer.serial) << MOVE_BITS_PER_RECOVERY;
-        totals.moves_staged = totals.moves_staged.max(first_move);
-        let permits = &mut totals.permits;
+    fn count_permits_as_spent(&mut self, answer: Reconciliation) {
+        let permits = &mut self.state.totals.permits;
         permits.returned_total = permits.returned_total.max(answer.returned_total);
         let accounted = permits.moved_total.saturating_add(permits.returned_total);
         permits.granted_total = permits.granted_total.max(answer.granted_total).max(accounted);

@@ -53,6 +53,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
                     .into(),
             );
         }
+        [verb, server] if is(verb, "retire") => Order::Retire(ServerId(number(server)?)),
         [verb, server] if is(verb, "replace") => Order::Replace(ServerId(number(server)?)),
         [verb, server, word] if is(verb, "replace") && is(word, "now") => {
             Order::ReplaceAtOnce(ServerId(number(server)?))
@@ -60,7 +61,7 @@ pub async fn give(words: &[Bytes], client: &Client) -> Replied {
         _ => {
             return Err(
                 "ERR HUDDLE.ADMIN takes BUDGET AUTO|items, CAPACITY bytes, MOVE-PRICE AUTO|visits, \
-                READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], DRAIN cell, \
+                READ-LIMIT AUTO|OFF|items, PANELS ON|OFF, PAUSE, RESUME, ADD-CELL [count], RETIRE server, DRAIN cell, \
                 CANCEL-DRAIN cell or REPLACE server [NOW]"
                     .into(),
             );

@@ -32,6 +32,7 @@ use rand::{Rng, SeedableRng};
 
 use self::forwarding::Forwarding;
 use self::generations::Generations;
+use crate::admission::Admission;
 use crate::agreed_time::AgreedTime;
 use crate::duplicates::Duplicates;
 use crate::gateways::Gateways;
@@ -52,6 +53,7 @@ const PASSES_MAX: usize = 8;
 pub struct Node {
     membership: Membership,
     duplicates: Duplicates,
+    admission: Admission,
     last_writes: LastWrites,
     replicas: Replicas,
     witnesses: Witnesses,
@@ -99,6 +101,7 @@ impl Node {
         let mut node = Self {
             membership,
             duplicates,
+            admission: Admission::default(),
             last_writes: LastWrites::default(),
             replicas,
             witnesses: Witnesses::default(),
@@ -166,6 +169,9 @@ impl Node {
         self.note_any_pause(now);
         self.advanced_at = now;
         self.answer_surveys(now);
+        if let Some(map) = self.membership.map() {
+            self.admission.advance(now, map);
+        }
         if self.replicas.are_stopped() {
             self.stopping.iter_mut().for_each(|it| it.note_resigned(now));
             return self.search_for_charter(now);

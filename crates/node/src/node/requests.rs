@@ -3,7 +3,6 @@
 
 use super::Node;
 use crate::replicas::Seat;
-use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_cell::{Cell, Reader, Served};
 use huddle_store::Fetch;
@@ -194,10 +193,8 @@ impl Node {
         }
     }
 
-    /// Routers of any other history are refused, which is all that their guard rests on.
-    fn is_of_history(&self, history: u32) -> bool {
-        self.map().is_some_and(|map| map.history() == history)
-            || planted::is_on(Bug::AnswerAnyHistory)
+    fn is_of_history(&self, history: u64) -> bool {
+        self.map().is_some_and(|map| self.admission.admits(map, history))
     }
 
     pub(super) fn serving_seat(&mut self) -> Option<&mut Seat> {

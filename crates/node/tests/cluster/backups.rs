@@ -11,9 +11,11 @@ use huddle_wire::commit::Commit;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::Cursor;
+use huddle_wire::peer::PeerMessage;
 use huddle_wire::{CellId, RequestId, Settings};
 
 use crate::commits::{is_decide, is_settle, on_all, step};
+use crate::harness::Packet;
 use crate::seconds;
 use crate::shop::{ITEMS, Shop, hashed, key};
 
@@ -152,6 +154,27 @@ fn one_that_nobody_reads_keeps_others_and_a_drain_waiting_only_for_a_while() {
     assert_eq!(ask(&mut shop, CELLS[0], page(None)), BackupReply::Refused(Lapse::Ended));
     assert_eq!(another(&mut shop), BackupReply::Done);
     shop.trade_until("the cell is removed", |shop| shop.is_removed(CELLS[2]));
+}
+
+/// A backup keeps a cell from sealing itself, but it may have done so already.
+#[test]
+fn a_cell_that_is_removed_during_one_had_nothing_at_its_instant() {
+    let mut shop = Shop::open(9, 9);
+    shop.order(Order::DrainCell(CELLS[2])).unwrap();
+    shop.loses = Box::new(
+        |it| matches!(it, Packet::Peer { message: PeerMessage::Report(report), .. } if report.drained),
+    );
+    shop.run(seconds(60));
+    let expected = present(&mut shop, &Vec::from_iter(ITEMS.map(key)));
+    begin(&mut shop);
+    let nothing = BackupReply::Page { items: Vec::new(), last: None };
+    assert_eq!(ask(&mut shop, CELLS[2], page(None)), nothing);
+    assert_eq!(read(&mut shop, |_| {}), expected);
+
+    shop.loses = Box::new(|_| false);
+    shop.run(seconds(3));
+    assert!(shop.is_removed(CELLS[2]));
+    assert_eq!(ask(&mut shop, CELLS[0], BackupRequest::Keep), BackupReply::Done);
 }
 
 #[test]

@@ -3,11 +3,13 @@
 use huddle_commands::changes::{Change, Written};
 use huddle_recover::{Obstacle, Options, Outcome, Step};
 use huddle_router::{Found, Want};
+use huddle_wire::control::Control;
 use huddle_wire::control::survey::Enrolment;
 use huddle_wire::coordination::Order;
 use huddle_wire::generation::Generation;
+use huddle_wire::peer::{CellMessage, PeerMessage};
 use huddle_wire::waits::Need;
-use huddle_wire::{CellId, CellStage, Group, ServerId};
+use huddle_wire::{CellId, CellStage, Group, RequestId, ServerId};
 
 use crate::harness::{Packet, REPLACE_AFTER};
 use crate::recovery::{lose, order};
@@ -59,8 +61,66 @@ fn a_survey_changes_nothing_and_a_plan_of_a_sound_cluster_can_be_applied_under_l
 
     let outcome = tool::run(&mut shop, confirming(&plan, &[]));
     assert!(matches!(outcome, Outcome::Applied { .. }), "{outcome:?}");
-    assert_eq!(shop.map().losses.step, None);
+    shop.read(ITEMS);
+    shop.trade_until("the mend has ended", |it| it.map().losses.step.is_none());
     judge.check(&mut shop, &plan);
+}
+
+#[test]
+fn the_unspent_permits_of_a_salvaged_disk_count_as_no_moves() {
+    let mut shop = Shop::open(9, 9);
+    // All but one of the items change once they are offered, and so they stay.
+    let (item, leader) = (shop.native_of(CellId(1)), shop.leader_of(CellId(1)).unwrap());
+    shop.loses = Box::new(|it| {
+        matches!(
+            it,
+            Packet::Peer {
+                from: ServerId(0..3),
+                message: PeerMessage::Cell { cell: CellId(1), message: CellMessage::Move { .. } },
+                ..
+            }
+        )
+    });
+    let keys = ITEMS.map(key).collect();
+    shop.tell(leader, Control::Move { id: RequestId(1), target: CellId(0), keys });
+    shop.wait_until("they are staged", |it| {
+        it.node(0).cell().unwrap().staged_moves().next().is_some()
+    });
+    shop.write(item + 1..ITEMS.end);
+    heal(&mut shop);
+    shop.wait_until("one has moved", |it| {
+        it.nodes().any(|(_, node)| node.status(it.now).cell.unwrap().moved > 0)
+    });
+    shop.run(seconds(1) / 2);
+    (3..6).for_each(|server| shop.kill(server));
+    (4..6).for_each(|server| shop.wipe(server));
+    (3..6).for_each(|server| shop.start(server));
+    shop.run(seconds(5));
+    assert!(shop.overview().unwrap().permits_outstanding > 1, "set-up");
+    recover(&mut shop, &[1], &[]);
+    wait_until_mended(&mut shop);
+    shop.settle();
+    assert_eq!(shop.status_of(CellId(1)).moved, 1);
+}
+
+#[test]
+fn a_query_outlasts_a_recovery_and_a_write_that_waits_for_the_mend_is_seldom_tried() {
+    let mut shop = Shop::open(9, 9);
+    let (kept, lost) = (shop.native_of(CellId(0)), shop.native_of(CellId(2)));
+    let old = shop.map();
+    lose(&mut shop, CellId(2));
+    shop.run(seconds(11));
+    recover(&mut shop, &[], &[2]);
+    shop.restart_router_with(Default::default(), old);
+    shop.read(kept..kept + 1);
+
+    shop.run(seconds(4));
+    let entries =
+        |it: &Shop| [0, 1].map(|cell| it.status_of(CellId(cell)).applied).iter().sum::<u64>();
+    let before = entries(&shop);
+    let written = shop.try_change(vec![Change::delete(key(lost))]);
+    assert!(!matches!(written[0], Written::Applied { .. }), "set-up");
+    assert!(entries(&shop) - before < 50, "{} entries", entries(&shop) - before);
 }
 
 #[test]

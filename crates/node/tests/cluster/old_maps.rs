@@ -46,26 +46,31 @@ fn servers_of(cells: &Range<u16>) -> Range<u32> {
 }
 
 #[test]
-fn a_router_that_missed_an_added_cell_is_fooled_only_if_the_plan_has_warned() {
+fn a_router_that_missed_an_added_cell_is_not_fooled_by_cells_that_know_of_it() {
     for (founded, cells, is_safe) in
         [(2, 1..2, false), (4, 2..4, false), (3, 2..3, true), (3, 3..4, true), (5, 3..5, true)]
     {
         let (mut shop, old) = grown(founded);
         let has_warned = give_up(&mut shop, &cells);
-        if !has_warned {
-            assert_fool_no_router_with(&mut shop, old, &cells);
-        }
+        assert_fool_no_router_with(&mut shop, old, &cells);
         assert_eq!(has_warned, !is_safe, "cells {cells:?} of {founded} and one");
     }
 }
 
-// Expected to fail: bug 29. By its map this is one cell of two, which must serve while the other is down.
 #[test]
-#[should_panic(expected = "a given-up cell was believed")]
 fn one_cell_of_three_fools_no_router_that_knows_only_two() {
     let (mut shop, old) = grown(2);
     assert!(give_up(&mut shop, &(1..2)));
     assert_fool_no_router_with(&mut shop, old, &(1..2));
+}
+
+#[test]
+fn such_a_router_fetches_the_map_and_fails_nothing() {
+    let (mut shop, old) = grown(2);
+    shop.run(seconds(10));
+    shop.restart_router_with(Options::default(), old);
+    shop.write(ITEMS);
+    shop.read(ITEMS);
 }
 
 /// Its servers may have missed its removal, and would then answer the pings of a router that did too.

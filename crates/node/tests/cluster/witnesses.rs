@@ -75,11 +75,17 @@ fn servers_that_were_once_readmitted_are_spares_after_a_drain() {
 }
 
 /// Server 2 was replaced and switched off. Then all restart, and one has an empty folder.
-fn lose_a_disk_in_a_power_cut_after_a_retirement() -> Shop {
+fn lose_a_disk_in_a_power_cut_after_a_replacement(is_retired: bool) -> Shop {
     let mut shop = Shop::open(4, 3);
     shop.order(Order::Replace(ServerId(2))).unwrap();
     shop.wait_until_ready();
     shop.run(seconds(10));
+    if is_retired {
+        shop.kill(2);
+        shop.order(Order::Retire(ServerId(2))).unwrap();
+        shop.run(seconds(2));
+        shop.servers.iter().for_each(|it| it.folder.borrow_mut().lose_unsynced_map());
+    }
     (0..4).for_each(|server| shop.kill(server));
     shop.wipe(1);
     [0, 1, 3].into_iter().for_each(|server| shop.start(server));
@@ -87,18 +93,44 @@ fn lose_a_disk_in_a_power_cut_after_a_retirement() -> Shop {
     shop
 }
 
-// Expected to fail: bug 175. The retired server may have been given the emptied one's seat.
 #[test]
-#[should_panic(expected = "it waits for the retired server")]
-fn an_empty_disk_catches_up_after_a_power_cut_without_a_retired_server() {
-    let shop = lose_a_disk_in_a_power_cut_after_a_retirement();
-    assert!(shop.leader_of(CellId(0)).is_some(), "it waits for the retired server");
+fn only_a_stopped_server_that_nobody_needs_is_retired_and_it_may_return() {
+    let mut shop = Shop::open(4, 3);
+    let retire = |shop: &mut Shop, server| shop.order(Order::Retire(ServerId(server)));
+    assert!(retire(&mut shop, 2).unwrap_err().contains("has a seat"));
+    assert!(retire(&mut shop, 3).unwrap_err().contains("may still run"));
+    shop.kill(2);
+    shop.run(seconds(10));
+    shop.order(Order::Replace(ServerId(2))).unwrap();
+    shop.kill(3);
+    assert!(retire(&mut shop, 2).unwrap_err().contains("may be needed"));
+    shop.start(3);
+    shop.run(seconds(10));
+    for _ in 0..2 {
+        retire(&mut shop, 2).unwrap();
+        assert_eq!(shop.map().servers.len(), 3);
+    }
+
+    shop.start(2);
+    shop.run(seconds(10));
+    shop.order(Order::Replace(ServerId(1))).unwrap();
+    shop.trade_until("it has a seat again", |it| it.map().cell_of(ServerId(2)).is_some());
+    shop.wait_until_ready();
+    shop.read(ITEMS);
 }
 
 #[test]
-fn the_retired_server_or_a_recovery_ends_that_wait() {
+fn an_empty_disk_catches_up_after_a_power_cut_without_a_retired_server() {
+    let mut shop = lose_a_disk_in_a_power_cut_after_a_replacement(true);
+    assert!(shop.leader_of(CellId(0)).is_some(), "it waits for the retired server");
+    shop.read(ITEMS);
+}
+
+/// It may have been given the emptied one's seat.
+#[test]
+fn a_server_that_is_still_listed_or_a_recovery_ends_that_wait() {
     for recovers in [false, true] {
-        let mut shop = lose_a_disk_in_a_power_cut_after_a_retirement();
+        let mut shop = lose_a_disk_in_a_power_cut_after_a_replacement(false);
         let now = shop.now;
         assert!(shop.node(1).waits(now).iter().any(|it| it.cause.contains("confirmed its seat")));
         match recovers {

@@ -150,7 +150,7 @@ fn so_do_those_that_were_only_cut_off_with_it() {
     assert_serve_nothing(&mut shop, 0..6);
 }
 
-// Expected to fail: bug 29. It looks like a power cut after which the other half stays down.
+// Outside the assumption that given-up servers are off. It looks like a power cut after which the other half stays down.
 #[test]
 #[should_panic(expected = "a given-up cell was believed")]
 fn half_that_boot_first_fool_no_new_router_either() {
@@ -312,7 +312,7 @@ fn the_only_cell_is_not_written_off() {
     assert_eq!(try_plan(&mut shop, &[]), Err(huddle_recover::Obstacle::NothingLeft));
 }
 
-// Expected to fail: bug 29. It can't tell this from the other cell's death, in which it must go on.
+// Outside the assumption that given-up servers are off. It can't tell this from the other cell's death, in which it must go on.
 #[test]
 #[should_panic(expected = "a given-up cell was believed")]
 fn one_cell_of_two_that_is_only_cut_off_fools_no_router_either() {

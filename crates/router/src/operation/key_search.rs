@@ -104,6 +104,11 @@ impl KeySearch {
         matches!(self.stage, Stage::Ready(_) | Stage::Sent(_))
     }
 
+    /// Whether it has had more redirects than any one move causes.
+    pub fn is_looping(&self) -> bool {
+        self.redirects > REDIRECTS_WITHOUT_PAUSE
+    }
+
     pub fn direct_to(&mut self, cell: CellId, reason: Reason) {
         (self.cell, self.reason, self.proof, self.stage) = (cell, reason, None, Stage::NOW);
         self.wants_copy = false;

@@ -52,6 +52,8 @@ pub struct Router {
     ended_at: Time,
     /// Whether the last sweep ran late, and so left hedging to the next one.
     woke_late: bool,
+    /// The last server that refused a request because their maps disagree.
+    disagreeing: Option<ServerId>,
 }
 
 impl Router {
@@ -95,6 +97,7 @@ impl Router {
             sweep_at: Time::NEVER,
             ended_at: Time::ZERO,
             woke_late: false,
+            disagreeing: None,
         }
     }
 
@@ -109,6 +112,12 @@ impl Router {
     /// addresses that are gone, so the caller should ask the seeds for a newer one.
     pub fn is_cut_off(&self) -> bool {
         self.background.as_ref().is_some_and(|it| it.subscriptions.are_all_lost())
+    }
+
+    /// A server whose map has disagreed with its own since the last call. If that lasts, the server is of a
+    /// generation that the router doesn't follow.
+    pub fn take_disagreeing_server(&mut self) -> Option<ServerId> {
+        self.disagreeing.take()
     }
 
     /// Whether it is one of many routers of a large cluster, so that whatever all of them do adds up.

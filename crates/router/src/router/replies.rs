@@ -94,6 +94,9 @@ impl Router {
             cluster.suspect_leader(sent.cell);
         }
         cluster.map_is_old |= !seated;
+        if !seated {
+            self.disagreeing = Some(server);
+        }
         if let ReplyBody::Refused(refusal) = reply.body {
             cluster.server(server).refused_at = Some(now);
             // A follower that turns a write away may serve reads perfectly well. A leader that is

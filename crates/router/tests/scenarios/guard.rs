@@ -214,7 +214,9 @@ fn a_router_and_its_sibling_follow_a_descendant_and_no_answer_of_before_counts()
 
     cluster.map.version += 1;
     (cluster.first().map, cluster.given_up) = (cluster.map.clone(), BTreeSet::new());
-    assert_eq!(cluster.end_read(ticket).found, [Found::Unreachable]);
+    cluster.items.values_mut().for_each(|item| item.value = "later".into());
+    assert_eq!(cluster.end_read(ticket).found, [Found::Value("later".into())]);
+    cluster.put(&key, None);
     assert_eq!(cluster.router.map().generation(), cluster.map.generation());
     assert_whole(&cluster.read(&key));
 }

@@ -42,7 +42,7 @@ pub enum Control {
     /// upward.
     GetHints { list: HintList, from: KeyHash },
     /// From a router that holds copies. `history` is as in a request.
-    Copies { history: u32, message: ToGrantor },
+    Copies { history: u64, message: ToGrantor },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
     /// needs one. The leader may then hand over. There is no reply.
     LeaderUnreachable { leader: ServerId, silent_for: Duration },

@@ -6,6 +6,7 @@ mod instants;
 mod late_writes;
 mod losing_a_cell;
 mod lost_replies;
+mod removed_cells;
 mod unseen_losses;
 
 use std::collections::BTreeMap;

@@ -52,6 +52,10 @@ const CANCEL_DIVISOR: u32 = 10;
 const OVERTIME_DIVISOR: u32 = 3;
 /// The first and the longest pause after an attempt that met a busy or a failing cell. Guessed.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(40));
+/// Every attempt takes log entries. So while a key has no home, a commit pauses for one part in this many
+/// of the time that it has waited, up to the longest pause. Guessed.
+const LOOP_PAUSE_DIVISOR: u32 = 4;
+const LOOP_PAUSE_MAX: Duration = Duration::from_millis(250);
 
 pub(crate) struct Committing {
     pub(super) search: Search,
@@ -263,6 +267,10 @@ impl Committing {
                 for (position, redirect) in redirects {
                     let first = self.cutter.first(cut.positions[position as usize]);
                     self.search.per_key[first].follow(now, redirect, shared);
+                    if self.search.per_key[first].is_looping() {
+                        let pause = (now - self.search.began_at) / LOOP_PAUSE_DIVISOR;
+                        self.next_at = now + pause.min(LOOP_PAUSE_MAX);
+                    }
                 }
                 None
             }

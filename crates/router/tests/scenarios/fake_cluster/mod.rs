@@ -129,6 +129,7 @@ impl FakeCluster {
             settings: Settings::default(),
             capacity_serial: 0,
             losses: Default::default(),
+            is_budget_ordered: false,
             ancestry: Default::default(),
             seating: Default::default(),
             places_by_tag: true,

@@ -1,0 +1,86 @@
+//! A cell goes back to old disks, and nothing shows it. Its last writes are lost, but a recovery must
+//! leave every key with one owner, and all other writes in place.
+
+use huddle_router::{Found, Want};
+use huddle_wire::coordination::Order;
+use huddle_wire::{CellId, CellStage};
+
+use crate::revivals::back_up;
+use crate::seconds;
+use crate::shop::{ITEMS, Shop};
+use crate::tool::{recover, wait_until_mended};
+
+const CELL: CellId = CellId(1);
+
+/// Cell 1 forgets what happens `meanwhile`.
+fn roll_back_and_recover(meanwhile: impl FnOnce(&mut Shop)) {
+    let mut shop = Shop::open(12, 9);
+    shop.gather(0..40, CELL);
+    shop.settle();
+    let backups = [3, 4].map(|server| (server, back_up(&shop, server)));
+    meanwhile(&mut shop);
+    shop.settle();
+    let owners = shop.locate(ITEMS);
+    (3..6).for_each(|server| shop.wipe(server));
+    for (server, backup) in backups {
+        shop.servers[server as usize].folder.replace(backup);
+    }
+    (3..6).for_each(|server| shop.start(server));
+    shop.wait_until_ready();
+
+    recover(&mut shop, &[], &[]);
+    wait_until_mended(&mut shop);
+    let found = shop.query(ITEMS, Want::Values).found;
+    for ((item, found), _) in ITEMS.zip(found).zip(owners).filter(|it| it.1 == CELL) {
+        let value = match found {
+            Found::Value(value) => Some(value),
+            Found::Absent(_) => None,
+            other => panic!("item {item} is {other:?}"),
+        };
+        assert!(shop.values_since(item, 0).contains(&value), "item {item} is {value:?}");
+        shop.expect(item, value);
+    }
+    shop.read(ITEMS);
+    shop.write(ITEMS);
+    shop.settle();
+    let owned: u64 = shop.map().live_cells().map(|(cell, _)| shop.status_of(cell).items).sum();
+    assert_eq!(owned, ITEMS.len() as u64, "some keys have two owners");
+
+    shop.run(seconds(65));
+    shop.gather(ITEMS, CELL);
+    assert_eq!(shop.locate(ITEMS), [CELL; ITEMS.end as usize], "moves to it are cancelled");
+    shop.read(ITEMS);
+}
+
+#[test]
+fn across_moves_to_it() {
+    roll_back_and_recover(|shop| {
+        (4..10).for_each(|it| _ = shop.gather(10 * it..10 * it + 10, CELL))
+    });
+}
+
+#[test]
+fn across_moves_from_it() {
+    roll_back_and_recover(|shop| {
+        shop.gather(20..100, CellId(2));
+        shop.write(20..100);
+        shop.delete(30..35);
+    });
+}
+
+#[test]
+fn across_handovers_to_it() {
+    roll_back_and_recover(|shop| {
+        shop.order(Order::DrainCell(CellId(2))).unwrap();
+        shop.wait_until("it is removed", |it| it.map().cells[2].stage == CellStage::Removed);
+    });
+}
+
+#[test]
+fn across_handovers_from_it() {
+    roll_back_and_recover(|shop| {
+        shop.order(Order::AddCell).unwrap();
+        shop.run(seconds(30));
+        shop.write(ITEMS);
+    });
+}

@@ -1,0 +1,86 @@
+//! A folder's small files. Each ends with a checksum, and is replaced whole.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A file ends with a line of sixteen hexadecimal digits, between two newlines.
+const CHECKSUM_BYTES: usize = 18;
+
+/// A file that other threads write too.
+#[derive(Default)]
+pub(super) struct SyncedFile {
+    /// The latest contents that are to be written.
+    wanted: Mutex<Option<Vec<u8>>>,
+    /// Held throughout a write, so that none replaces a later one.
+    writing: Mutex<()>,
+}
+
+impl SyncedFile {
+    /// Says whether no other contents were waiting.
+    pub(super) fn want(&self, encoded: Vec<u8>) -> bool {
+        self.wanted.lock().expect("nothing panics with it").replace(encoded).is_none()
+    }
+
+    /// Returns once what was last wanted is synced, by this thread or another. A failure is acted on
+    /// before any other writer may take the file for synced.
+    pub(super) fn write(&self, folder: &Path, name: &str, on_failure: impl FnOnce(io::Error)) {
+        let _writing = self.writing.lock().expect("nothing panics with it");
+        let wanted = self.wanted.lock().expect("nothing panics with it").take();
+        if let Some(encoded) = wanted {
+            write_and_sync(folder, name, &encoded).unwrap_or_else(on_failure);
+        }
+    }
+
+    pub(super) fn is_unsynced(&self) -> bool {
+        let SyncedFile { wanted, writing } = self;
+        // In this order, since a writer holds the second before it empties the first.
+        wanted.lock().expect("nothing panics with it").is_some() || writing.try_lock().is_err()
+    }
+}
+
+/// A file's contents; none if it is missing or fails its checksum.
+pub(super) fn read(folder: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
+    Ok(or_missing(fs::read(folder.join(name)))?.and_then(unseal))
+}
+
+/// A power loss may take it back, or damage the file.
+pub(super) fn write(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    fs::rename(draft(folder, name, contents)?.1, folder.join(name))
+}
+
+/// A crash leaves either the old file or the new one.
+pub(super) fn write_and_sync(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let (file, draft) = draft(folder, name, contents)?;
+    file.sync_all()?;
+    fs::rename(draft, folder.join(name))?;
+    File::open(folder)?.sync_all()
+}
+
+/// Writes what is to replace a file, beside it.
+fn draft(folder: &Path, name: &str, contents: &[u8]) -> io::Result<(File, PathBuf)> {
+    let draft = folder.join(name).with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(&[contents, checksum(contents).as_bytes()].concat())?;
+    Ok((file, draft))
+}
+
+pub(super) fn unseal(mut bytes: Vec<u8>) -> Option<Vec<u8>> {
+    let found = bytes.split_off(bytes.len().checked_sub(CHECKSUM_BYTES)?);
+    (found == checksum(&bytes).as_bytes()).then_some(bytes)
+}
+
+pub(super) fn checksum(contents: &[u8]) -> String {
+    format!("\n{:016x}\n", xxh3_64(contents))
+}
+
+/// Turns "no such file" into none.
+pub(super) fn or_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
