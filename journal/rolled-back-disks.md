@@ -38,5 +38,12 @@ Everything short of that is noticed in time. `forks::two_old_disks_serve_no_old_
 ## Noticing it afterwards
 
 A group that went on so stops when it meets a disk that knows better, and that disk keeps its log: see [eras](rejoining.md#eras) and [releases](rejoining.md#releases). A recovery then shows both histories.
-A group remembers 32 eras, which is about ten starts of all three. An older disk passes for a mere backup, since a sound one of that age must catch up, and no bounded record tells the two apart.
-A filter of forgotten eras would only move that limit. Comparing the time at which the disk last held a lease with that of the change of seats would remove it, but would let a wrong clock stop a sound disk. Neither was built.
+A group remembers 32 eras, which is about ten starts of all three. No bounded record tells an older fork from a mere backup, which must catch up. At first such a disk passed for a backup, so after 16 power cuts a fork went unseen.
+
+But the two needn't be told apart. A disk that has missed a change of seats, and every era that its peer remembers, now stops as a fork does. Its server then sets it aside, and catches up on an empty one, with no operator.
+A backup has thus caught up, and a fork has stopped and kept its writes. A backup of that age would have had to copy the table anyway.
+The test is of the latest era that the disk has *heard of*, not the one in which it last wrote: sound disks can restart many times without an entry.
+Our first rule also stopped a sound disk that had only been away, which a random test of the replica showed. So a disk is spared if it has the life that its peer knows of its seat: it can't have started anywhere else.
+That leaves out a process that never restarted, and went on with an emptied server and an old one, out of reach for all that time.
+
+A filter of forgotten eras would only move the limit. Comparing the time at which the disk last held a lease with that of the change of seats would let a wrong clock stop a sound disk. Neither was built.

@@ -14,7 +14,7 @@ Nor is it noticed once the real group has had ten whole starts since (`forks::a_
 A late greeting from a server outside counted as its answer. In format 7 it no longer does.
 
 **Test.** `revivals::a_backup_meets_two_former_members_of_which_one_is_empty` in `crates/node/tests/cluster`, and `forks::they_do_so_during_an_upgrade_too` and `forks::the_successors_take_nothing_from_a_revived_group_and_go_on` in
-`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_stops_when_it_meets_the_successors` plays what no system can notice sooner.
+`crates/replica/tests/group`. `revivals::a_backup_from_before_any_spare_was_added_meets_two_former_members` is expected to fail.
 For upgrades there are `untold_eras::` and `upgrades::…hears_of_one_change_at_a_time`.
 
 **Cost.** A coordinator with an empty disk and no leader waits up to 2 s for the other servers, and for the override if the map lists some and none is up. Format 7 carries the eras.

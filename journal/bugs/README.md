@@ -8,7 +8,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 |---|---|---|
 | [1](01-old-disk-beside-a-successor.md) | One old disk during a planned `REPLACE` loses a write, and the sound copy is deleted | fixed |
 | [2](02-backup-and-emptied-former-member.md) | A restored backup and an emptied former member revive their cell | fixed |
-| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | **fixed in part** |
+| [3](03-backup-and-two-former-members.md) | A restored backup and two former members revive their cell | fixed, but for an assumption |
 | [4](04-paused-server-and-its-stand-in.md) | A paused server and its stand-in both vote | fixed |
 | [5](05-override-acts-again.md) | A lapsed `--trust-own-disk` acts again when the server restarts | fixed |
 | [6](06-replace-during-an-upgrade.md) | A `REPLACE` during an upgrade splits the cell in two | fixed |

@@ -9,7 +9,8 @@
 //! whose era is unknown to a peer that is provably further has *forked*: it has taken part in another
 //! history. One whose era is known is merely old. `journal/rejoining.md` has the argument.
 //!
-//! It leaves out a group of former holders that the real one has outrun by [`ERAS_KEPT`] eras.
+//! A restored disk that has missed a change of seats and all the [`ERAS_KEPT`] latest eras is *too old to tell*. It
+//! stops as a fork does, and its server keeps it, and catches up on an empty one.
 
 use std::collections::BTreeSet;
 
@@ -96,8 +97,23 @@ fn latest<T: Ord + Default, const N: usize>(all: impl Iterator<Item = T>) -> [T;
 }
 
 /// Whether `era`, of a replica that knows `behind`, went on among seats that `ahead` had left.
-pub(crate) fn is_left_behind(era: Era, behind: &Lineage, ahead: &Lineage) -> bool {
-    behind.taken_up.max(era.generation) < ahead.taken_up && !knows(ahead, era)
+pub(crate) fn is_left_behind(
+    seat: Option<Seat>,
+    era: Era,
+    behind: &Lineage,
+    ahead: &Lineage,
+) -> bool {
+    behind.taken_up.max(era.generation) < ahead.taken_up
+        && (!knows(ahead, era) || seat.is_some_and(|it| is_too_old_to_tell(it, era, behind, ahead)))
+}
+
+/// Whether `ahead` would have forgotten `era`, and every other that `behind` has heard of. A disk whose
+/// `seat` has the life that `ahead` knows has not started since, and so is merely behind.
+fn is_too_old_to_tell(seat: Seat, era: Era, behind: &Lineage, ahead: &Lineage) -> bool {
+    era.name != NO_NAME
+        && behind.lives[seat] != ahead.lives[seat]
+        && behind.eras[0] < ahead.eras[ERAS_KEPT - 1]
+        && !lists(ahead, era)
 }
 
 /// The later of each part, and the latest eras of both. Two replicas may begin one each at once.
@@ -115,6 +131,8 @@ pub(crate) fn merge(own: &Lineage, other: &Lineage) -> Lineage {
 /// What one disk knows of its group's past.
 #[derive(Clone, Copy)]
 pub(crate) struct Past<'a> {
+    /// None if it knows that it has lost its seat.
+    pub seat: Option<Seat>,
     pub lineage: &'a Lineage,
     /// The latest era in which it took entries.
     pub era: Era,
@@ -139,6 +157,7 @@ impl Past<'_> {
             !knows(theirs, self.era)
                 || (is_its_own && doubts_pair_start(self.era, seat, self.lineage, theirs))
         };
-        missed.is_some_and(went_on_without) || is_left_behind(self.era, self.lineage, theirs)
+        missed.is_some_and(went_on_without)
+            || is_left_behind(self.seat, self.era, self.lineage, theirs)
     }
 }

@@ -49,7 +49,7 @@ pub fn judge(disks: &[(ServerId, DiskSurvey)]) -> Judgement {
     let filled = || (0..disks.len()).filter(|&it| disk(it).condition != Condition::Empty);
     let has_strayed = |index: usize| {
         disk(index).condition == Condition::Stopped
-            || filled().any(|other| has_forked(disk(index), disk(other)))
+            || filled().any(|other| has_forked(&disks[index], disk(other)))
     };
     let latest = filled().max_by_key(|&it| {
         let DiskSurvey { condition, last, .. } = *disk(it);
@@ -67,8 +67,10 @@ pub fn judge(disks: &[(ServerId, DiskSurvey)]) -> Judgement {
 }
 
 /// Whether `disk` took entries in a history that `other` shows not to be the group's.
-fn has_forked(disk: &DiskSurvey, other: &DiskSurvey) -> bool {
-    let past = Past { lineage: &disk.lineage, era: disk.written_era, records: disk.exclusions };
+fn has_forked((server, disk): &(ServerId, DiskSurvey), other: &DiskSurvey) -> bool {
+    let seat = disk.seats.and_then(|it| it.seat_of(*server));
+    let past =
+        Past { seat, lineage: &disk.lineage, era: disk.written_era, records: disk.exclusions };
     let missed = (0..3).find(|&seat| past.has_missed_return(seat, other.exclusions));
     past.has_forked(missed, &other.lineage)
 }

@@ -180,6 +180,7 @@ impl Node {
             while let Some(message) = self.to_self.pop_front() {
                 self.handle_peer(now, self.as_sender(), message);
             }
+            self.replicas.replace_disks_too_old_to_tell(now, &self.membership);
             self.replicas.advance_former_holders(now);
             if let Some(map) = self.membership.map() {
                 self.replicas.advance_understudy(now, map);

@@ -7,6 +7,7 @@ use huddle_base::{Time, probe};
 use huddle_wire::{Group, Map};
 
 use super::Replicas;
+use crate::membership::Membership;
 
 /// A disk that isn't released in this time is named in the status. Guessed: it takes one round trip.
 const RELEASE_WAIT: Duration = Duration::from_secs(10);
@@ -46,6 +47,22 @@ impl Replicas {
             self.kept_for_good.insert(cell);
         } else {
             self.discard(group);
+        }
+    }
+
+    /// Such a disk may be a backup, which must catch up, or have writes of its own. So a cell's is kept,
+    /// and the replica begins again on an empty one.
+    pub fn replace_disks_too_old_to_tell(&mut self, now: Time, membership: &Membership) {
+        if let Some(id) =
+            self.seat.take_if(|it| it.cell.replica().is_too_old_to_tell()).map(|it| it.id)
+        {
+            self.disks.remove(&Group::Cell(id));
+            self.storage.set_aside(id, self.storage.generation());
+            self.follow_map(now, membership);
+        }
+        if self.coordinator.take_if(|it| it.replica().is_too_old_to_tell()).is_some() {
+            self.discard(Group::Coordinator);
+            self.follow_map(now, membership);
         }
     }
 

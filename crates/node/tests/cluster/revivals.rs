@@ -513,3 +513,27 @@ fn a_restarted_holder_invites_an_emptied_peer_and_an_emptied_successor() {
     shop.restart_router(Options::default());
     shop.read(ITEMS);
 }
+
+#[test]
+fn a_backup_from_before_a_change_of_seats_and_many_power_cuts_is_kept_and_its_server_catches_up() {
+    let mut shop = Shop::open(4, 3);
+    let backup = back_up(&shop, 0);
+    replace(&mut shop, 2);
+    for _ in 0..20 {
+        for server in [0, 1, 3] {
+            shop.kill(server);
+            shop.start(server);
+        }
+        shop.run(seconds(3));
+    }
+    shop.write(ITEMS);
+    shop.kill(0);
+    shop.servers[0].folder.replace(backup);
+    shop.start(0);
+    shop.trade_for(seconds(10));
+    shop.wait_until_ready();
+    assert_eq!(shop.servers[0].folder.borrow().set_aside.len(), 1);
+    shop.kill(1);
+    shop.trade_until("the coordinator leads", |it| it.coordinator_leader().is_some());
+    shop.trade_for(seconds(3));
+}

@@ -28,7 +28,7 @@ impl Replica {
         if report.seats != self.state.seats {
             return self.set_seats(report.seats);
         }
-        if !self.may_have_forked(report.records, &report.lineage) {
+        if !self.may_have_forked(peer, report.records, &report.lineage) {
             if !self.compare_pasts(term, report.records, &report.lineage) {
                 return;
             }

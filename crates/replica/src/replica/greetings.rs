@@ -149,7 +149,9 @@ impl Replica {
         // What is known of that seat's log may be from the process that superseded this sender.
         let may_be_superseded = !planted::is_on(Bug::IgnoreLaterLife)
             && lineage.lives[peer] < self.state.lineage.lives[peer];
-        if peer != self.seat && (may_be_superseded || self.may_have_forked(exclusions, &lineage)) {
+        if peer != self.seat
+            && (may_be_superseded || self.may_have_forked(peer, exclusions, &lineage))
+        {
             self.fencing.note_token(peer, token);
             return self.report_exclusions(peer, true);
         }

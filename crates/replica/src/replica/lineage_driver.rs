@@ -17,6 +17,12 @@ use crate::exclusion::Records;
 use crate::lineage::{self, Past};
 
 impl Replica {
+    /// Whether it has stopped only because nobody remembers its disk's era. It may be a mere backup, so
+    /// the caller must start it again on an empty disk.
+    pub fn is_too_old_to_tell(&self) -> bool {
+        self.is_too_old_to_tell
+    }
+
     /// Supersedes every earlier process of its seat, and asks again. Until the peers know of that,
     /// such a process could still save a write that their answers lack.
     pub(super) fn claim_life(&mut self, answers: Answers) {
@@ -66,10 +72,10 @@ impl Replica {
 
     /// Whether a peer that says this may have forked. Nothing is then taken from it until it has
     /// compared pasts itself, and has either stopped or taken over this replica's.
-    pub(super) fn may_have_forked(&self, records: Records, lineage: &Lineage) -> bool {
+    pub(super) fn may_have_forked(&self, peer: Seat, records: Records, lineage: &Lineage) -> bool {
         let (theirs, own) = (records[self.seat], self.exclusions.records()[self.seat]);
         (theirs.stage == Stage::Excluded && theirs.readmissions < own.readmissions)
-            || lineage::is_left_behind(lineage.eras[0], lineage, &self.state.lineage)
+            || lineage::is_left_behind(Some(peer), lineage.eras[0], lineage, &self.state.lineage)
     }
 
     /// Takes in what a peer knows of the group's past. False if that has ended this incarnation.
@@ -79,6 +85,9 @@ impl Replica {
         let proven = missed.filter(|_| !self.is_before_leap(term));
         if self.is_seated() && self.past().has_forked(proven, lineage) {
             probe::hit("replica: it has forked, and stops");
+            let Past { seat, era, lineage: own, .. } = self.past();
+            self.is_too_old_to_tell =
+                lineage::is_left_behind(seat, era, own, lineage) && lineage::knows(lineage, era);
             self.state.is_forked = true;
             self.begin_incarnation();
             return false;
@@ -116,7 +125,7 @@ impl Replica {
 
     fn past(&self) -> Past<'_> {
         let (lineage, era) = (&self.state.lineage, self.state.written_era);
-        Past { lineage, era, records: self.exclusions.records() }
+        Past { seat: Some(self.seat), lineage, era, records: self.exclusions.records() }
     }
 
     /// The disk has taken entries, or a table.

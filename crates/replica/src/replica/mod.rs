@@ -89,6 +89,7 @@ pub struct Replica {
     doubts_seats: bool,
     /// The life that this incarnation has claimed.
     life: Option<u64>,
+    is_too_old_to_tell: bool,
     former_lives: FormerLives,
     farewells: Farewells,
 
@@ -156,6 +157,7 @@ impl Replica {
             greet_former_at: now,
             doubts_seats: config.doubts_seats,
             life: None,
+            is_too_old_to_tell: false,
             former_lives: FormerLives::default(),
             farewells: Farewells::default(),
             vouched_index: recovered.log.last().index,

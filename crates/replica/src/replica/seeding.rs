@@ -112,7 +112,7 @@ impl Replica {
         self.exclusions = Exclusions::new(now, self.config.timing, records);
         // A leader that is given up may have applied more than the log that was chosen.
         self.leader_progress = Default::default();
-        self.farewells = Default::default();
+        (self.farewells, self.is_too_old_to_tell) = Default::default();
         // The order for which it was vacating its seat has gone with the old coordinator.
         self.withdraw_resignation();
         self.halt.iter_mut().for_each(|it| it.had_joined = false);

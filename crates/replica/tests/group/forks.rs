@@ -157,9 +157,7 @@ fn a_revived_disk_stops_after_as_many_power_cuts_as_the_successors_remember() {
     revive_after(10);
 }
 
-// Expected to fail: bug 3. The successors no longer know whether that era was theirs.
 #[test]
-#[should_panic(expected = "the fork isn't noticed")]
 fn a_revived_disk_stops_after_more_power_cuts_than_the_successors_remember() {
     revive_after(40);
 }

@@ -93,6 +93,11 @@ impl Server {
     /// Lets a millisecond pass on its clock and its disk.
     pub fn tick(&mut self) {
         self.now.micros += self.clock_rate;
+        // As a node does. One of another history stays stopped, so that a test can see that.
+        if !self.is_unchecked && self.replica.as_ref().is_some_and(Replica::is_too_old_to_tell) {
+            self.disk.wipe();
+            self.start(!self.config.seed);
+        }
         let mut queued = self.disk.unsynced();
         if self.table_stalled {
             queued.table = 0;
