@@ -188,7 +188,7 @@ impl Map {
 
     /// Differs between maps of two generations, and between two that have given up different cells. It is
     /// zero until the first recovery.
-    fn mark_of_losses(&self) -> u32 {
+    pub fn mark_of_losses(&self) -> u32 {
         let generation = self.generation();
         match generation.count {
             // Only folders of format 7 have losses in the first generation.

@@ -46,7 +46,7 @@ impl Copies {
     }
 
     pub fn begin_leading(&mut self, now: Time, term: u64, context: &Context) {
-        let leadership = (context.state.id, term, context.map.history());
+        let leadership = (context.state.id, term, context.map.mark_of_losses());
         let (cell, roster) = (context.state.id, &context.state.roster);
         let grantor = self.grantor.insert(Grantor::new(now, leadership, roster.members()));
         for (&connection, &session) in &self.callers {

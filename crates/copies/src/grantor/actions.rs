@@ -23,7 +23,7 @@ pub struct Member {
     /// None for a router.
     pub server: Option<ServerId>,
     /// That of the map under which it joined. No cell of a later one answers its readers.
-    pub history: u64,
+    pub history: u32,
 }
 
 /// A log entry. This is a disk format.

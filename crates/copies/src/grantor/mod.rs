@@ -49,7 +49,7 @@ const EXPIRY_BATCH_MILLIS: i64 = 100;
 /// [`Grantor::poll_action`].
 #[derive(Debug)]
 pub struct Grantor {
-    history: u64,
+    history: u32,
     /// Every holder that is on the roster, or about to be.
     links: BTreeMap<RouterId, Link>,
     /// How many unanswered revocations name each item.
