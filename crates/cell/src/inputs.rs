@@ -190,7 +190,7 @@ impl Cell {
 
     /// Now and then, a leader asks how its link to each follower has fared.
     pub fn check_links(&mut self, now: Time, take_packets: impl FnMut(ServerId) -> Packets) {
-        if let Some(follower) = self.losses.check(now, &self.context, take_packets) {
+        if let Some(follower) = self.losses.check(now, &mut self.context, take_packets) {
             let me = self.context.config.me;
             self.reachability.handle_complaint(now, &mut self.context, follower, me, LosesPackets);
         }

@@ -1,10 +1,11 @@
-//! Notices a leader whose own link loses packets.
+//! Notices which of a leader's links to its followers lose packets.
 //!
 //! TCP hides such losses, so the leader keeps its lease, and no silence is long enough for a router to
 //! complain. Yet many requests wait for TCP's timeout. If the links to *both* followers lose packets, the
-//! fault is most likely the leader's. It then complains of itself, and `reachability` decides.
+//! fault is most likely the leader's. It then complains of itself, and `reachability` decides. If only one
+//! does, that follower gets no read lease, since every write waits for whoever has one.
 //!
-//! No answer depends on this module: a wrong decision costs one change of leader.
+//! No answer depends on this module: a wrong decision costs one change of leader, or a follower's readiness.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +24,9 @@ const SAMPLES_MAX: usize = 15;
 const PACKETS_PER_LOSS_MAX: u64 = 50;
 /// And only if so many samples have losses. Guessed: one hiccup may span two.
 const LOSSY_SAMPLES_MIN: usize = 3;
+/// A follower gets no read lease until its link has been sound for this long. Guessed: a link that is waiting out
+/// TCP's timeouts shows no new losses meanwhile.
+const LEASELESS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -38,7 +42,7 @@ impl Losses {
     pub fn check(
         &mut self,
         now: Time,
-        context: &Context,
+        context: &mut Context,
         take_packets: impl FnMut(ServerId) -> Packets,
     ) -> Option<ServerId> {
         if now < self.sample_at || !context.replica.leads() {
@@ -50,9 +54,13 @@ impl Losses {
         // A term's first sample reaches back to another's.
         let kept = if std::mem::replace(&mut self.term, term) == term { SAMPLES_MAX } else { 0 };
         self.samples.drain(..self.samples.len().saturating_sub(kept));
-        let mut followers = (0..3).filter(|&seat| servers[seat] != context.config.me);
-        let are_both_lossy = followers.clone().all(|seat| self.is_lossy(seat));
-        followers.next().filter(|_| are_both_lossy).map(|seat| servers[seat])
+        let is_lossy = |&seat: &usize| servers[seat] != context.config.me && self.is_lossy(seat);
+        let mut lossy = (0..3).filter(is_lossy).map(|seat| servers[seat]);
+        let (first, second) = (lossy.next()?, lossy.next());
+        if second.is_none() {
+            context.replica.withhold_read_leases(first, now + LEASELESS);
+        }
+        second
     }
 
     fn is_lossy(&self, seat: usize) -> bool {

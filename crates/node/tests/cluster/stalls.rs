@@ -90,6 +90,22 @@ fn a_leader_hands_over_if_its_links_to_both_followers_lose_many_packets() {
 }
 
 #[test]
+fn no_write_waits_for_a_follower_whose_link_loses_packets_and_it_is_ready_again_afterwards() {
+    let mut shop = Shop::open(6, 6);
+    let (leader, began) = (shop.leader_of(CELL).unwrap(), shop.now);
+    let lossy = ServerId(if leader == 3 { 4 } else { 3 });
+    while shop.now - began < seconds(2) {
+        let now = shop.now;
+        shop.node(leader).check_links(now, |to| Packets { sent: 20, lost: u32::from(to == lossy) });
+        shop.step();
+    }
+    shop.loses = Box::new(move |packet| matches!(packet, Packet::Peer { to, .. } if *to == lossy));
+    assert!(stall(&mut shop) < Duration::from_millis(200));
+    shop.loses = Box::new(|_| false);
+    shop.wait_until_ready();
+}
+
+#[test]
 fn the_next_leaders_first_writes_do_not_wait_for_it_again() {
     let mut shop = Shop::open(6, 6);
     let leader = shop.leader_of(CELL).unwrap();

@@ -59,6 +59,8 @@ struct Follower {
     /// Its request for a lease, on its own clock.
     asked: Option<Time>,
     wants_lease: bool,
+    /// Until then it is granted none.
+    withheld_until: Time,
     /// When the last ping that it answered was sent.
     answered: Time,
     /// The last entry that it has been asked about, for being late.
@@ -193,10 +195,15 @@ impl LeaderLeases {
         Some(shrunk(self.lease_until - now))
     }
 
+    pub fn withhold(&mut self, peer: Seat, until: Time) {
+        self.followers[peer].withheld_until = until;
+    }
+
     /// Answers a follower's request for a read lease, unless it lags and would hold up writes.
     pub fn grant(&mut self, now: Time, peer: Seat, applied_index: u64) -> Option<Grant> {
         let asked = self.followers[peer].asked.take()?;
-        if self.followers[peer].held_index < self.committed_at_ping {
+        let Follower { held_index, withheld_until, .. } = self.followers[peer];
+        if held_index < self.committed_at_ping || now < withheld_until {
             probe::hit("replica: a lagging follower gets no lease");
             return None;
         }

@@ -44,6 +44,15 @@ impl Replica {
         }
     }
 
+    /// If this replica leads, it grants `follower` no read lease until then, so no write waits for that one.
+    pub fn withhold_read_leases(&mut self, follower: ServerId, until: Time) {
+        if let Some((leases, seat)) =
+            self.leader_leases.as_mut().zip(self.state.seats.seat_of(follower))
+        {
+            leases.withhold(seat, until);
+        }
+    }
+
     /// Says to which servers entries may still be waiting, behind pings that have overtaken them. A pong
     /// of theirs doesn't show that anything was lost, so nothing is sent again for it.
     pub fn note_backed_up_links(&mut self, is_backed_up: impl Fn(ServerId) -> bool) {
