@@ -84,3 +84,4 @@ Another model, which wrote none of these changes either, read every changed line
 | scripts and cases that replace a running server | `ead442df` | As strict. They give the order `NOW`, which does what `REPLACE` did, and four tests of `successors::` play both kinds. On real processes only `planned_replacement`, in the check of the promises, kills a server during the new kind. |
 | the simulation's replacements | `ead442df` | Its workload changed: half of the operator's orders, and 30% of the wide plots', are of the new kind, so the old kind comes that much less often. Its judges are stricter. |
 | four checks of the status's text | `ead442df` | As strict. They accept the new exit codes for a cell at risk, or down, which were 0 before. |
+| `reshape` and `tangled_orders`, in the check of the promises | `ead442df` | They weren't changed, and so became weaker: `REPLACE` now answers once the copy is made, so `reshape` emptied a disk too late. It now says `NOW`, and so do half of the other's orders. |
