@@ -90,10 +90,10 @@ def own_clock(process: Process) -> None:
     process.rate = 1
 
 
-def found_with_copies(c: AtomicCluster) -> None:
+def found_with_copies(c: AtomicCluster, servers: int) -> None:
     """Transactions write lists of which gateways and mirrors hold copies."""
     gateways = ["", "--threads 2", "--copies 0 --mirrors on", ""]
-    c.found(12, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways, prepare=own_clock)
+    c.found(servers, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways, prepare=own_clock)
     c.fill(c.client("loader", c.gateways[-1]), load.REGISTERS + load.LOUD)
     c.open_accounts()
     client = c.recorder("starter", c.gateways[-1])
@@ -105,9 +105,9 @@ def found_with_copies(c: AtomicCluster) -> None:
     time.sleep(15)
 
 
-def atomic_frozen(c: AtomicCluster) -> None:
+def atomic_frozen(c: AtomicCluster, servers: int = 12) -> None:
     """A gateway freezes with its clock, alone or with all leaders. It thaws cut off, or deaf to revocations."""
-    found_with_copies(c)
+    found_with_copies(c, servers)
     peer_ports = ", ".join(str(server.ports[1]) for server in c.servers)
     for turn in range(12):
         frozen = [c.gateways[turn % 3], *(c.cell(cell)[0] for cell in c.cell_numbers() if turn >= 6)]
@@ -129,8 +129,8 @@ def atomic_frozen(c: AtomicCluster) -> None:
     c.finish()
 
 
-def atomic_copies(c: AtomicCluster) -> None:
-    found_with_copies(c)
+def atomic_copies(c: AtomicCluster, servers: int = 12) -> None:
+    found_with_copies(c, servers)
     c.run_apart(atomic_load.scatterer)
     c.chaos("pause_gateway deaf_gateway cut_gateway kill_gateway split pause_leader_and_gateway kill one_way", 50, 5)
     c.finish()
@@ -204,5 +204,7 @@ def atomic_backups(c: AtomicCluster) -> None:
 BORROWED = ["tangle", "tangled_orders", "reshape", "disks", "crashes", "cuts", "power", "surge"]
 ALL: dict[str, Callable[[AtomicCluster], None]] = {
     **{f"atomic_{name}": getattr(scenarios, name) for name in BORROWED},
+    # Eight cells make two panels.
+    **{f"{it.__name__}_panels": functools.partial(it, servers=24) for it in (atomic_copies, atomic_frozen)},
     **{it.__name__: it for it in (atomic_copies, atomic_frozen, atomic_leaders, atomic_locks, atomic_backups)},
 }

@@ -133,11 +133,14 @@ class AtomicJudge:
 
     def pipeline(self, event: Event) -> None:
         earlier: list[Transaction] = []
+        in_doubt: list[Transaction] = []
         for command, reply in zip(event.commands, event.replies, strict=True):
             transaction = self.add(event, fate(reply), steps_of([command], fate(reply), [reply]))
-            transaction.follows += earlier
+            transaction.follows += earlier + (in_doubt if command[0] == b"APPEND" else [])
             if transaction.fate == "yes":
                 earlier = [transaction]
+            elif transaction.fate == "maybe":
+                in_doubt.append(transaction)
 
     def finish(self) -> None:
         """The lists can be judged only if the scenario got as far as reading them all back."""

@@ -61,6 +61,14 @@ DOCTORED = [
             last(b"a,", b"b,"),
         ],
     ),
+    (
+        "serial",
+        [
+            event("a", 0, 1, "APPEND x a,;APPEND y b,", "-UNKNOWN list:x", 2),
+            event("b", 2, 3, "GET x", None),
+            last(b"a,", b"b,"),
+        ],
+    ),
     ("durable", [both([2, 2]), last(None, None)]),
     ("once", [both([2, 2]), last(b"a,a,", b"a,")]),
     ("not_applied", [both("-UNAVAILABLE list:x list:y"), last(b"a,", b"a,")]),
