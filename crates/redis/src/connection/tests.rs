@@ -383,7 +383,7 @@ fn the_error_of_a_wide_transaction_is_short() {
     assert!(
         error.starts_with("UNAVAILABLE down0 down1 ")
             && error.ends_with("@*")
-            && error.len() <= 300
+            && error.len() <= 250
     );
 }
 
