@@ -3,13 +3,19 @@
 //! Reads are answered from the state that the node published last. The node may have taken further
 //! inputs since, and in half of all pauses only its own thread stands still, while reads go on.
 
+use std::collections::BTreeMap;
+
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_node::{Node, Reader, Served};
-use huddle_wire::data::RequestBody;
+use huddle_node::{Arrival, Attempt, Node, Reader, Served};
+use huddle_wire::RequestId;
+use huddle_wire::data::{Request, RequestBody};
 
 use crate::network::{Process, ToRouter, ToServer};
-use crate::world::World;
+use crate::world::{Event, World};
+
+/// In microseconds. The node may take further steps meanwhile.
+const THREAD_DELAY_MAX: u64 = 300;
 
 /// What the threads of one process share.
 #[derive(Default)]
@@ -18,12 +24,18 @@ pub(crate) struct ReadingThreads {
     /// Only with the planted bug: what will be published at the next step.
     late: Option<Reader>,
     served: Vec<Served>,
+    last_arrival: Arrival,
+    /// The reads that wait for a check, each with its link.
+    unchecked: Vec<(Arrival, usize, Request)>,
+    /// Those whose check has ended. They are back on their links, until their thread runs.
+    decided: BTreeMap<(usize, RequestId), Arrival>,
 }
 
 impl ReadingThreads {
     /// The node's part before it advances.
     pub fn collect(&mut self, node: &mut Node, now: Time) {
         self.served.drain(..).for_each(|served| node.handle_served(now, served));
+        node.handle_arrivals(now, self.last_arrival);
     }
 
     /// The node's part before its output is sent.
@@ -36,6 +48,22 @@ impl ReadingThreads {
 }
 
 impl World {
+    /// Wakes the threads whose reads need wait no longer.
+    pub fn wake_reading_threads(&mut self, server: usize) {
+        let Some(threads) = &mut self.servers[server].reading_threads else { return };
+        let last = threads.published.as_ref().map_or(threads.last_arrival, Reader::decided);
+        let decided = Vec::from_iter(threads.unchecked.extract_if(.., |it| it.0 <= last));
+        threads
+            .decided
+            .extend(decided.iter().map(|(arrival, link, it)| ((*link, it.id), *arrival)));
+        for (_, link, request) in decided {
+            if self.network.links[link].is_accepted {
+                self.network.links[link].to_server.push_front(ToServer::Request(request));
+                self.schedule_within(THREAD_DELAY_MAX, Event::AtServer(link));
+            }
+        }
+    }
+
     /// Lets a reading thread answer the oldest request on a link, and says whether one did.
     pub fn answer_on_reading_thread(&mut self, link: usize) -> bool {
         let open = &self.network.links[link];
@@ -55,10 +83,28 @@ impl World {
         if !is_running || is_cut || !open.is_accepted || !reader.is_for(request) {
             return false;
         }
-        let Some((reply, served)) = reader.answer(host.clock.read(self.now), request.id, read)
-        else {
-            probe::hit("sim: a reading thread left a read to the node");
-            return false;
+        let name = (link, request.id);
+        let arrival = threads.decided.get(&name).copied();
+        let attempt = reader.answer(host.clock.read(self.now), request.id, read, arrival);
+        let threads = self.servers[server].reading_threads.get_or_insert_default();
+        threads.decided.remove(&name);
+        let (reply, served) = match attempt {
+            Attempt::Answered(reply, served) => (reply, served),
+            Attempt::ForCell => {
+                probe::hit("sim: a reading thread left a read to the node");
+                return false;
+            }
+            Attempt::Unchecked => {
+                let Some(ToServer::Request(request)) =
+                    self.network.links[link].to_server.pop_front()
+                else {
+                    unreachable!("it was just seen")
+                };
+                threads.last_arrival.0 += 1;
+                threads.unchecked.push((threads.last_arrival, link, request));
+                self.wake_server_at(server, self.now + 1);
+                return true;
+            }
         };
         if is_paused {
             probe::hit("sim: a reading thread answered while the node stood still");

@@ -187,6 +187,7 @@ impl World {
         let timeout = node.poll_timeout();
         let offered = outputs.iter().any(carries_offer).then_some(MoveEvent::Offer);
         let step_taken = self.check_server(server)?.or(offered);
+        self.wake_reading_threads(server);
         self.follow_seat_moves(server);
         self.note_joins(server);
         self.trace_replicas(server);
@@ -254,7 +255,7 @@ impl World {
         }
     }
 
-    fn wake_server_at(&mut self, server: usize, at: Micros) {
+    pub fn wake_server_at(&mut self, server: usize, at: Micros) {
         if self.servers[server].wake_at.is_none_or(|armed| at < armed) {
             self.servers[server].wake_at = Some(at);
             self.schedule(at, Event::Wake(Process::Server(server)));

@@ -317,6 +317,8 @@ fn every_planted_bug_is_caught() {
             Bug::ReadWithoutCheck
                 | Bug::ConfirmDeposedLead
                 | Bug::VouchWithoutPending
+                | Bug::ForgetOwnAcknowledgement
+                | Bug::ReaderUsesEarlierCheck
                 | Bug::AnswerAnyHistory
                 | Bug::UseUnconfirmedCopy
                 | Bug::MirrorUsesUnconfirmedCopy
@@ -327,6 +329,8 @@ fn every_planted_bug_is_caught() {
             | Bug::ReadWithoutCheck
             | Bug::ConfirmDeposedLead
             | Bug::VouchWithoutPending
+            | Bug::ForgetOwnAcknowledgement
+            | Bug::ReaderUsesEarlierCheck
             | Bug::UseUnconfirmedCopy
             | Bug::MirrorUsesUnconfirmedCopy
             | Bug::ReleaseChangedItem
@@ -390,9 +394,9 @@ fn every_planted_bug_is_caught() {
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
             Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
             Bug::AnswerAnyHistory => &[Promise::Latest],
-            // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first,
-            // and `frozen_clocks::` in the node's the second.
-            Bug::ShareEarlierCheck | Bug::PingWithoutCheck => continue,
+            // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
+            // and `frozen_clocks::` in the node's the last.
+            Bug::ShareEarlierCheck | Bug::BelieveDeposedLeader | Bug::PingWithoutCheck => continue,
             // Few runs have enough cells. `guard::` in the router's tests catches these.
             Bug::ServeWithoutHalf | Bug::CountEarlierRequest => continue,
             // The simulation has no real files. The store's crash test catches this one.
@@ -422,7 +426,7 @@ fn every_planted_bug_is_caught() {
             }
             _ => Workload::Strings,
         };
-        let reading_threads = bug == Bug::PublishAfterSending;
+        let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
             workload,
             reading_threads,

@@ -8,7 +8,7 @@ from pathlib import Path
 import cuts
 import faults
 from beside import beside, write_all
-from expectations import READ_LIMIT, TRUST_CLOCKS, check_pipelines, copies_in_use
+from expectations import READ_LIMIT, check_pipelines, copies_in_use
 from load import ITEMS, query
 from record import Client
 
@@ -47,13 +47,12 @@ def racing_reader(client, gateway, rng):
 
 def frozen_threads(run):
     """With eight threads a server, single threads stop while the others go on, under writes to a few hot keys."""
-    # Reading threads answer only gateways that trust clocks.
-    run.start("--servers", 6, TRUST_CLOCKS, threads=8)
+    run.start("--servers", 6, threads=8)
     run.start_load("--clients", "3", "--cells", "2", "--pipeliners", "1")
     write_all(run, Client(run.record, "starter"), RACED, 40)
 
     def main_thread(cluster, rng):
-        """Reading threads must notice by themselves that the lease has ended."""
+        """Reading threads must answer nothing for which no peer has vouched."""
         freeze(1, 3.5, [faults.any_server(cluster, rng).pid])
 
     def all_but_readers(cluster, rng):

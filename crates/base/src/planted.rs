@@ -27,6 +27,12 @@ pub enum Bug {
     ConfirmDeposedLead,
     /// After a check, a replica serves the keys of entries that only the other two have synced.
     VouchWithoutPending,
+    /// After a check, it serves the keys of entries that only it and the third have synced.
+    ForgetOwnAcknowledgement,
+    /// A follower believes a leader of an earlier term, who says that nothing more has been applied.
+    BelieveDeposedLeader,
+    /// A reading thread counts on the check that passed for the read before.
+    ReaderUsesEarlierCheck,
     /// A router uses its own copy before any cell has shown that its session has no fence.
     UseUnconfirmedCopy,
     /// It so uses a mirror's.
@@ -189,7 +195,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 88] = [
+    pub const ALL: [Self; 91] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -210,6 +216,9 @@ impl Bug {
         Self::ShareEarlierCheck,
         Self::ConfirmDeposedLead,
         Self::VouchWithoutPending,
+        Self::ForgetOwnAcknowledgement,
+        Self::BelieveDeposedLeader,
+        Self::ReaderUsesEarlierCheck,
         Self::GrantBeforeRoster,
         Self::GrantWhileChanging,
         Self::TakeLateGrant,

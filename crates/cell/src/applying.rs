@@ -42,7 +42,10 @@ impl Cell {
             match event {
                 Event::Send(to, message) => {
                     self.context.send(to, CellMessage::Replica(message));
-                    self.traffic.evidence.send(&mut self.context);
+                    // It shares that message's write.
+                    if self.context.replica.leader() == Some(to) {
+                        self.traffic.evidence.send(&mut self.context);
+                    }
                 }
                 Event::Truncated => self.pending = Pending::default(),
                 Event::TableReplaced => self.reload(now),

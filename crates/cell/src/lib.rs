@@ -141,8 +141,8 @@ use leader::Leader;
 use losses::Losses;
 use pending::Pending;
 use reachability::Reachability;
+pub use reading::{Arrival, Attempt, Reader, Served, WaitCounts};
 use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
-pub use reading::{Reader, Served, WaitCounts};
 use starvation::Starvation;
 use writing::Writing;
 

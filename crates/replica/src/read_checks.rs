@@ -1,16 +1,21 @@
 //! Reads that rely on no lease: two replicas vouch for each other, as in Paxos quorum reads.
 //!
 //! A lease is worthless if the clock stood still while the machine was paused, and during an election
-//! there is none. A replica therefore makes a *check*: it asks both peers where their logs end. The
-//! check passes once its own log is as up to date as either answer, in the order that Raft uses for votes.
+//! there is none. A replica therefore makes a *check*: it asks a peer for the last entry that it has
+//! *acknowledged*, which is one that it has synced, or had when it rejoined. The check passes once its own
+//! log is as up to date as that, in the order that Raft uses for votes.
+//!
+//! It asks its *usual* peer: a follower, since leaders are busier. If that doesn't let the check pass
+//! promptly, it asks both, until the usual one is the first again.
 //!
 //! # Why that is safe
 //!
 //! A check is sent after the reads that wait for it have arrived. Take any entry that had been
-//! applied anywhere by then. It was committed, so two of the three seats had it, and so this replica
-//! or the peer that answered. If the peer had it, then so has any log as up to date as the peer's:
+//! applied anywhere by then. It was committed, so two of the three seats had acknowledged it, and so this replica
+//! or the peer that answered. If the peer had, then any log as up to date has the entry:
 //! that is Raft's election restriction. So this replica holds every such entry, in its table or
-//! among its unapplied entries, which is all that a read lease guarantees. No clock is involved.
+//! among its unapplied entries, and none lies beyond what the two have acknowledged. That is the check's
+//! *horizon*. Readers need not wait for entries that are still being synced. No clock is involved.
 //!
 //! The argument needs both replicas to have all that their *seats* ever acknowledged. So a check is
 //! made, answered and believed only under the conditions of a vote:
@@ -37,7 +42,8 @@
 //!
 //! If the peer's term is no higher than a leader's own, then two of the three had voted in no later
 //! term when the check was sent. So nobody else had applied anything that this leader hasn't, and
-//! its table alone is the latest. That *confirms its lead*, as in Raft's read index.
+//! its table alone is the latest. That *confirms its lead*, as in Raft's read index. By the same argument,
+//! a follower that asks a leader of no earlier term than its own needs only what that leader has applied.
 
 use std::time::Duration;
 
@@ -49,9 +55,27 @@ use huddle_wire::replica::{Incarnation, Position};
 /// passes, so that being cut off it delays no more of them. Guessed: twice a router's shortest hedge.
 pub const READ_CHECK_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// After this long the other peer is asked too. Guessed: several round trips between zones.
+const PATIENCE: Duration = Duration::from_millis(5);
+
 /// Numbers one replica's checks, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ReadCheck(pub(crate) u64);
+
+/// Whom a check is to be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Askees {
+    Usual,
+    Other,
+    Both,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub check: ReadCheck,
+    pub last: Position,
+    pub is_from_usual: bool,
+}
 
 /// One check is under way at a time. Reads that arrive meanwhile share the next.
 #[derive(Default)]
@@ -62,8 +86,16 @@ pub(crate) struct ReadChecks {
     /// The last check that confirmed this replica's lead.
     confirmed: ReadCheck,
     is_next_wanted: bool,
-    /// The latest check that has been answered, and the lowest end of a log among its answers.
-    answer: Option<(ReadCheck, Position)>,
+    /// Whether the next must reach the leader.
+    is_leader_wanted: bool,
+    doubts_usual: bool,
+    has_asked_both: bool,
+    /// Of the answers to the latest check that has any, the one that asks least of this log.
+    answer: Option<Answer>,
+    /// That of the last check to pass.
+    horizon: u64,
+    /// The last check that a leader has answered, and what it had applied.
+    leaders_word: (ReadCheck, u64),
     /// When the first check was sent since one last passed.
     unpassed_since: Option<Time>,
 }
@@ -72,7 +104,13 @@ impl ReadChecks {
     /// A peer may answer an earlier process's check with this one's token, so their numbers must differ.
     pub fn new(first: Incarnation) -> Self {
         let start = ReadCheck(first.0 / 2);
-        Self { sent: start, passed: start, confirmed: start, ..Self::default() }
+        Self {
+            sent: start,
+            passed: start,
+            confirmed: start,
+            leaders_word: (start, 0),
+            ..Self::default()
+        }
     }
 
     /// The check that a read arriving now must wait for.
@@ -84,60 +122,87 @@ impl ReadChecks {
         )
     }
 
+    /// The same, for one that asks the leader too.
+    pub fn request_of_leader(&mut self) -> ReadCheck {
+        self.is_leader_wanted = true;
+        self.request()
+    }
+
     pub fn are_failing(&self, now: Time) -> bool {
         self.unpassed_since.is_some_and(|since| now - since >= READ_CHECK_TIMEOUT)
     }
 
-    /// When the next check is to be sent.
+    /// When a check is next to be sent.
     pub fn timeout(&self) -> Time {
-        match (self.is_next_wanted, self.passed < self.sent) {
-            (false, _) => Time::NEVER,
-            (true, false) => Time::ZERO,
+        match (self.passed < self.sent, self.is_next_wanted) {
+            (true, _) if !self.has_asked_both => self.sent_at + PATIENCE,
             (true, true) => self.sent_at + READ_CHECK_TIMEOUT,
+            (false, true) => Time::ZERO,
+            (_, false) => Time::NEVER,
         }
     }
 
     /// The check to send now, if one is due.
-    pub fn take_due(&mut self, now: Time) -> Option<ReadCheck> {
-        (now >= self.timeout()).then(|| {
-            (self.sent.0, self.sent_at, self.is_next_wanted) = (self.sent.0 + 1, now, false);
-            self.unpassed_since.get_or_insert(now);
-            self.sent
-        })
+    pub fn take_due(&mut self, now: Time) -> Option<(ReadCheck, Askees)> {
+        if now < self.timeout() {
+            return None;
+        }
+        if self.passed < self.sent {
+            self.doubts_usual = true;
+            if !self.is_next_wanted {
+                self.has_asked_both = true;
+                return Some((self.sent, Askees::Other));
+            }
+        }
+        (self.sent.0, self.sent_at, self.is_next_wanted) = (self.sent.0 + 1, now, false);
+        self.unpassed_since.get_or_insert(now);
+        self.has_asked_both = std::mem::take(&mut self.is_leader_wanted) || self.doubts_usual;
+        Some((self.sent, if self.has_asked_both { Askees::Both } else { Askees::Usual }))
     }
 
-    /// A peer was in no later term than this leader, after `check` was sent.
-    pub fn confirm_lead(&mut self, now: Time, check: ReadCheck) {
-        if check <= self.sent {
-            self.confirmed = self.confirmed.max(check);
-            self.note_passed(now, check);
+    /// A peer was in no later term than this leader, which has applied so much.
+    pub fn confirm_lead(&mut self, now: Time, answer: Answer, applied: u64) {
+        if answer.check <= self.sent {
+            self.confirmed = self.confirmed.max(answer.check);
+            self.note_passed(now, answer, applied);
         }
     }
 
-    /// A peer's log ended at `last` after `check` was sent.
-    pub fn note_answer(&mut self, check: ReadCheck, last: Position) {
-        let is_better = |(known, known_last)| known < check || known == check && last < known_last;
+    /// A leader of no earlier term than this replica's had applied only so much, after `check` was sent.
+    pub fn note_leaders_word(&mut self, check: ReadCheck, applied: u64) {
+        if self.leaders_word.0 < check && check <= self.sent {
+            self.leaders_word = (check, applied);
+        }
+    }
+
+    pub fn note_answer(&mut self, answer @ Answer { check, last, .. }: Answer) {
+        let is_better = |it: Answer| it.check < check || it.check == check && last < it.last;
         if self.passed < check && check <= self.sent && self.answer.is_none_or(is_better) {
-            self.answer = Some((check, last));
+            self.answer = Some(answer);
         }
     }
 
-    /// Passes the answered check if this replica's log now reaches far enough. Says whether it did.
-    pub fn pass(&mut self, now: Time, own_last: Position) -> bool {
+    /// Passes the answered check if this replica's log now reaches far enough, and returns its horizon.
+    pub fn pass(&mut self, now: Time, own_last: Position, acknowledged: u64) -> Option<u64> {
         let skips_comparison = planted::is_on(Bug::VouchForShorterLog);
-        let Some((check, _)) = self.answer.take_if(|it| it.1 <= own_last || skips_comparison)
-        else {
-            return false;
-        };
-        self.note_passed(now, check);
-        true
+        let answer = self.answer.take_if(|it| it.last <= own_last || skips_comparison)?;
+        let own = if planted::is_on(Bug::ForgetOwnAcknowledgement) { 0 } else { acknowledged };
+        self.note_passed(now, answer, answer.last.index.max(own).min(own_last.index));
+        Some(self.horizon)
     }
 
-    fn note_passed(&mut self, now: Time, check: ReadCheck) {
-        if self.passed < check {
-            self.passed = check;
-            self.unpassed_since = (check < self.sent).then_some(now);
+    fn note_passed(&mut self, now: Time, answer: Answer, horizon: u64) {
+        if self.passed < answer.check {
+            (self.passed, self.horizon) = (answer.check, horizon);
+            self.doubts_usual &= !answer.is_from_usual;
+            self.unpassed_since = (answer.check < self.sent).then_some(now);
         }
+    }
+
+    /// For a check that has passed. A later one's does as well.
+    pub fn horizon(&self, check: ReadCheck) -> u64 {
+        let (answered, applied) = self.leaders_word;
+        if check <= answered { self.horizon.min(applied) } else { self.horizon }
     }
 
     pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {

@@ -177,8 +177,12 @@ impl Server {
     }
 
     fn advance(&mut self, now: Time) {
-        for served in self.readers.iter().flat_map(|readers| readers.take_served()) {
-            self.node.handle_served(now, served);
+        if let Some(readers) = &self.readers {
+            readers
+                .take_served()
+                .into_iter()
+                .for_each(|served| self.node.handle_served(now, served));
+            self.node.handle_arrivals(now, readers.last_arrival());
         }
         self.node.set_wall_clock(clock::wall_clock());
         self.node.set_backed_up_routers(self.inbound.totals.unsent.backed_up());

@@ -5,21 +5,22 @@
 //! safe, and which two rules this module and `event_loop` must keep. Writes, and the few reads that
 //! change something, go to the node's thread through a queue, and their replies come back.
 //!
-//! A read wakes no other thread: what it served waits until the node's thread looks, or until many
+//! A read waits on its thread while the node makes a check, which all threads share. What it served waits until the node's thread looks, or until many
 //! have gathered. A thread starts with its first connection.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwapOption;
 use huddle_net::{Port, Welcome, clock};
-use huddle_node::{Reader, Served};
+use huddle_node::{Arrival, Attempt, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::ConnectionId;
 use huddle_wire::data::{Read, Refusal, Reply, ReplyBody, Request, RequestBody};
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::data_port::{DataPort, QueueLimit, RequestHandler};
 use crate::inbound::{Inbound, Totals};
@@ -33,6 +34,10 @@ const SERVED_BATCH: usize = 32;
 const SERVED_MAX: usize = 512;
 /// Sockets on their way to one thread. Guessed.
 const SOCKETS_WAITING_MAX: usize = 16;
+
+/// The most reads that wait for a check on one thread, and the most bytes of them. Guessed, as the cell's limits are.
+const UNCHECKED_MAX: usize = 1024;
+const UNCHECKED_BYTES_MAX: usize = 16 << 20;
 
 /// What reads are answered from.
 pub type Published = Arc<ArcSwapOption<Reader>>;
@@ -56,6 +61,10 @@ type Call = (huddle_net::Call, Welcome, Arc<()>);
 /// What all the threads share.
 struct Shared {
     published: Published,
+    /// The last [`Arrival`].
+    arrivals: AtomicU64,
+    /// What the published reader has [decided](Reader::decided).
+    decided: watch::Sender<Option<Arrival>>,
     served: Mutex<Vec<Served>>,
     wake_node: Arc<Notify>,
     to_node: mpsc::UnboundedSender<ToNode>,
@@ -82,6 +91,16 @@ struct ReadingThread {
     shared: Arc<Shared>,
     inbound: Inbound,
     to_node: QueueLimit,
+    /// Oldest first.
+    unchecked: VecDeque<(Arrival, Received)>,
+    unchecked_bytes: usize,
+    has_unchecked: Rc<Notify>,
+}
+
+struct Received {
+    connection: ConnectionId,
+    request: Request,
+    frame_bytes: usize,
 }
 
 impl Readers {
@@ -94,14 +113,30 @@ impl Readers {
     ) -> (Self, mpsc::UnboundedReceiver<ToNode>) {
         let (to_node, from_threads) = mpsc::unbounded_channel();
         let (served, totals) = (Mutex::default(), accept_config.totals.clone());
-        let shared =
-            Arc::new(Shared { published, served, wake_node, to_node, totals, accept_config });
+        let (arrivals, decided) = Default::default();
+        let shared = Arc::new(Shared {
+            published,
+            arrivals,
+            decided,
+            served,
+            wake_node,
+            to_node,
+            totals,
+            accept_config,
+        });
         (Self { shared, count, started: RefCell::default() }, from_threads)
     }
 
     /// Replaces what reads are answered from. With none, they all go to the node.
     pub fn publish(&self, reader: Option<Reader>) {
+        let decided = reader.as_ref().map(Reader::decided);
         self.shared.published.store(reader.map(Arc::new));
+        self.shared.decided.send_if_modified(|it| std::mem::replace(it, decided) != decided);
+    }
+
+    /// The last read that has been found to need a check.
+    pub fn last_arrival(&self) -> Arrival {
+        Arrival(self.shared.arrivals.load(Ordering::SeqCst))
     }
 
     /// What the threads have served since the last call.
@@ -172,8 +207,15 @@ async fn run(
 ) {
     let inbound = Inbound::new(number, shared.totals.clone());
     let mut handshakes = Handshakes::new(shared.accept_config.clone(), Port::Data);
-    let thread =
-        Rc::new(RefCell::new(ReadingThread { shared, inbound, to_node: QueueLimit::new() }));
+    let thread = Rc::new(RefCell::new(ReadingThread {
+        shared,
+        inbound,
+        to_node: QueueLimit::new(),
+        unchecked: VecDeque::new(),
+        unchecked_bytes: 0,
+        has_unchecked: Rc::default(),
+    }));
+    tokio::task::spawn_local(answer_checked(thread.clone()));
     let port = DataPort::start(thread.clone());
     tokio::task::spawn_local(async move {
         while let Some((call, me, load)) = calls.recv().await {
@@ -205,7 +247,69 @@ async fn run(
     }
 }
 
+/// Answers the reads whose check has ended. It never returns.
+async fn answer_checked(thread: Rc<RefCell<ReadingThread>>) {
+    let mut decided = thread.borrow().shared.decided.subscribe();
+    let has_unchecked = thread.borrow().has_unchecked.clone();
+    loop {
+        let oldest = thread.borrow().unchecked.front().map(|it| it.0);
+        let Some(oldest) = oldest else {
+            has_unchecked.notified().await;
+            continue;
+        };
+        let last = decided.wait_for(|it| it.is_none_or(|last| oldest <= last)).await;
+        let last = *last.expect("the thread holds the sender");
+        thread.borrow_mut().answer_through(last);
+    }
+}
+
 impl ReadingThread {
+    /// With none, there is no reader, and all go to the node.
+    fn answer_through(&mut self, last: Option<Arrival>) {
+        let count = self.unchecked.partition_point(|it| last.is_none_or(|last| it.0 <= last));
+        for _ in 0..count {
+            let (arrival, received) = self.unchecked.pop_front().expect("it was counted");
+            self.unchecked_bytes -= received.frame_bytes;
+            // The node must hear of no request after its connection's end.
+            if self.inbound.has_room(received.connection).is_some() {
+                self.attempt(received, Some(arrival));
+            }
+        }
+        self.inbound.flush_all();
+    }
+
+    fn attempt(&mut self, received: Received, arrival: Option<Arrival>) {
+        let Received { connection, ref request, frame_bytes } = received;
+        // The request has been received, so first comes the reader, and then the clock.
+        let published = self.shared.published.load();
+        let attempt = read_for(published.as_deref(), request)
+            .map_or(Attempt::ForCell, |(reader, read)| {
+                reader.answer(clock::now(), request.id, read, arrival)
+            });
+        let has_room =
+            self.unchecked.len() < UNCHECKED_MAX && self.unchecked_bytes < UNCHECKED_BYTES_MAX;
+        match attempt {
+            Attempt::Answered(reply, served) => {
+                self.inbound.push_reply(connection, reply);
+                self.note_served(served);
+            }
+            Attempt::Unchecked if has_room => {
+                let arrival = Arrival(self.shared.arrivals.fetch_add(1, Ordering::SeqCst) + 1);
+                self.shared.wake_node.notify_one();
+                self.unchecked_bytes += frame_bytes;
+                self.unchecked.push_back((arrival, received));
+                self.has_unchecked.notify_one();
+            }
+            Attempt::ForCell if let Some(place) = self.to_node.take(frame_bytes) => {
+                _ = self.shared.to_node.send(ToNode::Request(connection, received.request, place));
+            }
+            Attempt::Unchecked | Attempt::ForCell => {
+                self.shared.totals.requests_old.fetch_add(1, Ordering::Relaxed);
+                self.refuse(connection, request);
+            }
+        }
+    }
+
     fn refuse(&mut self, connection: ConnectionId, request: &Request) {
         let (id, refusal) = (request.id, Refusal::Overloaded);
         let body = ReplyBody::Refused(refusal);
@@ -240,19 +344,7 @@ impl RequestHandler for ReadingThread {
     }
 
     fn answer(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
-        // The request has been received, so first comes the reader, and then the clock.
-        let published = self.shared.published.load();
-        let answered = read_for(published.as_deref(), &request)
-            .and_then(|(reader, read)| reader.answer(clock::now(), request.id, read));
-        if let Some((reply, served)) = answered {
-            self.inbound.push(connection, &reply);
-            self.note_served(served);
-        } else if let Some(place) = self.to_node.take(frame_bytes) {
-            _ = self.shared.to_node.send(ToNode::Request(connection, request, place));
-        } else {
-            self.shared.totals.requests_old.fetch_add(1, Ordering::Relaxed);
-            self.refuse(connection, &request);
-        }
+        self.attempt(Received { connection, request, frame_bytes }, None);
     }
 
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {

@@ -241,10 +241,11 @@ pub enum Body {
     Pull(Pull),
     /// To a replica that is catching up.
     Pulled(Pulled),
-    /// From a replica that has readers and no lease. `check` numbers its questions.
+    /// From a replica that has readers. `check` numbers its questions.
     AskLogEnd { check: u64 },
-    /// The answer: the sender's log ends at `last`, synced or not.
-    LogEnd { check: u64, last: Position },
+    /// The answer: no quorum has counted on the sender's seat for an entry after `last`. A leader also
+    /// says what it has `applied`.
+    LogEnd { check: u64, last: Position, applied: Option<u64> },
     /// From a replica that is rejoining, and has claimed a new life. A welcome answers it.
     Claim(Box<Lineage>),
     /// With a pong, from a follower that is behind: the last entry that it has applied. None once it

@@ -32,7 +32,7 @@ const CLOCK_WAIT_MILLIS_MAX: i64 = 1000;
 pub(super) struct ReadAuthority {
     lease_until: Option<Time>,
     pub leads: bool,
-    joined: bool,
+    pub joined: bool,
 }
 
 impl ReadAuthority {

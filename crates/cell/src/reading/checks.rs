@@ -34,8 +34,22 @@ pub(super) const WAITING_BYTES_MAX: usize = 32 << 20;
 /// peers' messages don't wait. Derived: one full reply.
 const TURN_BYTES_MAX: usize = REPLY_BYTES_MAX;
 
+/// Numbers the reads that a process's reading threads have received, from one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Arrival(pub u64);
+
+/// How far the checks for those reads have got.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Arrivals {
+    pub requested: Arrival,
+    pub passed: Arrival,
+    pub refused: Arrival,
+}
+
 #[derive(Debug)]
 pub(crate) enum Question {
+    /// May reading threads answer the reads up to this one?
+    Arrived(Arrival),
     Read(Requester, Read),
     List(Requester, List),
     CountKeys(Requester),
@@ -48,6 +62,7 @@ pub(crate) struct Unchecked {
     bytes: usize,
     /// What the answers have come to, since the last turn began.
     answered_bytes: usize,
+    pub(super) arrivals: Arrivals,
 }
 
 #[derive(Debug)]
@@ -108,7 +123,7 @@ impl Unchecked {
 impl Reading<'_> {
     pub fn answer_after_check(&mut self, now: Time, question: Question) {
         if planted::is_on(Bug::ReadWithoutCheck) && self.context.replica.may_read(now) {
-            return self.answer_checked(now, question, self.context.replica.leads());
+            return self.answer_checked(now, question, self.context.replica.leads(), u64::MAX);
         }
         if !self.unchecked.has_room() {
             return self.give_up(question, Refusal::Overloaded);
@@ -136,7 +151,8 @@ impl Reading<'_> {
             let is_turn_over = self.unchecked.is_turn_over();
             let Some(waiting) = self.unchecked.questions.front_mut() else { return };
             let replica = &mut self.context.replica;
-            let has_passed = replica.has_passed(waiting.check);
+            let horizon = replica.horizon_of(waiting.check);
+            let has_passed = horizon.is_some();
             let is_lead_confirmed = replica.has_confirmed_lead(waiting.check);
             if has_passed && is_turn_over {
                 waiting.until = now;
@@ -152,20 +168,31 @@ impl Reading<'_> {
                 return;
             }
             let question = self.unchecked.pop().expect("it is at the front");
-            match has_passed {
-                true => self.answer_checked(now, question, is_lead_confirmed),
-                false => self.give_up(question, Refusal::NotReady),
+            match horizon {
+                Some(horizon) => self.answer_checked(now, question, is_lead_confirmed, horizon),
+                None => self.give_up(question, Refusal::NotReady),
             }
         }
     }
 
-    fn answer_checked(&mut self, now: Time, question: Question, is_lead_confirmed: bool) {
+    fn answer_checked(
+        &mut self,
+        now: Time,
+        question: Question,
+        is_lead_confirmed: bool,
+        horizon: u64,
+    ) {
         match question {
+            // A leader's reader knows nothing of pending entries.
+            Question::Arrived(_) if self.context.replica.leads() && !is_lead_confirmed => {
+                self.give_up(question, Refusal::NotReady)
+            }
+            Question::Arrived(last) => self.unchecked.arrivals.passed = last,
             Question::Read(requester, read) => {
-                self.waiting_reads.count_vouched();
+                self.waiting_reads.count_vouched(1);
                 match is_lead_confirmed {
                     true => self.serve(now, requester, &read, PendingKeys::Answer),
-                    false => self.read_after_pending(now, requester, read),
+                    false => self.read_after_pending(now, requester, read, horizon),
                 }
             }
             question if !is_lead_confirmed => self.give_up(question, Refusal::NotLeader),
@@ -187,6 +214,9 @@ impl Reading<'_> {
 
     pub(super) fn give_up(&mut self, question: Question, refusal: Refusal) {
         match question {
+            Question::Arrived(last) => {
+                self.unchecked.arrivals.refused = last.max(self.unchecked.arrivals.refused)
+            }
             Question::Read(requester, _) | Question::List(requester, _) => {
                 self.context.refuse(requester, refusal);
             }

@@ -24,11 +24,12 @@ use huddle_wire::KeyHash;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
+pub use self::checks::Arrival;
 pub(crate) use self::checks::{Question, Unchecked};
 use self::fence_news::LoggedFences;
 pub(crate) use self::locked::LockedOut;
 use self::reader::Advised;
-pub use self::reader::{Reader, Served};
+pub use self::reader::{Attempt, Reader, Served};
 pub use self::waiting_reads::WaitCounts;
 pub(crate) use self::waiting_reads::WaitingReads;
 use crate::Cell;
@@ -174,7 +175,7 @@ impl Reading<'_> {
             (Ok(()), _) if authority.leads => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
             }
-            (Ok(()), _) => self.read_after_pending(now, requester, read),
+            (Ok(()), _) => self.read_after_pending(now, requester, read, u64::MAX),
         }
     }
 

@@ -10,13 +10,17 @@
 //! reader is the state of a replica that was paused at that instant, and a pause is always safe. In
 //! particular a follower's reader lists a write as pending before the leader hears that it is held.
 //!
+//! A checked read needs neither rule. Its thread gives it the next [`Arrival`], and has the cell make a check for all
+//! so far. Any reader that is taken after that has passed may answer it.
+//!
 //! A reader changes nothing. A read that must change something is left to the cell: one that asks a
 //! leader for a hold, or finds an expired item there. So is one that needs a staged item, or must
-//! wait: for a pending write, for a lock, or for a check. What was served reaches the ledger later.
+//! wait: for a pending write, or for a lock. What was served reaches the ledger later.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{
@@ -26,6 +30,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
+use super::checks::{Arrival, Arrivals, Question};
 use super::fence_news::LoggedFences;
 use super::locked::meets_lock;
 use crate::Cell;
@@ -45,6 +50,7 @@ pub struct Reader {
     history: u64,
     versions: Versions,
     authority: ReadAuthority,
+    arrivals: Arrivals,
     applied: u64,
     table: FrozenTable,
     slots: Slots,
@@ -60,6 +66,17 @@ pub struct Reader {
     term: u64,
     leader: Option<ServerId>,
     load: u32,
+}
+
+/// What a reader has made of a read.
+#[expect(clippy::large_enum_variant, reason = "it is only returned, and mostly an answer")]
+pub enum Attempt {
+    /// Send this, and tell the cell.
+    Answered(Reply, Served),
+    /// Try again, once [`Reader::decided`] has reached its arrival.
+    Unchecked,
+    /// Only the cell itself can answer.
+    ForCell,
 }
 
 /// What a reader served, for [`Cell::handle_served`].
@@ -83,6 +100,13 @@ pub(crate) struct Advised {
 }
 
 impl Cell {
+    /// Begins a check for the reads that reading threads have received, up to the `last`.
+    pub fn handle_arrivals(&mut self, now: Time, last: Arrival) {
+        if std::mem::replace(&mut self.unchecked.arrivals.requested, last) < last {
+            self.reading().answer_after_check(now, Question::Arrived(last));
+        }
+    }
+
     /// Freezes what answering a read needs. See [`Reader`] for how to use it safely.
     pub fn reader(&mut self) -> Reader {
         let (replica, state) = (&mut self.context.replica, &self.context.state);
@@ -92,6 +116,7 @@ impl Cell {
             history: self.context.map.history(),
             versions: state.versions(),
             authority: ReadAuthority::of(replica),
+            arrivals: self.unchecked.arrivals,
             applied: replica.applied(),
             table: replica.table_mut().freeze(),
             slots: state.slots.clone(),
@@ -116,6 +141,7 @@ impl Cell {
     pub fn handle_served(&mut self, now: Time, served: Served) {
         let Served { summary, items, more_items, visits, pings, value_bytes } = served;
         self.traffic.pings += pings;
+        self.waiting_reads.count_vouched(visits);
         let items_served = items.len() as u64 + more_items;
         self.traffic.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
@@ -140,28 +166,53 @@ impl Reader {
         answers::missing(&*self.table, read)
     }
 
-    /// Answers a read, or returns none if only the cell itself can.
-    pub fn answer(&self, now: Time, id: RequestId, read: &Read) -> Option<(Reply, Served)> {
-        match self.authority.admit(now, read) {
-            Ok(()) | Err(Refusal::NotReady) if read.mode == ReadMode::Checked => return None,
-            Ok(()) => {}
-            Err(Refusal::NotReady) if read.mode == ReadMode::Lease => return None,
-            Err(refusal) => return Some((self.refusal(id, refusal), Served::default())),
+    /// The last read whose check has passed or failed.
+    pub fn decided(&self) -> Arrival {
+        self.arrivals.passed.max(self.arrivals.refused)
+    }
+
+    /// Tries to answer a read. It has no arrival until it has been found unchecked.
+    pub fn answer(
+        &self,
+        now: Time,
+        id: RequestId,
+        read: &Read,
+        arrival: Option<Arrival>,
+    ) -> Attempt {
+        let unserved = |body| Attempt::Answered(self.reply(id, body), Served::default());
+        let needs_check = match self.authority.admit(now, read) {
+            Ok(()) if read.mode == ReadMode::SignOfLife => {
+                return unserved(ReplyBody::sign_of_life());
+            }
+            Ok(()) => read.mode == ReadMode::Checked,
+            Err(Refusal::NotReady) if self.authority.joined => true,
+            Err(refusal) => return unserved(ReplyBody::Refused(refusal)),
+        };
+        if self.is_for_cell(read) {
+            return Attempt::ForCell;
         }
-        if read.mode == ReadMode::SignOfLife {
-            return Some((self.reply(id, ReplyBody::sign_of_life()), Served::default()));
+        let arrival = arrival
+            .or(planted::is_on(Bug::ReaderUsesEarlierCheck).then_some(self.arrivals.requested));
+        let is_within = |last: Arrival| arrival.is_some_and(|it| it <= last);
+        if !needs_check || is_within(self.arrivals.passed) {
+            self.look_up(now, id, read)
+        } else if is_within(self.arrivals.refused) {
+            unserved(ReplyBody::Refused(Refusal::NotReady))
+        } else {
+            Attempt::Unchecked
         }
+    }
+
+    fn is_for_cell(&self, read: &Read) -> bool {
+        let Some(pending) = &self.pending else { return true };
         let wants_hold = read.repeat.as_ref().is_some_and(|repeat| repeat.hold.is_some());
-        if self.authority.leads && wants_hold {
-            return None;
-        }
-        let pending = self.pending.as_ref()?;
         let is_pending = |lookup: &Lookup| pending.contains(&KeyHash::of(&lookup.key));
-        if !pending.is_empty() && read.lookups.iter().any(is_pending)
+        self.authority.leads && wants_hold
+            || !pending.is_empty() && read.lookups.iter().any(is_pending)
             || meets_lock(&self.locks, read)
-        {
-            return None;
-        }
+    }
+
+    fn look_up(&self, now: Time, id: RequestId, read: &Read) -> Attempt {
         let needs_staged = std::cell::Cell::new(false);
         let staged = &|id: MoveId, _: &[u8]| {
             needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
@@ -181,7 +232,7 @@ impl Reader {
         let ReadResults { mut answers, served, due, dates } =
             answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
         if needs_staged.get() || leads && !due.is_empty() {
-            return None;
+            return Attempt::ForCell;
         }
         self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
@@ -190,7 +241,7 @@ impl Reader {
         let served =
             Served { summary, items: served, more_items: 0, visits: 1, pings, value_bytes };
         let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
-        Some((self.reply(id, ReplyBody::Read { answers, news, dates }), served))
+        Attempt::Answered(self.reply(id, ReplyBody::Read { answers, news, dates }), served)
     }
 
     /// Says that nothing was done.

@@ -8,6 +8,9 @@
 //! never has anything that the leader hadn't applied. So the answer was the latest at some instant
 //! while the read waited. It needs no lease by then, and entries that came later don't delay it.
 //!
+//! The entry may itself be waiting for a second disk. So the leader is asked too, and the read goes on if that
+//! has not applied it either.
+//!
 //! The wait is short. An entry that takes longer is held up by something, so until it has been
 //! applied, its readers are sent to the leader at once. But only so many a second are: what holds the
 //! entry up may be a full leader, which the readers of a loud set would keep full. The rest wait on.
@@ -16,6 +19,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, TokenBucket, probe};
+use huddle_replica::ReadCheck;
 use huddle_wire::KeyHash;
 use huddle_wire::data::Read;
 
@@ -64,6 +68,8 @@ struct WaitingRead {
     bytes: usize,
     /// The entry that it waits for.
     index: u64,
+    /// It may show that nobody had applied that entry.
+    check: ReadCheck,
     since: Time,
     until: Time,
 }
@@ -90,8 +96,8 @@ impl WaitingReads {
         self.reads.push(waiting);
     }
 
-    pub fn count_vouched(&mut self) {
-        self.counts.vouched += 1;
+    pub fn count_vouched(&mut self, reads: u64) {
+        self.counts.vouched += reads;
     }
 
     fn may_redirect(&self, now: Time) -> bool {
@@ -100,9 +106,16 @@ impl WaitingReads {
 }
 
 impl Reading<'_> {
-    /// Takes a read for which the replica holds every entry that matters, applied or pending.
-    pub(super) fn read_after_pending(&mut self, now: Time, requester: Requester, read: Read) {
-        let Some(index) = self.last_pending_entry(&read) else {
+    /// Takes a read for which the replica holds every entry that matters, applied or pending. None of
+    /// those is beyond `horizon`.
+    pub(super) fn read_after_pending(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: Read,
+        horizon: u64,
+    ) {
+        let Some(index) = self.last_pending_entry(&read, horizon) else {
             return self.serve(now, requester, &read, PendingKeys::Answer);
         };
         self.waiting_reads.counts.met_write += 1;
@@ -112,7 +125,8 @@ impl Reading<'_> {
         }
         probe::hit("cell: a read waited for a pending write");
         let (bytes, since, until) = (read_bytes(&read), now, now + ENTRY_WAIT);
-        self.waiting_reads.push(WaitingRead { requester, read, bytes, index, since, until });
+        let check = self.context.replica.request_leaders_word();
+        self.waiting_reads.push(WaitingRead { requester, read, bytes, index, check, since, until });
     }
 
     /// Goes on with the reads whose wait is over. `pending` must be up to date.
@@ -120,7 +134,8 @@ impl Reading<'_> {
         self.unchecked.begin_turn();
         self.waiting_reads.bytes = 0;
         for waiting in std::mem::take(&mut self.waiting_reads.reads) {
-            let WaitingRead { requester, index, since, until, .. } = waiting;
+            let WaitingRead { requester, index, check, since, until, .. } = waiting;
+            let index = index.min(self.context.replica.horizon_of(check).unwrap_or(index));
             let is_applied = index <= self.context.replica.applied();
             if self.unchecked.is_turn_over() && (is_applied || until <= now) {
                 self.waiting_reads.push(WaitingRead { until: now, ..waiting });
@@ -145,11 +160,14 @@ impl Reading<'_> {
         self.serve(now, requester, read, PendingKeys::AskLeader);
     }
 
-    fn last_pending_entry(&self, read: &Read) -> Option<u64> {
-        if self.pending.is_empty() || planted::is_on(Bug::ReadPastPendingWrite) {
+    fn last_pending_entry(&self, read: &Read, horizon: u64) -> Option<u64> {
+        if self.pending.is_empty()
+            || horizon <= self.context.replica.applied()
+            || planted::is_on(Bug::ReadPastPendingWrite)
+        {
             return None;
         }
         let hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
-        hashes.filter_map(|hash| self.pending.index_for(hash)).max()
+        hashes.filter_map(|hash| self.pending.index_for(hash)).max().min(Some(horizon))
     }
 }

@@ -4,7 +4,7 @@
 use super::Node;
 use crate::replicas::Seat;
 use huddle_base::{Time, probe};
-use huddle_cell::{Cell, Reader, Served};
+use huddle_cell::{Arrival, Cell, Reader, Served};
 use huddle_store::Fetch;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::data::{Refusal, Reply, ReplyBody, Request, RequestBody};
@@ -62,6 +62,11 @@ impl Node {
             }
             _ => self.handle_request(now, connection, request),
         }
+    }
+
+    /// Begins a check for the reads that reading threads have received, up to the `last`.
+    pub fn handle_arrivals(&mut self, now: Time, last: Arrival) {
+        self.serving_seat().into_iter().for_each(|seat| seat.cell.handle_arrivals(now, last));
     }
 
     /// Takes note of a read that a [`Reader`] has answered.

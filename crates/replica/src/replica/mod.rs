@@ -98,6 +98,8 @@ pub struct Replica {
     writer: LogWriter,
     /// The highest index that this process has synced, or named in a pong. It never falls.
     vouched_index: u64,
+    /// The highest index that it has synced, or held when it rejoined.
+    acknowledged_index: u64,
     was_welcomed: bool,
     /// Whether this incarnation has led or followed since it joined. Read checks wait for that.
     has_known_leader: bool,
@@ -161,6 +163,7 @@ impl Replica {
             former_lives: FormerLives::default(),
             farewells: Farewells::default(),
             vouched_index: recovered.log.last().index,
+            acknowledged_index: 0,
             was_welcomed: false,
             has_known_leader: false,
             consensus: Consensus::new(&config, 0, recovered.log),
@@ -249,7 +252,9 @@ impl Replica {
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),
-            Body::LogEnd { check, last } => self.handle_log_end(term, ReadCheck(check), last),
+            Body::LogEnd { check, last, applied } => {
+                self.handle_log_end((peer, term), ReadCheck(check), last, applied)
+            }
         }
     }
 
@@ -417,6 +422,7 @@ impl Replica {
         self.writer.write(self.now, self.consensus.log_mut(), &state, puts_off_sync);
         while let Some((last, held)) = self.writer.pop_synced(self.now) {
             self.vouched_index = self.vouched_index.max(last.index);
+            self.acknowledged_index = self.acknowledged_index.max(last.index);
             // Raft must hear of the sync before any peer does: it may win an election next.
             if self.joined() {
                 self.consensus.note_synced(last);

@@ -6,6 +6,7 @@ use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
 
 use super::Replica;
+use crate::read_checks::{Answer, Askees};
 use crate::{ReadCheck, Seat};
 
 impl Replica {
@@ -24,6 +25,16 @@ impl Replica {
         self.read_checks.has_passed(check)
     }
 
+    /// If the check has passed: no later entry had been applied anywhere when it was requested.
+    pub fn horizon_of(&self, check: ReadCheck) -> Option<u64> {
+        self.has_passed(check).then(|| self.read_checks.horizon(check))
+    }
+
+    /// Begins a check that asks the leader too, whose word gives the nearest horizon.
+    pub fn request_leaders_word(&mut self) -> ReadCheck {
+        self.read_checks.request_of_leader()
+    }
+
     /// Whether this replica leads, and its table has every entry that had been applied anywhere when
     /// the check was requested.
     pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {
@@ -35,32 +46,65 @@ impl Replica {
         self.check_messages
     }
 
-    pub(super) fn handle_log_end(&mut self, term: u64, check: ReadCheck, last: Position) {
+    pub(super) fn handle_log_end(
+        &mut self,
+        (peer, term): (Seat, u64),
+        check: ReadCheck,
+        last: Position,
+        applied: Option<u64>,
+    ) {
+        let answer = Answer { check, last, is_from_usual: peer == self.vouchers()[0] };
         if self.leads() && (term <= self.state.term || planted::is_on(Bug::ConfirmDeposedLead)) {
-            self.read_checks.confirm_lead(self.now, check);
-        } else {
-            self.read_checks.note_answer(check, last);
+            return self.read_checks.confirm_lead(self.now, answer, self.applied.index);
+        }
+        self.read_checks.note_answer(answer);
+        let is_current = term >= self.state.term || planted::is_on(Bug::BelieveDeposedLeader);
+        if let Some(applied) = applied.filter(|_| is_current && self.has_known_leader) {
+            self.read_checks.note_leaders_word(check, applied);
         }
     }
 
     pub(super) fn answer_read_check(&mut self, peer: Seat, check: u64) {
         if self.has_known_leader {
             self.check_messages += 1;
-            self.send(peer, Body::LogEnd { check, last: self.log().last() });
+            let (last, applied) = (self.acknowledged(), self.leads().then_some(self.applied.index));
+            self.send(peer, Body::LogEnd { check, last, applied });
         }
     }
 
     pub(super) fn advance_read_checks(&mut self) {
-        self.has_known_leader |= self.leader().is_some();
-        if self.has_known_leader && self.read_checks.pass(self.now, self.log().last()) {
+        if !self.has_known_leader {
+            // An earlier process of this seat may have acknowledged any of these.
+            self.acknowledged_index = self.last_index();
+            self.has_known_leader = self.leader().is_some();
+        }
+        let (last, acknowledged) = (self.log().last(), self.acknowledged().index);
+        if self.has_known_leader
+            && let Some(horizon) = self.read_checks.pass(self.now, last, acknowledged)
+            && !planted::is_on(Bug::VouchWithoutPending)
+        {
             probe::hit("replica: a peer vouches for a read without a lease");
             // The other two may have committed entries that this one has not acknowledged.
-            if !planted::is_on(Bug::VouchWithoutPending) {
-                self.vouched_index = self.vouched_index.max(self.last_index());
+            self.vouched_index = self.vouched_index.max(horizon);
+        }
+        let Some((ReadCheck(check), askees)) = self.read_checks.take_due(self.now) else { return };
+        for (peer, role) in self.vouchers().into_iter().zip([Askees::Usual, Askees::Other]) {
+            if askees == role || askees == Askees::Both {
+                self.check_messages += 1;
+                self.send(peer, Body::AskLogEnd { check });
             }
         }
-        let Some(ReadCheck(check)) = self.read_checks.take_due(self.now) else { return };
-        self.check_messages += 2;
-        self.peers().into_iter().for_each(|peer| self.send(peer, Body::AskLogEnd { check }));
+    }
+
+    /// Its usual peer, and the other.
+    fn vouchers(&self) -> [Seat; 2] {
+        let [first, second] = self.peers();
+        if self.consensus.leader() == Some(first) { [second, first] } else { [first, second] }
+    }
+
+    /// No quorum has counted on this seat for a later entry of its log.
+    fn acknowledged(&self) -> Position {
+        let index = self.acknowledged_index.max(self.applied.index);
+        self.log().term_at(index).map_or(self.log().last(), |term| Position { term, index })
     }
 }

@@ -32,6 +32,73 @@ fn both_followers_read_all_through_an_election() {
     }
 }
 
+/// The milliseconds that a read's check takes.
+fn time_check(group: &mut Group, server: usize) -> u64 {
+    let check = group.begin_read(server).unwrap();
+    group.wait_until("it has passed", |group| group.replica(server).has_passed(check))
+}
+
+#[test]
+fn a_check_asks_one_follower_and_waits_only_once_for_one_that_is_silent() {
+    let mut group = Group::started();
+    let messages = |group: &Group| [0, 1, 2].map(|it| group.replica(it).check_messages());
+    let before = messages(&group);
+    assert_eq!(time_check(&mut group, 1), 3);
+    assert_eq!(messages(&group), [before[0], before[1] + 1, before[2] + 1]);
+
+    group.servers[2].paused = true;
+    assert_eq!([(); 3].map(|()| time_check(&mut group, 1)), [8, 3, 3]);
+}
+
+#[test]
+fn no_horizon_takes_in_an_entry_that_is_still_being_synced() {
+    let mut group = Group::started();
+    group.servers.iter_mut().for_each(|it| it.sync_millis = 40);
+    let write = group.propose(0).unwrap();
+    group.run(5);
+    let checks = [0, 1, 2].map(|server| group.begin_read(server).unwrap());
+    group.run(3);
+    for (server, check) in checks.into_iter().enumerate() {
+        assert_eq!(group.replica(server).horizon_of(check), Some(write.index - 1));
+    }
+}
+
+#[test]
+fn the_leaders_word_spares_a_reader_the_wait_for_a_second_disk() {
+    let mut group = Group::started();
+    [0, 2].into_iter().for_each(|it| group.servers[it].sync_millis = 40);
+    let write = group.propose(0).unwrap();
+    group.run(10);
+    let check = group.begin_read(1).unwrap();
+    group.run(3);
+    assert_eq!(group.replica(1).horizon_of(check), Some(write.index));
+    group.replica_mut(1).request_leaders_word();
+    group.run(3);
+    assert_eq!(group.replica(1).horizon_of(check), Some(write.index - 1));
+}
+
+#[test]
+fn the_word_of_a_leader_that_was_frozen_and_deposed_counts_for_nothing() {
+    let mut group = Group::started();
+    let frozen = (group.servers[0].replica.take(), group.servers[0].now);
+    group.write(3);
+    let follower = 3 - group.leader().unwrap();
+    group.cuts.insert((3 - follower, 0));
+    group.run(5);
+    (group.servers[0].replica, group.servers[0].now) = frozen;
+    group.servers[0].is_unchecked = true;
+    group.replica_mut(follower).request_leaders_word();
+    time_check(&mut group, follower);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "its horizon is too near")]
+fn a_follower_that_believes_it_is_caught() {
+    planted::plant(Some(Bug::BelieveDeposedLeader));
+    the_word_of_a_leader_that_was_frozen_and_deposed_counts_for_nothing();
+}
+
 #[test]
 fn only_the_follower_with_the_longer_log_reads() {
     let mut group = Group::started();

@@ -144,6 +144,10 @@ impl Server {
         replica.advance(now);
         for (check, applied) in self.reads.extract_if(.., |(check, _)| replica.has_passed(*check)) {
             assert!(checker.holds(replica, applied), "stale read: {check:?} passed too soon");
+            assert!(
+                replica.horizon_of(check) >= Some(applied),
+                "stale read: its horizon is too near"
+            );
         }
         while let Some(event) = replica.poll_event() {
             match event {
