@@ -76,7 +76,10 @@ impl World {
             *generation = replica.seats().generation.max(*generation);
             let needed = disks.lacking.get(&(server, group)).copied().unwrap_or(0);
             let is_level = needed == 0 || replica.applied() >= needed;
-            if !shares_id && is_level {
+            if shares_id {
+                // The group may have been formed after the stand-in began.
+                disks.spoilt.insert((server, group));
+            } else if is_level {
                 disks.spoilt.remove(&(server, group));
                 disks.emptied_without_seat.remove(&(server, group));
                 disks.thirds.remove(&(server, group));
