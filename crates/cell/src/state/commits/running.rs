@@ -140,7 +140,8 @@ impl Applier<'_> {
             Some(others) if commit.is_empty() => others.from,
             others => others.map_or(wall_time, |it| it.from.max(wall_time)),
         };
-        let (replies, holds_until) = self.run_steps(id, commit, &mut keys, step_places, from)?;
+        let (replies, holds_until) =
+            self.run_steps(id, commit, sharing, &mut keys, step_places, from)?;
         let times = Times { from, until: holds_until.min(first_expiry(commit, &keys, &places)) };
         let watch = |&place: &u32| self.watch(&mut keys[place as usize], wall_time);
         let versions = watched_places.iter().map(watch).collect();
@@ -183,6 +184,7 @@ impl Applier<'_> {
         &mut self,
         id: CommitId,
         commit: &Commit,
+        sharing: Sharing,
         keys: &mut [RunKey<'_>],
         places: &[u32],
         wall_time: UnixMillis,
@@ -216,8 +218,10 @@ impl Applier<'_> {
         let mut keys = keys.iter_mut();
         for (name, value) in overlay.into_changes() {
             let key = keys.find(|key| *key.name == name).expect("they are in the order of loading");
-            // A watch must notice a key that came and went, so even a placeholder is deleted.
-            key.new = (value.is_some() || key.has_value()).then(|| value.map(Bytes::from));
+            // A watch must notice a key that came and went, so even a placeholder is deleted. And
+            // another holder may yet write a key that is absent now.
+            let may_hold_value = key.has_value() || sharing != Sharing::Nobody;
+            key.new = (value.is_some() || may_hold_value).then(|| value.map(Bytes::from));
         }
         Ok((replies, holds_until))
     }
