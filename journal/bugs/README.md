@@ -202,3 +202,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [194](194-two-seats-in-one-zone.md) | Cells keep two seats in one zone, for good and in silence | fixed |
 | [195](195-one-broken-link-costs-seats.md) | One broken link between two zones makes sound servers lose their seats | fixed |
 | [196](196-expired-overwrite-deletes-nothing.md) | An overwrite whose expiry has passed deletes nothing | fixed |
+| [197](197-follower-dates-an-expiry-early.md) | A follower dates an expiry by its own clock, and a query is torn | fixed |

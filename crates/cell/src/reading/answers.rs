@@ -1,7 +1,5 @@
 //! Whether a replica may answer a read, and what it answers. Nothing here changes any state.
 
-use std::cell::LazyCell;
-
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
@@ -131,13 +129,14 @@ pub(super) fn look_up(
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
     let mut records = lend_changed(table, &keys, read, since).into_iter();
-    let (remembered, mut age) = (LazyCell::new(|| changes.read()), Age::default());
+    let (remembered, mut age) = (changes.read(), Age::default());
     let query_time = read.repeat.as_ref().and_then(|repeat| repeat.time);
     let time = time.no_later_than(query_time);
+    let state_time = time_of_state(time.now, remembered.expired_through);
     let (mut from, mut until) = (time.arrived, UnixMillis::NEVER);
     let mut note_date = |item, changed: u64| {
         if time.held_for != Some(changed) {
-            from = time.now;
+            from = state_time;
         }
         let is_recent = changed > age.joint && changed + RECENT_ENTRIES > applied;
         let joint = if is_recent { remembered.joint.date_of(item, changed) } else { changed };
@@ -230,6 +229,12 @@ pub(super) fn look_up(
         due,
         dates: Dates { applied, age, times: Times { from, until } },
     }
+}
+
+/// The time of day as of which the table shows items as expired. One that is far ahead is of a clock that has been set back.
+fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
+    let near = expired_through.filter(|&it| it < now.plus(CLOCK_WAIT_MILLIS_MAX));
+    near.map_or(now, |it| it.plus(1).max(now))
 }
 
 fn is_unchanged(date: Option<u64>, since: Option<u64>) -> bool {

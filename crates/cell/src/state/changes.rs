@@ -8,8 +8,8 @@
 
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use huddle_base::SeededMap;
 use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededMap, UnixMillis};
 use huddle_wire::KeyHash;
 
 /// It remembers at least so many, and at most twice that. Guessed: a third of a second of a full
@@ -27,6 +27,8 @@ pub(crate) struct Kinds {
     /// Those of a write that changes other keys too. It still counts once the key has been written
     /// alone, since that may have built on it. An item that is staged may have had one in another cell.
     pub joint: Remembered,
+    /// The latest expiry for which an item was deleted. A leader's clock had passed it, even if this one's hasn't.
+    pub expired_through: Option<UnixMillis>,
 }
 
 #[derive(Debug, Default)]
@@ -67,15 +69,20 @@ impl Changes {
         }
     }
 
+    pub(super) fn note_expired(&self, expires_at: Option<UnixMillis>) {
+        let latest = &mut self.write().expired_through;
+        *latest = expires_at.max(*latest);
+    }
+
     pub(super) fn note_staged(&self, index: u64, item: KeyHash) {
-        let Kinds { unrecorded, joint } = &mut *self.write();
+        let Kinds { unrecorded, joint, .. } = &mut *self.write();
         unrecorded.note(index, item);
         joint.note(index, item);
     }
 
     /// Any key may have changed, as when slots arrive whose keys another cell has just deleted.
     pub(super) fn note_all(&self, index: u64) {
-        let Kinds { unrecorded, joint } = &mut *self.write();
+        let Kinds { unrecorded, joint, .. } = &mut *self.write();
         (unrecorded.floor, joint.floor) = (Some(index), Some(index));
     }
 }

@@ -296,6 +296,7 @@ impl Applier<'_> {
         // Other keys may expire at the same instant, and no read may see only a part of that.
         if item.exists {
             self.state.changes.note_joint(self.index, key.hash);
+            self.state.changes.note_expired(item.expires_at);
         }
         // Away from home, an item leaves a placeholder.
         let keeps_place = item.exists && !self.state.slots.is_home(key.hash.slot());

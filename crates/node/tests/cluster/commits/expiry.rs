@@ -107,6 +107,22 @@ fn commits_and_queries_get_through_while_one_of_their_keys_expires_in_each_milli
 }
 
 #[test]
+fn no_query_is_torn_at_a_follower_whose_clock_is_a_little_behind_its_leaders() {
+    let mut shop = Shop::open(6, 6);
+    let (keys, leader) = (shop.spread_keys(), shop.leader_of(CellId(1)).unwrap());
+    set_clocks(&mut shop, [leader], 18);
+    shop.run(seconds(10));
+    for phase in 0..20 {
+        shop.commit(on_all("set", &keys, &["1", "px", &(100 + phase).to_string()])).unwrap();
+        for _ in 0..50 {
+            let values = shop.values(&keys);
+            assert_eq!(values[0], values[1]);
+        }
+        assert_eq!(shop.values(&keys), ["-"; 2]);
+    }
+}
+
+#[test]
 fn a_cell_whose_clocks_are_far_ahead_ends_no_life_in_another() {
     let mut shop = Shop::open(6, 6);
     let keys = shop.spread_keys();
