@@ -65,7 +65,7 @@ The plan still asks, since the servers may have missed it too. Of two cells that
 
 - Checking the generation in the handshake left a race, since a server enters a generation while its connections are open.
 - Holding queries back until the second rule was met added a round trip to the first, and opened more connections. Only writes wait for it, so that a refused one has surely had no effect.
-- Counting every reply. Some replies to a commit come from a leader's memory, and nobody has vouched for them. Only reads, scans and pings count.
+- Counting every reply. Some replies to a commit come from a leader's memory, and nobody has vouched for them. Only reads and pings count.
 - That an old map only weakens the guard, which we listed as a cost. It also made the plan's silence a false promise.
 - Asking the same cells until they answer kept choosing the silent ones.
 - That roll calls only gave passes. They also were the one way in which servers that were given up together with the coordinator heard of it.
