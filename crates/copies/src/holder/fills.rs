@@ -69,6 +69,7 @@ impl Copies {
             channel.to_fill.push(Wanted { key: Bytes::copy_from_slice(key), version });
             let refill = Refill { until: now + REFILL_TIMEOUT, follows_write: false };
             channel.refilling.insert(hash, refill);
+            self.held.read().awaited.set(hash, refill.until);
             channel.useful_at = channel.useful_at.max(Some(now));
             self.due = self.due.min(now + FILL_DELAY);
         }
@@ -95,6 +96,7 @@ impl Copies {
             self.revoked += 1;
             if self.chooser.revoked(hash, items.len()) && wanted.len() < REFILL_KEYS_MAX {
                 self.channels.entry(cell).or_default().refilling.insert(hash, refill);
+                self.held.read().awaited.set(hash, refill.until);
                 wanted.push(Wanted { key, version: None });
             }
         }
@@ -104,6 +106,7 @@ impl Copies {
     pub(super) fn take_grant(&mut self, cell: CellId, key: &[u8], granted: Option<Granted>) {
         let hash = KeyHash::of(key);
         let was_asked = self.channels.entry(cell).or_default().refilling.remove(&hash).is_some();
+        self.held.read().awaited.set(hash, Time::ZERO);
         let copy = granted.filter(|_| was_asked).and_then(|Granted { value, age, expires_at }| {
             // Slices would keep the whole frame alive.
             let value = value.map(|it| Bytes::copy_from_slice(&it)).or_else(|| {

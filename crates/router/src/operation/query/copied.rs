@@ -44,10 +44,10 @@ impl Query {
                 shared.uncounted.add_hit(key_search.hash, key_search.cell);
             }
         }
+        let may_wait = self.may_wait_for_refills(now, &held);
         drop(held);
         self.borrow(now, loan, 0, shared);
         shared.uncounted.add_query(self.search.per_key.iter().map(|key_search| key_search.hash));
-        let may_wait = self.may_wait_for_refills();
         let workload = shared.cluster.workload(now);
         let copies = match may_wait || shared.uncounted.is_full() {
             true => Some(shared.common.copies()),
@@ -79,8 +79,10 @@ impl Query {
     }
 
     /// It spares most queries a wait for the lock. A few copies are best-sellers; more are a set.
-    fn may_wait_for_refills(&self) -> bool {
-        let missing = self.search.per_key.iter().filter(|it| it.stage == Stage::NOW).count();
+    fn may_wait_for_refills(&self, now: Time, held: &Held) -> bool {
+        let is_awaited =
+            |it: &&KeySearch| it.stage == Stage::NOW && held.may_be_refilling(now, it.hash);
+        let missing = self.search.per_key.iter().filter(is_awaited).count();
         let copied = self.search.per_key.iter().filter(|it| it.reason == Reason::Copy).count();
         missing > 0 && CopyChooser::could_crowd_owner(self.keys.len())
             || missing >= SEVERAL_REFILLS && copied * COPIED_SET_PART_MIN >= self.keys.len()
