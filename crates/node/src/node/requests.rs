@@ -178,7 +178,10 @@ impl Node {
                 Some(Notice::Gateways(self.gateways.announce(now, address, has_tls)))
             }
             Control::Recover(request) => return self.handle_recover(now, connection, request),
-            Control::Copies { history, .. } if !self.is_of_history(history) => {
+            // A holder that has only missed an added cell must still be able to answer revocations.
+            Control::Copies { history, .. }
+                if !self.map().is_some_and(|it| it.has_losses_of(history)) =>
+            {
                 Some(Notice::NotLeader { id: None, leader: None })
             }
             control => match self.serving_seat() {
