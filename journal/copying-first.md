@@ -34,6 +34,7 @@ When it is level, the leaver vacates, and the seat moves as it always did. The r
 ## What went wrong
 
 - A server that got its own seat back was both the understudy and the last change's former holder, and the node opened the one disk twice. The copy never ended.
+- We gave a spare up after 10 s of silence. On real processes with syncs of 0.5 s it was silent for longer, apparently while it made its disk, so it would never have got further. It now has a minute.
 - We meant to confirm the order as soon as it was planned, as a drain is. But scripts stop the old server after `OK`. So `OK` still means that the seat has moved, and a long copy gives `PENDING`.
 
 ## What is left

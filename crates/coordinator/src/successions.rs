@@ -23,9 +23,11 @@ use crate::{SILENCE, draining};
 
 /// How long a leaver may take to vacate its seat. Guessed: a handover takes under a second.
 const VACATING_MAX: Duration = Duration::from_secs(3);
-/// A leaver or a spare that is silent for this long has failed. Guessed: longer than a
+/// A leaver that is silent for this long has failed. Guessed: longer than a
 /// server takes to find a way round a broken link.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+const LEAVER_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The same for a spare. It is silent while it makes its disk, which with slow syncs takes over 10 s. Guessed.
+const SPARE_SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// The leavers that have been asked to vacate their seats, and since when.
 pub(crate) type Vacating = BTreeMap<ServerId, Time>;
@@ -154,12 +156,13 @@ impl Observations<'_> {
     /// Changes a plan whose leaver or spare has failed.
     fn review_succession(self, draft: &mut Draft<'_>, cell: CellId, succession: Succession) {
         let Succession { leaver, successor, is_ordered } = succession;
-        let has_failed = |server| self.liveness.silent_for(self.now, server) >= SILENCE_MAX;
-        if !has_failed(leaver) && !successor.is_none_or(has_failed) {
+        let silence = |server| self.liveness.silent_for(self.now, server);
+        let has_leaver_failed = silence(leaver) >= LEAVER_SILENCE_MAX;
+        if !has_leaver_failed && successor.is_some_and(|it| silence(it) < SPARE_SILENCE_MAX) {
             return;
         }
         match self.successors(draft, leaver) {
-            Ok(successors) if has_failed(leaver) => {
+            Ok(successors) if has_leaver_failed => {
                 self.unseat(draft, leaver, successors, is_ordered)
             }
             _ if !is_ordered => _ = draft.to_mut().map_mut().seating.successions.remove(&cell),

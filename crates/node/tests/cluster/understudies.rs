@@ -150,6 +150,8 @@ fn if_the_spare_dies_another_takes_its_place_and_its_copy_is_later_deleted() {
     let mut shop = with_copy_under_way(2);
     [SPARE, 7].into_iter().for_each(|server| shop.kill(server));
     shop.run(seconds(20));
+    assert!(shop.map().seating.successor_in(CELL).is_some(), "it may only be making its disk");
+    shop.run(seconds(45));
     assert_eq!(shop.map().seating.successor_in(CELL), None);
     shop.start(7);
     assert_takes_over(&mut shop, 7);
