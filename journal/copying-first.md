@@ -47,4 +47,7 @@ An understudy fetches one page of entries in each round trip, so over a long lin
     cargo test -p huddle-node --test cluster -- understudies:: successors::
     cargo run --profile checked -p huddle-fault-sim -- --wide --seeds 2000 --probes
 
+On real processes, a leader with 180 MB was replaced under 1,000 commands a second, with the spare's syncs slowed to 0.5 s for the first 20 s. It took 22 s, no command failed,
+and no probe waited over 0.05 s. That was one run of an unoptimised build.
+
 The scripts in `successors` run once with a copy and once without. In the simulation, half of the operator's orders copy first, and so do 30% of those in plots.

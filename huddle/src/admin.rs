@@ -86,6 +86,7 @@ enum Order {
 /// Gives the order, and returns once the coordinator has committed it, and any seat has moved.
 pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
     const UNDER_WAY: &str = "under way; `huddle status` shows how far it has got";
+    const MOVED: &str = "the seat has moved; keep the server until its cell is healthy";
     const PENDING: &str = "pending: it holds once every cell has heard of it, and for a lower budget \
         once the last minute fits it. Give the order again to find out";
     let (leaver, option) = match order {
@@ -107,7 +108,7 @@ pub fn run(Args { order, target }: Args) -> anyhow::Result<()> {
             bail!("write-off and rebuild-coordinator are gone. {REPLACED_BY_RECOVER}")
         }
         Order::Retire { server } => ("RETIRE", Some(server.to_string()), "done"),
-        Order::Replace { server, .. } => ("REPLACE", Some(server.to_string()), UNDER_WAY),
+        Order::Replace { server, .. } => ("REPLACE", Some(server.to_string()), MOVED),
     };
     let words: Vec<_> =
         ["HUDDLE.ADMIN", name].into_iter().chain(value.as_deref()).chain(option).collect();
