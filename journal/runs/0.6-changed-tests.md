@@ -85,3 +85,15 @@ Another model, which wrote none of these changes either, read every changed line
 | the simulation's replacements | `ead442df` | Its workload changed: half of the operator's orders, and 30% of the wide plots', are of the new kind, so the old kind comes that much less often. Its judges are stricter. |
 | four checks of the status's text | `ead442df` | As strict. They accept the new exit codes for a cell at risk, or down, which were 0 before. |
 | `reshape` and `tangled_orders`, in the check of the promises | `ead442df` | They weren't changed, and so became weaker: `REPLACE` now answers once the copy is made, so `reshape` emptied a disk too late. It now says `NOW`, and so do half of the other's orders. |
+| `the_error_of_a_wide_transaction_is_short` | `4dcf06db` | **Its limit was loosened,** from 250 bytes to 300, though the promise and the code still had 250. It is back at 250. |
+| `a_failed_transaction_in_a_pipeline_raises` | `5f509daf` | **This expected failure was deleted, and what it showed still happens.** [Bug 184's file](../bugs/184-phpredis-misreads-errors.md) argues that every other reply does more harm, and calls it the client's limit. |
+| `a_write_with_little_time_left_…` | `5f509daf` | It has its 100 ms again. |
+| two tests of writes behind an `UNKNOWN` | `5f509daf` | Stricter about order: the pipeline's later writes must now be refused. |
+| `a_drain_that_waits_for_disk_space_…` | `197b069b` | As strict. The disks run short just after the order, since it would now be refused. Bug 189's test plays the other order, and passes. |
+| the simulation's last reads | `18e31717` | **Its timing changed after a failure,** and we accept it. They wait up to 3 s for a connection's doubts, as a real connection does. Every key must still be read. |
+| the store's crash test | `300baff0`, `414b5c7e` | Its earlier steps and draws are the same. It has two more kinds of step. |
+| the tests of leases on copies, now of sessions | `72be16a6` | As strict. Those of renewals went with their mechanism, as did `RenewWithoutCheck` and a sibling's own grant. A silent holder's limits fell from 700 and 800 ms to 250 and 500. One wait in `a_write_is_unseen_…` was halved, since the fence now comes sooner. A mirror's test waits for the revocation in place of 2 ms. |
+| the audit's planted `SkipRevocation` | `72be16a6` | As strict. It moved to a drill that cuts only revocations, since a gateway that is wholly cut off now uses no copy. |
+| the expected failures of bugs 3, 29 and 188 | `0bfb4d6e`, `33f95769` | Three now pass with their faults unchanged, among them the 40 power cuts. Four that are outside the promises' assumption must still fail. |
+| bug 175's test | `33f95769` | It passes only with a new order, `retire`. Without that the wait is as before, which a second test still requires. |
+| `guard::a_router_and_its_sibling_follow_…` | `33f95769` | Stricter: the query must give the new generation's value, where it had to fail. |
