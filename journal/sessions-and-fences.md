@@ -43,6 +43,22 @@ A roster's entries name their generation, and a leader of a later one drops them
   other panels was caught in 1 of 100 seeds, and the one that hears a quarter of a panel in none. The simulation now freezes a holder as its copy is revoked, cuts it from the owner,
   and has it read everything as it wakes.
 
+## What it costs
+
+**It has not been timed on a quiet machine.** These are medians of two runs on four cores that other work was using, before a check asked only one peer. The two builds didn't alternate,
+and twemproxy's own rate differed by a third between them, so only the packets and wake-ups say much.
+They are for `builtin:tallow,scale=0.03,hours=1` on 24 servers, with 32 waiting clients.
+
+| | queries a second | packets a query | wake-ups a query |
+|---|---|---|---|
+| leases | 2,253 | 26.2 | 14.6 |
+| leases, trusting clocks | 2,940 | 14.1 | 6.9 |
+| fences | 2,055 | 21.4 | 10.2 |
+| fences, trusting clocks | 2,597 | 15.5 | 7.5 |
+
+So the default had 0.79 of the trusting rate, short of the 0.9 that we want. Afterwards a query stopped waiting for the mutex on copies unless one of its own keys is being refilled,
+which hasn't been measured. It still waits for it to choose what to ask a mirror, and when 2,048 reads are uncounted.
+
 ## How it is checked
 
     cargo run --profile checked -p huddle-fault-sim -- --mirrors --freezes --ambushes --seeds 40 --plant BUG
