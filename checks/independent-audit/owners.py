@@ -17,7 +17,8 @@ KEYS_PER_REQUEST = 2000
 ANSWER_SECONDS = 2
 OLDEST_FORMAT, NEWEST_FORMAT = 8, 8
 READ, PRESENT, REDIRECT = 1, 3, 5
-MOVE_ID_NUMBERS = 2
+MOVE_ID_NUMBERS = FENCE_NUMBERS = 2
+KNOWS_EVERY_ADDED_CELL = 0xFFFF << 32
 
 
 def varint(number):
@@ -54,12 +55,12 @@ def history_in(welcome):
     _server, _oldest_format, _newest_format = (take_varint(file) for _ in range(3))
     skip_option(file, 1)  # the active format
     count, generation_id = take_varint(file), take_varint(file)
-    return (generation_id & 0xFFFF_FFFF) ^ int(f"{count:032b}"[::-1], 2)
+    return KNOWS_EVERY_ADDED_CELL | ((generation_id & 0xFFFF_FFFF) ^ int(f"{count:032b}"[::-1], 2))
 
 
 def read_request(cell, history, keys):
-    request_id, router, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
-    numbers = READ, request_id, cell, history, router, mode, no_values, no_summary, bytes_max, no_asks, no_repeat
+    request_id, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
+    numbers = READ, request_id, cell, history, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat
     head = map(varint, numbers)
     lookups = (struct.pack("<BI", 0, len(key)) + key.encode("latin-1") for key in keys)
     return b"".join([*head, struct.pack("<I", len(keys)), *lookups])
@@ -73,8 +74,9 @@ def answers_in(frame):
     _request_id, _term = take_varint(file), take_varint(file)
     skip_option(file, 1)  # the leader
     _load = take_varint(file)
-    skip_option(file, 3)  # a grant of copies
-    _applied, _changed, _joint = (take_varint(file) for _ in range(3))
+    _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
+    _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
+    _applied, _changed, _joint, _holds_from, _holds_until = (take_varint(file) for _ in range(5))
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))
