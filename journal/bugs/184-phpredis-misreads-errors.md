@@ -1,6 +1,6 @@
 # 184. phpredis takes a failed scan for complete, and then reads other keys' values
 
-**Fixed** in 0.6: see [the end](#the-fix-in-06). Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
+**Fixed in part** in 0.6: see [the end](#the-fix-in-06). Found by a tester of the clients. 0.4 gives the same errors. That tester and the fix's author each found the long errors.
 
 **How it showed.** With a cell paused, the usual `scan` loop of phpredis 5.3.7 found 0 of 304 keys, and didn't raise. After the cluster had recovered,
 `GET` of a, b, a, b gave an exception, A, B and A. A failed `MGET` or `DEL` of 1,500 keys put it out of step too.
@@ -64,3 +64,4 @@ Releases 5.3.7 and 6.2.0 read the reply to such an `EXEC` with `atol` on all but
 
 So each reply that makes phpredis raise harms somebody more. Redis 7 gives 5.3.7 the same `[]` for an `EXECABORT`, and puts 6.2.0 out of step.
 `[]` is false in PHP, and no transaction that ran a command gives it. This is that client's limit, and the gateway's page says so. `.ci/stock/phpredis.php` checks that the result is false, and that the client stays in step.
+A user still meets it, so it stays among the known issues, and `a_failed_transaction_in_a_pipeline_raises` is expected to fail. No fix is left to try.

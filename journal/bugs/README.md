@@ -189,7 +189,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [181](181-start-panics-without-threads.md) | A server that is short of memory panics as it starts | fixed |
 | [182](182-kept-disk-is-readmitted-over-and-over.md) | A server that keeps its disk is excluded and readmitted over and over | fixed |
 | [183](183-restarted-pair-stops-as-the-upgrade-ends.md) | Two sound disks that restarted after a seat had moved stop as the upgrade ends | fixed |
-| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | fixed |
+| [184](184-phpredis-misreads-errors.md) | phpredis takes a failed scan for complete, and then reads other keys' values | **fixed in part** |
 | [185](185-move-after-a-pause.md) | A leader that has missed a confirmed `pause` begins moves | fixed |
 | [186](186-scripts-behind-stuck-writes.md) | A pipeline waits a deadline for each script while two disks of a cell hang | fixed |
 | [187](187-drain-beside-a-short-expiry.md) | A drain never ends while one key is kept set with a short expiry | fixed |

@@ -134,3 +134,13 @@ fn a_watched_transaction_of_unknown_outcome_makes_the_next_watch_raise() {
         talk.ask("UNWATCH") == "+OK" && talk.ask("WATCH key") == "+OK"
     });
 }
+
+// Expected to fail: bug 184. Its release 5 reads any reply to a pipelined `EXEC` as a count.
+#[test]
+#[should_panic(expected = "it looks empty")]
+fn a_failed_transaction_in_a_pipeline_raises() {
+    let cluster = dead_cluster();
+    let mut talk = Talk::open(cluster.address());
+    talk.script("MULTI -> +OK \n INCR key -> +QUEUED \n EXEC -> ...");
+    assert!(talk.ask("PING").is_empty(), "it looks empty");
+}
