@@ -97,3 +97,6 @@ Another model, which wrote none of these changes either, read every changed line
 | the expected failures of bugs 3, 29 and 188 | `0bfb4d6e`, `33f95769` | Three now pass with their faults unchanged, among them the 40 power cuts. Four that are outside the promises' assumption must still fail. |
 | bug 175's test | `33f95769` | It passes only with a new order, `retire`. Without that the wait is as before, which a second test still requires. |
 | `guard::a_router_and_its_sibling_follow_…` | `33f95769` | Stricter: the query must give the new generation's value, where it had to fail. |
+| the audit's `frozen_threads` | `69cacc04` | **It lost its gateways that trust clocks,** so nothing froze a reading thread past its lease. `frozen_leased_threads` plays that again. |
+| the simulation's bad disks, with `--wide` | `52e75740` | **Its faults were narrowed after a failure,** and we accept it. A stand-in now counts as the one bad disk of a group that forms while it runs. The failed run had spoilt all three, which the promises exclude. |
+| `if_the_spare_dies_another_takes_its_place_…` | `eaa58ec4` | **Its wait grew** from 20 s to 65, because the coordinator now waits a minute on purpose. It requires both ends of that time. |

@@ -22,7 +22,7 @@ O7's row had been deleted, and is back as withdrawn. And `limits` accepts an err
 
 ## The promises of 0.6
 
-The list lacked 38, which now have the letters X, V, D and U. Their 27 scenarios leave the earlier ones' load as it was.
+The list lacked 39, which now have the letters X, V, D and U. Their 29 scenarios leave the earlier ones' load as it was.
 
 - **Transactions** need a judge of several keys at once. A search for an order, as the judge of one key makes, would be too slow. Appends of unique tokens reveal the order, so one search for a cycle
   judges 19,000 transactions of a run. Eight scenarios play the faults of the earlier ones under this load. A bank's total and three such rules cover the commands that can't append.
@@ -69,3 +69,23 @@ Bug 192 had just been fixed. We ran 14 scenarios, among them the eight that play
 
 `zone_link` objected as well, by its own mistake: it had put all three of the coordinator's hosts in one zone, which the guide says not to do. With one in each, it passed here, and still failed on `a50734e`, as did `zone_away`.
 Nothing else was broken.
+
+## Parts of the check, as changes came
+
+| commit | seed | scenarios | result |
+|---|---|---|---|
+| `ead442df` | 2 | 12, of replacements and zones | U2, U4, U5 and U6 are now kept. Only X11 is broken, as before. |
+| `197b069b` | 2 | 4 | X11 and X14 are now kept. |
+| `72be16a6` | 2 | 4, of disks and power cuts | **`disks` broke B6, and we don't know why.** |
+
+In that run, all three servers of one cell counted 591 items for 30 s at rest, while `KEYS` and `HUDDLE.LOCATE` found 590 there. Every recorded read and scan was right.
+It may be a placeholder that the scenario doesn't expect, a count that has drifted, an item with two owners, or a key that `KEYS` missed. The table had just begun to defer its leaves.
+The disks were in memory, and are gone. We ran that seed once more to look for it, and it didn't recur. The check now keeps the disks in that case, and notes whether the difference outlasts a placeholder.
+
+## The whole check
+
+Each run had all 63 scenarios, nine or ten at a time, on 32 cores that other tests also used. P14, O7 and D6 have no scenario.
+
+| commit | seed | minutes | kept | broken | no case |
+|---|---|---|---|---|---|
+| `797aca8f` | 61645 | 9 | 152 | none | G25, since the near zone's servers were short of CPU |
