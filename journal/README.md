@@ -62,6 +62,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [copying-first](copying-first.md) | How does a spare copy a cell before it has a seat, with no new rule for rejoining? |
 | [one-death](one-death.md) | Does a cell go on if one server dies for good, during a copy or a move of a seat? |
 | [failing-fast](failing-fast.md) | How do commands that need a dead cell leave room for the others, while an election costs no error? |
+| [faults-at-the-peak](faults-at-the-peak.md) | What does each ordinary fault cost near the peak? |
 | [lossy-links](lossy-links.md) | How does a leader learn that its own link loses packets? |
 | [stalls](stalls.md) | How long does each fault of one server stop its cell? |
 | [transfers](transfers.md) | How is a replica rebuilt without filling or slowing the giver? |

@@ -32,3 +32,8 @@ These are single runs at 2,800 to 3,500 commands a second, on a busy machine.
 
 **What is left.** Losses only on the way *to* the leader make needless repeats, and so don't count. An idle leader sends too few packets to tell.
 If every link loses 2%, each server hands over once in 30 s, to no purpose.
+
+## A follower's link
+
+If only one link is lossy, its follower gets no read lease until 2 s after the last sign of that, and so no write waits for it. It isn't ready meanwhile, but still answers checked reads.
+With 5 to 20% lost, the writes' p99 had been 380 to 500 ms for as long as the fault lasted. It is now that high only [for the first seconds](faults-at-the-peak.md).

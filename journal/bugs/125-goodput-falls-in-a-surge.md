@@ -8,3 +8,7 @@
 **Cause.** Not traced. Repeat both on an idle machine first.
 
 **Test.** Those two cases, which [are expected to fail](../../checks/faults/bugs.txt) now and then. On a busy machine they may be void instead, which is accepted too.
+
+## In 0.6
+
+Another load gets [87% or more](../faults-at-the-peak.md) at twice and five times the capacity. But neither of these two cases passed in three runs each, beside other work. We didn't keep whether they failed or were void.

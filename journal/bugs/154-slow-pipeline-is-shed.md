@@ -1,6 +1,6 @@
 # 154. Clients that each wait for one deep pipeline over a slow link are refused as overloaded
 
-**Fixed in part.** Found by a tester of the clients.
+**Fixed, but for a limit.** Found by a tester of the clients.
 
 **How it showed.** Six redis-py clients each sent 200,000 `GET`s at 16 Mbit/s to an idle cluster, and 15% were refused.
 
@@ -13,7 +13,7 @@ Leaving the wait out of the lag would not be enough: the end of the pipeline is 
 
 **Cost.** A stream whose own downlink is so full that its socket stalls is slowed, where it was shed.
 
-**Still open.** Until its replies have filled the socket, a slow pipeline looks just like a stream. If four of them are by then 0.6 s ahead of a gateway that is really behind, they are shed.
+**The limit.** Both send the same bytes, and overload must refuse one of them. Until its replies have filled the socket, a slow pipeline looks just like a stream. If four of them are by then 0.6 s ahead of a gateway that is really behind, they are shed.
 Never shedding such a sender would let a surge's backlog outlast it. `a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused` is expected to fail.
 
 **Review.** A tester of the fix showed the open part on real processes. Five ioredis clients each sent 300,000 `GET`s over links of 100 to 140 Mbit/s, on a busy machine, and 15 to 63% were refused, in three runs of five.

@@ -25,3 +25,7 @@ So under a load that a follower can't take, either the writers wait or the cell 
 **Not tried.** Bound an opening by a share of what the sound follower takes, or give a slow follower's seat to a spare.
 
 **Test.** `a_follower_that_applies_slowly_starves_no_writer` and three of those after it, in `heavy_loads.rs` in `replica`, are expected to fail.
+
+## In 0.6
+
+No write waits for [a follower whose link loses packets](../lossy-links.md#a-followers-link) to hold it. The throttle for one that falls far behind is unchanged, and so are those tests.

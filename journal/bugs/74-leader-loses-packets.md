@@ -31,3 +31,8 @@ A complaint doesn't name its connection, so another gateway's loss may count for
 overfilled link can change a healthy cell's leader, as it could before: each server hands over once in 30 s, or once in 3 s if no other router reaches it.
 A second review ran the case 20 times, and four took over 2 s. If the former leader got a read lease before the next large write came, that write waited 0.6 s more for the lease to end.
 So a leader that hands over for lost packets asks for no read lease for 1.8 s, and isn't ready meanwhile (`the_next_leaders_first_writes_do_not_wait_for_it_again`).
+
+## In 0.6
+
+A leader now [counts its own losses](../lossy-links.md), and hands over before anybody complains. With 5 to 20% lost, writes stopped for at most 1.4 s in nine trials.
+35% wasn't tried again, and late pings still renew a promise, so that test is still expected to fail.

@@ -38,3 +38,13 @@ After a long cut, a pass may take 1 s longer to return, or 4 s with 100 cells.
 
 **What failed.** Shedding only wide queries: the cluster came back, gathered its sets, and sank again under narrow ones and their leases.
 Judging a query when the router next had time: a starved gateway then took late answers for prompt ones.
+
+## In 0.6
+
+It is still open. 354 servers and 141 gateways that had learned nothing were left four cores, and offered 900 queries a second for 36 s. They answered next to nothing from the 2nd second to the 7th.
+Over the whole run they opened 1,100 to 1,400 connections a second, and held 12 to 45 elections. A profile of a similar run is flat, with no function above 1.2%.
+The rate then swings between about 50 and 300 a second, and at times lower, because each prompt sample halves the routers' pause.
+
+We tried halving it only down to 1.5 times the pause that had last proved too short, and shortening it slowly from there. In the second half, that answered 91, 119 and 189 a second, against 107, 109 and 154 without.
+The rate swung less, but it was no higher, so the change wasn't kept. In two of its runs, a load of 150 a second afterwards gave no report at all, and in the other four our time ran out.
+On a busy machine without the change, such a load got 24 and 51 a second. Not tried: opening the first connections slowly.

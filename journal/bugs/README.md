@@ -159,7 +159,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [151](151-stopping-drops-replies.md) | A gateway that is stopped drops the replies of writes that it has applied | fixed |
 | [152](152-oversized-command-closes.md) | One oversized command makes a client repeat the writes before it | fixed |
 | [153](153-pipelined-replies-share-a-limit.md) | Pipelined commands on one hash share the limit on replies | fixed |
-| [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | **fixed in part** |
+| [154](154-slow-pipeline-is-shed.md) | Clients that each wait for one deep pipeline over a slow link are refused as overloaded | fixed, but for a limit |
 | [155](155-restore-writes-a-key-twice.md) | After a lost reply, a restore writes a key twice, and undoes what followed the first time | **fixed in part** |
 | [156](156-ready-with-a-backlog.md) | A server is ready with seconds of applying left, and is then made leader | fixed |
 | [157](157-abandoned-flush.md) | A flush whose client has hung up goes on, and deletes later writes | fixed, but for a limit |

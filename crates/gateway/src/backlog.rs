@@ -258,7 +258,7 @@ mod tests {
         assert!(is_refused_behind_replies(false, 20 << 20));
     }
 
-    /// Bug 154 is open this far: nothing shows that this sender reads only at the end.
+    /// This is a known limit: nothing shows that this sender reads only at the end.
     #[test]
     #[should_panic(expected = "a slow pipeline is shed")]
     fn a_slow_pipeline_whose_replies_fit_in_its_socket_is_not_refused() {
