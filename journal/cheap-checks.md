@@ -13,6 +13,21 @@ and 22,500 with `--trust-clocks`. The aim was 90% of the second. **It isn't reac
 | A check has a *horizon*, and a reader of a pending key asks the leader too | Readers waited for entries that were still being synced. | In virtual time, with syncs of 40 ms, no read waits for one. It wasn't timed on real disks. |
 | Reading threads answer checked reads (`server/src/readers.rs`) | Only the node's thread did. | Not measured alone. |
 
+## Where it stands
+
+These are three alternating runs on 32 quiet cores, with all of the above and with fences for copies. They have 48 servers, `builtin:tallow,scale=0.3,hours=3`, 64 clients and no wrong answer.
+
+| | queries a second (range) | over the rival | CPU in µs: servers + gateway | wake-ups | at 4,000 a second: p50, p99 (ms) |
+|---|---|---|---|---|---|
+| **the default** | 15,467 (12,463 to 15,805) | 0.82 | 900 + 405 | 7.3 | 1.65, 3.96 |
+| trusting clocks | 17,861 (17,638 to 19,403) | 0.95 | 679 + 379 | 4.6 | 1.23, 2.79 |
+| twemproxy, 16 shards | 18,816 (18,732 to 20,556) | 1 | 402 + 418 | 1.9 | 1.31, 2.34 |
+
+An hour earlier, on another such machine, the default had 0.51 to 0.58 of the rival's rate. It now has 87% of the trusting rate, and 64% in the worst run.
+**But that rate has itself fallen,** from about 1.1 times the rival's, so against the old one it is about 74%. A trusting router now pings for its copies too. We haven't shown that this is the whole cause.
+
+With 9 servers and 500 queries a second, we killed a follower, killed a leader and paused a follower, once each. No second had a p99 above 8.2 ms, and no read failed.
+
 ## The trial
 
 One build had a switch for each variant, on one cluster, in alternating runs of 3 s. The gateway had 8 threads, 64 clients and no copies. Every answer was checked, and none was wrong.
@@ -66,4 +81,5 @@ probably for mirrors, which were still confirmed by leases.
 We read the check, the guard and the rounds for old and torn answers, and ran 2,700 new seeds with freezes. Neither showed any. Later seeds found [bug 196](bugs/196-expired-overwrite-deletes-nothing.md) and [bug 197](bugs/197-follower-dates-an-expiry-early.md).
 
 The simulation's freezes catch the planted bugs `ConfirmDeposedLead`, `VouchWithoutPending`, `ForgetOwnAcknowledgement`, `ReaderUsesEarlierCheck` and `JudgeByLaterNews`. They caught `ShareEarlierCheck` in only 2 seeds of 600,
-and `PingWithoutCheck` in none of 400. So scripted tests catch those, and `BelieveDeposedLeader` and `CountEarlierRequest`. The simulation has no siblings, so only the router's scenarios test what they share.
+and `PingWithoutCheck` in none of 400. So scripted tests catch those, and `BelieveDeposedLeader` and `CountEarlierRequest`. Before the last merges, one seed of `--wide --recoveries --freezes` ended in a wait that we haven't explained: after a recovery, the only survivor waited for a new holder for good, and gave routers no map.
+The simulation has no siblings, so only the router's scenarios test what they share.
