@@ -100,3 +100,6 @@ Another model, which wrote none of these changes either, read every changed line
 | the audit's `frozen_threads` | `69cacc04` | **It lost its gateways that trust clocks,** so nothing froze a reading thread past its lease. `frozen_leased_threads` plays that again. |
 | the simulation's bad disks, with `--wide` | `52e75740` | **Its faults were narrowed after a failure,** and we accept it. A stand-in now counts as the one bad disk of a group that forms while it runs. The failed run had spoilt all three, which the promises exclude. |
 | `if_the_spare_dies_another_takes_its_place_…` | `eaa58ec4` | **Its wait grew** from 20 s to 65, because the coordinator now waits a minute on purpose. It requires both ends of that time. |
+| the audit's `owners.py` | `928e16dc` | As strict. It follows the new encoding of a read. |
+
+This part ends at `671a127f`. Nobody else has yet reviewed [our own changes to the check of the promises](0.6-promises.md).

@@ -89,3 +89,9 @@ Each run had all 63 scenarios, nine or ten at a time, on 32 cores that other tes
 | commit | seed | minutes | kept | broken | no case |
 |---|---|---|---|---|---|
 | `797aca8f` | 61645 | 9 | 152 | none | G25, since the near zone's servers were short of CPU |
+| `b53175d0` | 61655 | 8 | 150 | none | G25; C3; and P33's wait of a pair, since the machine was too late |
+
+The first judged 9.3 million reads of keys, 964,000 saved writes and 397,000 transactions and queries on lists. The second, on a busier machine, judged 7.3 million, 717,000 and 183,000.
+
+**The check missed two bugs** that `797aca8f` had, and that the simulation found meanwhile: 196, a lost write, and 197, a torn query.
+No client of ours sets an expiry that has passed, which 196 needs. And 197 needs clocks that differ by milliseconds, and all but one of our scenarios share one time of day.
