@@ -133,6 +133,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |
 | [first-version](first-version.md) | What did 0.1.0 show? |
+| [earlier-releases](earlier-releases.md) | What did each release up to 0.5 change, and at what cost? |
 
 ## What was removed
 
