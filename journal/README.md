@@ -132,6 +132,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |
 | [fuzzing](fuzzing.md) | What does junk do to each parser? |
 | [benchmark](benchmark.md) | How is speed measured fairly? |
+| [walks](walks.md) | Which files does a query, a write or a move pass, and which keeps each invariant? |
 | [first-version](first-version.md) | What did 0.1.0 show? |
 | [earlier-releases](earlier-releases.md) | What did each release up to 0.5 change, and at what cost? |
 
