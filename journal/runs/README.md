@@ -5,6 +5,7 @@ These are records, with our own aims and the misses. Each figure belongs to its 
 
 | date | release | log | what it has |
 |---|---|---|---|
+| 2027-01-08 | mostly 0.4 | [the figures behind the limits](limits.md) | each known loss, with its release and a link to its runs |
 | 2027-01-08 | on the way to 0.6 | [the check of the promises](0.6-promises.md) | the same check as for 0.5, with transactions, recoveries and zones |
 | 2027-01-08 | on the way to 0.6 | [the changed tests](0.6-changed-tests.md) | a model's review of the fault tests that were deleted, replaced or changed since 0.5 |
 | 2027-01-05 | 0.4 (`6001281`), and on the way to 0.5 | [the check of the promises](0.5-promises.md) | each promise against what clients saw while real processes failed |
