@@ -127,6 +127,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [simulation](simulation.md) | Do the promises hold under 200,000 seeds of faults? |
 | [simulated-recoveries](simulated-recoveries.md) | Does a recovery lose only what its plan printed? |
 | [ci](ci.md) | How does CI fail for every lost write, and take a third of the time? |
+| [advisories](advisories.md) | Which known advisories apply to the dependencies, and why do they stay? |
 | [audit](audit.md) | Do they hold on real processes, and why is there now one audit? |
 | [independent-audit](independent-audit.md) | Do they hold for someone who hasn't read the code, and through real power cuts? |
 | [crashing-the-store](crashing-the-store.md) | Does the real store survive a crash at every file operation, and keep a last copy? |

@@ -121,3 +121,25 @@ Two showed faults of the product, in a backup's retries and a restore's count of
 One whole run failed on `after_a_power_cut_one_machine_that_never_returns_stops_only_its_own_cell`, after 2 s. The report showed only the last 40 lines, which were servers' logs, so it now shows the panic too.
 On a busy machine the test failed 18 times in 60, always with "connection refused": it restarted the gateway, and asked for the status before the new process had opened its port.
 No program can listen before it runs, so the test was wrong. The tests' `restart` now waits until a gateway listens, which covers the 13 other places that restart one. It then passed 30 times in 30.
+
+## The checks
+
+| check | what it does |
+|---|---|
+| `build`, `run`, `test` | builds with the lock file as it is, starts the program as the README does, and runs `cargo test --workspace` |
+| `format`, `clippy`, `doc` | rustfmt, and Clippy and rustdoc without warnings |
+| `lint`, `ruff` | ruff, mypy, ShellCheck, ESLint, Luacheck and the C compiler's warnings. The files in `.ci/lint/exempt.txt` get only ruff's search for likely bugs |
+| `tidy` | no crate imports a higher layer; links and paths in documents exist; the indexes are complete |
+| `fuzz-targets` | the fuzzer's targets still compile. Fuzzing is random, so it is not part of this run |
+| `audit` | [a short audit](../checks/independent-audit/short.py) of real processes: a sound build keeps every promise, and each planted bug breaks the one that it should. Half of it needs root, `nft`, `tcpdump` and `redis-server` |
+| `known-bugs` | [each known bug's cases](../checks/faults/README.md) on real processes. A wrong answer, a lost write or a hang fails it. It needs root |
+| `audit-checks`, `known-bugs-judge` | try the judges of those two on outcomes that are known to be bad |
+| `planted-loss` | plants a bug that loses a write, and requires that a run of `known-bugs` fail for it |
+| `guide` | follows the operating guide on three hosts, with TLS, a partition and new certificates |
+| `dependencies`, `advisories` | `cargo deny`: licences, sources and banned crates; the RustSec database |
+| `dist`, `package` | makes the archive and the Debian package; installs the package, runs a cluster from it, and removes it |
+| `stock-clients` | drives real clusters with unmodified Redis clients, applications and a browser |
+
+All cases run from one queue, longest first, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo
+hands to the queue. A case with real timeouts starts only when there are cores for it, and those in virtual time get what is left.
+The queue goes by the times in `.ci/times.tsv`, and a new case needs no entry. To renew them, copy `target/ci/times.tsv` there after a whole run on an idle machine.
