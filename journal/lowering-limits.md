@@ -50,3 +50,12 @@ The audit's run that had failed now passes the check as it was first written. Of
     cargo run --profile checked -p huddle-fault-sim -- --seeds 3000
     cargo test -p huddle-node capacity
     cargo test -p huddle-coordinator lower_budget
+
+## A server's own limits in 0.6
+
+A cluster takes its settings from a founder's options, so give all the same. A server never ignores a lower limit of its own in silence.
+It refuses to start, and says why, if its `--capacity` is below the cluster's, or if its `--move-budget` is, and its folder is empty, unless its seat shows that it was a member. Only an
+order overrules the option: a server that was a member before `admin capacity`, or that meets another budget later, logs a warning.
+A server reserves address space for its table when it starts: 32 times the capacity, and at least 32 GiB. After raising the capacity more than fivefold, restart the
+servers one at a time. Until then a table that nears the end of that space counts as short of disk, and its cell answers `FULL`.
+A disk needs three times the capacity, and [more if items are small or it is](../docs/sizing.md#disk-space).

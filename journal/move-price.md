@@ -114,3 +114,35 @@ These are from before the release: `git show 1a1ed07:docs/placement.md` ends wit
   the same comparison gave 1.07. One run of 4 s can't tell them apart.
 - `bazaar` at 48 servers cut its fan-out from 15.9 to 10.5 with 0.35 moves a query, at a price of 4.8, and gained nothing.
   It was measured from 5 s after a cold start, while it may still have been paying for later gains.
+
+## The metrics and the settings in 0.6
+
+**Is placement paying?** The status and the dashboard show
+the visits saved each second against hashing, less the items moved times their measured price. Reads
+answered from [a gateway's copies](../docs/reads.md) are on neither side of that sum. A gateway's metrics have the same:
+
+| `huddle_cluster_...` | what it is |
+|---|---|
+| `net_visits_saved_per_second` | that figure, over about 10 s; it may be negative while new sets gather |
+| `visits_total`, `visits_if_hashed_total`, `visits_spent_on_moves_total` | its parts, since the coordinator last changed its leader |
+| `move_price_visits` | the price in force; `move_price` in the status |
+| `visit_cpu_seconds`, `move_cpu_seconds` | the measurements behind it |
+| `scarcity_price_visits` | what a move must save to get a permit; far above the price, a larger budget would pay |
+| `observed_share` | the share of queries that placement learns from; below 1 while heavy traffic saves too little to pay for that |
+
+- **The move budget** starts as `auto`: 7,500 items a minute for each server in a cell, and at least 60,000. It rises
+  when a cell is added, and falls when a drained one is removed, as any lower budget does (see below). A cluster
+  that was founded by 0.3 keeps its number until you set `auto`. When the budget or the capacity holds the gain back,
+  `huddle status` and the dashboard say so, with the command that raises it (`held_back` in the JSON).
+- **The price of a move** is measured, from every server's CPU time over the last half minute. It starts
+  at 10 visits and stays between 1 and 64. It counts neither latency nor the disk's time. So fix a lower one if
+  fan-out matters more to you than CPU, and a higher one if disks or the network limit the cluster.
+- **A cell's share.** Whatever the capacity, a cell gathers up to 1.75 times the keys that hashing would give it. In a
+  tiny data set it may go further, by 200 keys or by one query's.
+- **The read limit** makes a busy cell *shed* sets, by moving them to quieter cells. It starts as `auto`, which
+  sheds once a cell's servers are over 45% busy and over 1.25 times the mean. From half of that limit and 1.12 times the mean, it already
+  gives away sets that can move whole. `1.5x` instead holds each server to that
+  multiple of the mean, on average, however idle it is. The status shows how busy each cell is. A server counts as
+  busy by the cores that it may use, or by its whole machine's CPU if that is busier, since much of what the network
+  costs is spent outside the process. One that listens on loopback counts only its own CPU.
+  Within a cell, routers prefer the replica whose CPU is least busy.

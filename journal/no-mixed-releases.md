@@ -31,3 +31,18 @@ Quorum reads went too. Since 0.5 every read is vouched for by a peer, so they ga
 ## What is no longer tested
 
 The made-up next release is gone, so nothing runs a rolling upgrade from format 8 to a later one. The release that wants one must bring that test back.
+
+## What an operator sees
+
+Nothing is lost if you miss a step:
+
+| what you did | what happens |
+|---|---|
+| You upgraded a server while others still run the earlier release. | It writes nothing to its folder, and serves nothing. Its log and its `/ready` name a server that it waits for. Stop the others, and it goes on by itself; or start the earlier release on it again. |
+| You have started only one server so far. | It waits in the same way until it meets another program of this release. |
+| An old server was paused or out of reach, and runs on. | The others wait up to 20 s for it, and then upgrade their folders. They count it as down, and `huddle status` names it. Stop it, and start this release on it. |
+| An old gateway still runs. | Upgraded servers refuse it, and it logs why. Its commands fail with `UNAVAILABLE`. |
+| You upgraded a gateway first. | Its log and its `UNAVAILABLE` errors say that the servers run an earlier release. |
+
+A server can't tell which cluster an old program belongs to. So it also waits for another cluster's old server, if that has taken over the address of one of its own.
+Folders of 0.1 and 0.2 can't be upgraded in place.
