@@ -127,3 +127,11 @@ the log missed their deadline. A fresh table hides most of this, since nothing i
 | a commit of the table, s | 20 to 30 | about 1, and at most 5 |
 | 1,000 writes a second: median; p99, ms | 7,395; 11,906 | 22; 211 |
 | 64 writers: writes a second; `UNKNOWN` | 2,270; 64 | 2,602; 0 |
+
+With deferred leaves too, one more run gave 31 and 278 ms, and 2,354 writes a second with no `UNKNOWN`. A rebuild from that cold peer ran at only 58 MB a second.
+
+## What is left
+
+- **The largest table that we ran** was the store alone, loaded with 15 million items of 256 bytes (`overwrites FOLDER 15000000 256 0 4`). It wrote 2,949 bytes for each, since
+  values of that size lie in the leaves, and 128 MiB defers too few of them. It took 384 MiB of memory, and 790 at its peak. A whole cell of that size is still to be run.
+- Kept branches take more memory if keys are long. We didn't measure that.
