@@ -46,6 +46,13 @@ pub(crate) struct ExpireIf {
 }
 
 impl Unit {
+    /// The nearest count of units between two times, and how many milliseconds less would give the same.
+    pub fn count_between(self, start: i64, end: i64) -> (i64, u64) {
+        let unit_millis = self.millis() as u64;
+        let rounded = end.saturating_sub(start).max(0) as u64 + unit_millis / 2;
+        ((rounded / unit_millis) as i64, rounded % unit_millis)
+    }
+
     /// The unit that an option of `SET` or `GETEX` names.
     pub fn of_option(word: &[u8]) -> Option<Self> {
         let units = [
@@ -152,15 +159,13 @@ fn show(key: &mut Key<'_>, unit: Unit) -> Replied {
     };
     key.item.has_shown_time |= !(unit.is_relative() && key.item.is_expiry_relative);
     let start = if unit.is_relative() { key.context.time.0 } else { 0 };
-    let (millis, unit_millis) =
-        (expires_at.0.saturating_sub(start).max(0) as u64, unit.millis() as u64);
-    let rounded = millis + unit_millis / 2;
+    let (count, spare_millis) = unit.count_between(start, expires_at.0);
     match (unit.is_relative(), key.item.is_expiry_relative) {
-        (true, false) => key.context.hold_only_for(rounded % unit_millis),
-        (false, true) => key.context.hold_only_for(unit_millis - 1 - rounded % unit_millis),
+        (true, false) => key.context.hold_only_for(spare_millis),
+        (false, true) => key.context.hold_only_for(unit.millis() as u64 - 1 - spare_millis),
         _ => {}
     }
-    Ok(Reply::Integer((rounded / unit_millis) as i64))
+    Ok(Reply::Integer(count))
 }
 
 fn invalid_time(name: &str) -> Error {

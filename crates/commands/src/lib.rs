@@ -58,8 +58,8 @@ pub use glob::{Glob, glob_matches};
 pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
 pub use reading::{
-    answer, answer_plain_string, answer_string, ask, ask_needs_value, ignores_other_types,
-    is_plain_string,
+    Countdown, answer, answer_plain_string, answer_string, ask, ask_needs_value,
+    ignores_other_types, is_plain_string,
 };
 pub use reply::Reply;
 pub use row::{Combine, KeyPlaces, Row};

@@ -3,6 +3,7 @@
 //! Everything here is a pure function of the stored bytes and the time, so any thread may call it.
 
 use bytes::{Buf, Bytes};
+use huddle_base::UnixMillis;
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::commit::Seen;
 use huddle_wire::data::{Answer, CopyOffer};
@@ -12,12 +13,14 @@ use huddle_wire::step::Call;
 
 use crate::draft::Draft;
 use crate::error::{Error, Limit};
+use crate::expiry::Unit;
 use crate::key::{Context, Key};
 use crate::reply::Reply;
 use crate::row::KeyPlaces;
 use crate::running::{call_needs_value, row_of, run_call};
 use crate::stored::{HEAD_BYTES_MIN, Stored};
 use crate::strings;
+use crate::table::find;
 
 /// The room for other replies beside a long string. Guessed.
 const SMALL_RESULTS_BYTES: usize = 512 << 10;
@@ -30,6 +33,31 @@ pub fn ask(call: Call, seed: impl FnOnce() -> u64) -> Ask {
             let seed = row.is_some_and(|row| row.is_random).then(seed).unwrap_or(0);
             Ask::Call { needs_leader: row.is_some_and(|row| row.needs_leader), call, seed }
         }
+    }
+}
+
+/// A query's `TTL` or `PTTL`. The key's cell is asked for its expiry instead, since the query's time of
+/// day isn't known until all its cells have answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Countdown(Unit);
+
+impl Countdown {
+    /// If the ask is one, it comes with what to ask in its place.
+    pub fn of(ask: &Ask) -> Option<(Self, Ask)> {
+        let Ask::Call { call, needs_leader: true, .. } = ask else { return None };
+        let unit = match (row_of(call)?.name, &call.words[..]) {
+            ("ttl", []) => Unit::Seconds,
+            ("pttl", []) => Unit::Millis,
+            _ => return None,
+        };
+        let call = Call { command: find(b"pexpiretime")?.number()?, words: Vec::new() };
+        Some((Self(unit), Ask::Call { call, needs_leader: true, seed: 0 }))
+    }
+
+    /// Its reply at `time`, given the cell's.
+    pub fn reply(self, expiry: Bytes, time: UnixMillis) -> Bytes {
+        let Reply::Integer(at @ 0..) = Reply::decode(expiry.clone()) else { return expiry };
+        Reply::Integer(self.0.count_between(time.0, at).0).encode()
     }
 }
 

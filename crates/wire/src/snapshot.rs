@@ -18,6 +18,10 @@ use crate::commit::Times;
 /// The longest that a [`Hold`] lasts. Guessed: several round trips of the widest network.
 pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
 
+/// A time of day that is further ahead of a cell's than this is neither awaited there, nor used for its
+/// keys. Guessed: a third of a deadline.
+pub const CLOCK_SKEW_MILLIS_MAX: i64 = 1000;
+
 /// An entry of a cell's log that has been applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

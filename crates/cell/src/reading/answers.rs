@@ -10,7 +10,7 @@ use huddle_wire::ask::{Ask, Told};
 use huddle_wire::commit::{Seen, Times, Version};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
-use huddle_wire::snapshot::{Age, Dates};
+use huddle_wire::snapshot::{Age, CLOCK_SKEW_MILLIS_MAX, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use crate::state::{
@@ -20,10 +20,6 @@ use crate::state::{
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
 /// routers have heard of it.
 const RECENT_ENTRIES: u64 = 1 << 14;
-
-/// A query doesn't wait for this replica's clock to reach its time, if that is further ahead than this.
-/// Guessed: a third of a deadline.
-const CLOCK_WAIT_MILLIS_MAX: i64 = 1000;
 
 /// The facts that decide whether a replica may answer a read: its lease and its role.
 #[derive(Clone, Copy)]
@@ -218,7 +214,7 @@ pub(super) fn look_up(
         answer
     });
     let answers = answers.collect();
-    if query_time > Some(time.now.plus(CLOCK_WAIT_MILLIS_MAX))
+    if query_time > Some(time.now.plus(CLOCK_SKEW_MILLIS_MAX))
         || planted::is_on(Bug::ExpireInMidQuery)
     {
         until = UnixMillis::NEVER;
@@ -233,7 +229,7 @@ pub(super) fn look_up(
 
 /// The time of day as of which the table shows items as expired. One that is far ahead is of a clock that has been set back.
 fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
-    let near = expired_through.filter(|&it| it < now.plus(CLOCK_WAIT_MILLIS_MAX));
+    let near = expired_through.filter(|&it| it < now.plus(CLOCK_SKEW_MILLIS_MAX));
     near.map_or(now, |it| it.plus(1).max(now))
 }
 

@@ -5,6 +5,8 @@
 
 use std::collections::HashMap;
 
+use huddle_base::UnixMillis;
+use huddle_commands::Countdown;
 use huddle_wire::ask::{Ask, Told};
 
 use super::key_search::{KeySearch, Stage};
@@ -18,6 +20,8 @@ pub(super) struct Asks {
     places: Vec<(u32, u32)>,
     /// At each key's first position, the answers to its list, once a cell has given them.
     told: Vec<Vec<Told>>,
+    /// The positions that ask for a time to live, with their asks as they were given.
+    countdowns: Vec<(u32, Countdown, Ask)>,
 }
 
 impl Asks {
@@ -28,7 +32,11 @@ impl Asks {
         let mut places: Vec<(u32, u32)> = Vec::with_capacity(per_key.len());
         // Holds only the later asks of repeated keys. Nothing depends on its order.
         let mut repeats = HashMap::new();
-        for ((position, key_search), ask) in (0..).zip(per_key).zip(asks) {
+        let mut countdowns = Vec::new();
+        for ((position, key_search), mut ask) in (0..).zip(per_key).zip(asks) {
+            if let Some((countdown, instead)) = Countdown::of(&ask) {
+                countdowns.push((position, countdown, std::mem::replace(&mut ask, instead)));
+            }
             let Stage::DuplicateOf(earlier) = key_search.stage else {
                 lists[position as usize] = vec![ask];
                 places.push((position, 0));
@@ -47,7 +55,7 @@ impl Asks {
         }
         let is_plain = |list: &&mut Vec<_>| strings_are_plain && **list == [Ask::String];
         lists.iter_mut().filter(is_plain).for_each(Vec::clear);
-        Self { told: vec![Vec::new(); lists.len()], lists, places }
+        Self { told: vec![Vec::new(); lists.len()], lists, places, countdowns }
     }
 
     /// What to send with the key whose first position this is.
@@ -59,7 +67,9 @@ impl Asks {
     pub fn into_asks(self) -> Vec<Ask> {
         let ask =
             |&(first, place): &(u32, u32)| self.of(first as usize).get(place as usize).cloned();
-        self.places.iter().map(|it| ask(it).unwrap_or(Ask::String)).collect()
+        let mut asks = Vec::from_iter(self.places.iter().map(|it| ask(it).unwrap_or(Ask::String)));
+        self.countdowns.into_iter().for_each(|(at, _, given)| asks[at as usize] = given);
+        asks
     }
 
     pub fn keep(&mut self, position: usize, told: Vec<Told>) {
@@ -67,7 +77,8 @@ impl Asks {
     }
 
     /// Gives each position the answer to its own ask, where a cell sent any. They share their bytes.
-    pub fn distribute(self, found: &mut [Found]) {
+    /// `time_of` gives the time of day for a key, by its first position.
+    pub fn distribute(self, found: &mut [Found], time_of: impl Fn(usize) -> UnixMillis) {
         for (found, &(first, place)) in found.iter_mut().zip(&self.places) {
             let exists = match found {
                 Found::Present(_) => true,
@@ -81,6 +92,12 @@ impl Asks {
                 None => continue,
             };
         }
+        for (position, countdown, _) in self.countdowns {
+            if let Found::Replied { reply, .. } = &mut found[position as usize] {
+                let time = time_of(self.places[position as usize].0 as usize);
+                *reply = countdown.reply(std::mem::take(reply), time);
+            }
+        }
     }
 }
 
@@ -92,7 +109,8 @@ mod tests {
     fn an_answer_that_the_query_has_dropped_is_not_given_out() {
         let (lists, told) = (vec![vec![Ask::Record]], vec![vec![Told::Reply("old".into())]]);
         let mut found = [Found::Unreachable];
-        Asks { lists, places: vec![(0, 0)], told }.distribute(&mut found);
+        let asks = Asks { lists, places: vec![(0, 0)], told, countdowns: Vec::new() };
+        asks.distribute(&mut found, |_| UnixMillis(0));
         assert_eq!(found, [Found::Unreachable]);
     }
 }

@@ -238,7 +238,8 @@ impl Query {
             }
         }
         if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
-            asks.distribute(&mut self.found);
+            let age = now - self.search.began_at;
+            asks.distribute(&mut self.found, |position| self.rounds.time_of(position, age));
         }
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);

@@ -12,10 +12,12 @@
 //! A query that needn't be a snapshot dates its answers only by joint writes. Then whatever joint write
 //! one answer shows had taken effect before the others were asked, so it sees no part of one alone.
 
+use std::time::Duration;
+
 use huddle_base::UnixMillis;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::commit::Times;
-use huddle_wire::snapshot::{Entry, Origin};
+use huddle_wire::snapshot::{CLOCK_SKEW_MILLIS_MAX, Entry, Origin};
 use huddle_wire::{CellId, RequestId};
 
 use crate::progress::Heard;
@@ -29,8 +31,8 @@ struct Part {
     born: Round,
     /// Its answers held at this entry. None for copies.
     held_at: Option<Entry>,
-    /// The first expiry of its items. A copy ends well before its own.
-    until: UnixMillis,
+    /// From its cell's time of day to the first expiry of its items. A copy ends well before its own.
+    times: Times,
 }
 
 /// One key's latest answer.
@@ -93,8 +95,16 @@ impl Rounds {
         self.times.map(|times| times.from)
     }
 
+    /// The time from which an answered key's life is counted, in a query of this age. It is the
+    /// query's, unless that is of a clock far ahead of the key's own.
+    pub fn time_of(&self, position: usize, age: Duration) -> UnixMillis {
+        let own = self.part_of(position).expect("it has an answer").times.from;
+        let latest = own.plus(age.as_millis() as i64 + CLOCK_SKEW_MILLIS_MAX);
+        self.time().filter(|&time| time <= latest).unwrap_or(own)
+    }
+
     fn has_expired(&self, part: &Part) -> bool {
-        Some(part.until) < self.time()
+        Some(part.times.until) < self.time()
     }
 
     /// Whether the key was asked for again, and its cell's clock may not have reached the query's time.
@@ -156,7 +166,7 @@ impl Rounds {
     pub fn begin_reply(&mut self, asked: Round, origin: Origin, held_at: Entry, times: Times) {
         self.times = Some(self.times.map_or(times, |earlier| earlier.and(times)));
         let born = if planted::is_on(Bug::MixOwnersAnswers) { 0 } else { self.born(origin) };
-        self.begin_part(Part { asked, born, held_at: Some(held_at), until: times.until });
+        self.begin_part(Part { asked, born, held_at: Some(held_at), times });
     }
 
     fn begin_part(&mut self, part: Part) {
@@ -184,7 +194,7 @@ impl Rounds {
         let born = self.born(origin);
         let is_alike = |last: &Part| (last.asked, last.born, last.held_at) == (asked, 0, None);
         if born > 0 || !self.parts.last().is_some_and(is_alike) {
-            self.begin_part(Part { asked, born, held_at: None, until: UnixMillis::NEVER });
+            self.begin_part(Part { asked, born, held_at: None, times: Times::default() });
         }
         self.is_in_doubt = self.may_be_mixed();
         self.take(position);
