@@ -51,3 +51,4 @@ A share whose keys are locked may run as of a time in its past, and now does.
 ## Checks
 
 `commits::expiry` in the node's tests has one key expire in each millisecond, with either cell 200 ms ahead. The simulation's `--workload expiries` keeps four *twins* under all faults, and catches three planted bugs.
+Its cells' clocks differ by 30, 150 or 800 ms, each for a hundred seeds in turn. Later finds were bugs [197](bugs/197-follower-dates-an-expiry-early.md), [198](bugs/198-times-to-live-of-different-times.md) and [199](bugs/199-move-takes-an-expiry-back.md).

@@ -203,3 +203,5 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [195](195-one-broken-link-costs-seats.md) | One broken link between two zones makes sound servers lose their seats | fixed |
 | [196](196-expired-overwrite-deletes-nothing.md) | An overwrite whose expiry has passed deletes nothing | fixed |
 | [197](197-follower-dates-an-expiry-early.md) | A follower dates an expiry by its own clock, and a query is torn | fixed |
+| [198](198-times-to-live-of-different-times.md) | A query's times to live are of different times | fixed |
+| [199](199-move-takes-an-expiry-back.md) | A key that has just expired moves to a cell whose clock is behind, and a query is torn | fixed |

@@ -165,8 +165,8 @@ impl World {
         let (Some(node), now) = (&mut host.node, host.clock.read(self.now)) else { return Ok(()) };
         if let Some(commands) = &self.commands {
             node.set_wall_clock(commands.wall_clocks.of(server, self.now, now));
-        } else if self.transactions.as_ref().is_some_and(|it| it.has_twins) {
-            node.set_wall_clock(crate::transactions::wall_clock(server, self.now, now));
+        } else if let Some(all) = self.transactions.as_ref().filter(|it| it.has_twins) {
+            node.set_wall_clock(crate::transactions::wall_clock(all.seed, server, self.now, now));
         } else if self.wide.is_some() {
             let offset_micros = self.now as i64 - now.micros as i64;
             node.set_wall_clock(WallClock { offset_micros });

@@ -172,7 +172,7 @@ impl World {
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
         let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
-            .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries));
+            .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries, seed));
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)

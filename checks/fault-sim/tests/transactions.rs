@@ -81,6 +81,13 @@ fn a_transaction_or_a_query_has_one_time_of_day() {
 }
 
 #[test]
+fn so_it_has_while_cells_clocks_differ_by_150_or_800_ms() {
+    let options = Options { workload: Workload::Expiries, ..usual() };
+    let found = run_all(170..230, threads(), options).violations;
+    assert!(found.is_empty(), "{found:#?}");
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn planted_bugs_in_the_time_of_a_commit_or_a_query_are_caught() {
     for bug in [Bug::ExpireInMidCommit, Bug::ExpireInMidQuery, Bug::LiveFromOwnShare] {

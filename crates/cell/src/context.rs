@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use huddle_base::Time;
+use huddle_base::{Time, WallClock};
 use huddle_replica::{Position, ProposeError, Replica};
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -32,6 +32,7 @@ pub(crate) struct Context {
     pub replica: Replica,
     pub state: State,
     pub map: Arc<Map>,
+    pub wall_clock: WallClock,
     pub outbox: Outbox,
     round: Round,
     outputs: VecDeque<Output>,
@@ -58,6 +59,7 @@ impl Context {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
         Self {
             state: State::load(config.id, replica.table()),
+            wall_clock: WallClock::default(),
             outbox: Outbox::default(),
             round: Round::default(),
             outputs: VecDeque::new(),

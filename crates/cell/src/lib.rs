@@ -172,7 +172,6 @@ pub struct Cell {
     waiting_reads: WaitingReads,
     locked_out: LockedOut,
     expiry: Expiry,
-    wall_clock: WallClock,
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,
@@ -202,7 +201,6 @@ impl Cell {
             copies: Copies::new(config.revocation_interval),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
-            wall_clock: WallClock::default(),
             reachability: Reachability::default(),
             losses: Losses::default(),
             starvation: Starvation::default(),
@@ -231,7 +229,7 @@ impl Cell {
 
     /// Says what the time of day is, from now until the next call.
     pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
-        self.wall_clock = wall_clock;
+        self.context.wall_clock = wall_clock;
         self.context.replica.set_wall_clock(wall_clock);
     }
 
@@ -248,11 +246,12 @@ impl Cell {
         let applied_any = self.apply_entries(now);
         self.follow_role(now);
         self.context.warn_leader_of_space(now);
+        let wall_clock = self.context.wall_clock;
         if let Some(backing_up) = &mut self.backing_up {
-            backing_up.advance(now, &mut self.context, self.wall_clock.at(now));
+            backing_up.advance(now, &mut self.context, wall_clock.at(now));
         }
         self.reading().advance(now);
-        self.copies.advance(now, &mut self.context, self.wall_clock);
+        self.copies.advance(now, &mut self.context, wall_clock);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
@@ -297,14 +296,14 @@ impl Cell {
         if self.has_backlog {
             return Time::ZERO;
         }
-        let sweep_at = || self.expiry.sweep_at(&self.context.state, self.wall_clock);
+        let sweep_at = || self.expiry.sweep_at(&self.context.state, self.context.wall_clock);
         (self.context.poll_timeout())
             .min(self.leader.as_ref().map_or(Time::NEVER, Leader::poll_timeout))
             .min(self.committing.as_ref().map_or(Time::NEVER, Committing::poll_timeout))
             .min(self.backing_up.as_ref().map_or(Time::NEVER, BackingUp::poll_timeout))
             .min(self.locked_out.poll_timeout())
             .min(self.context.read_holds.poll_timeout())
-            .min(self.copies.poll_timeout(self.wall_clock))
+            .min(self.copies.poll_timeout(self.context.wall_clock))
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
             .min(self.feed.poll_timeout())
@@ -334,6 +333,7 @@ impl Cell {
 
     fn reading(&mut self) -> Reading<'_> {
         Reading {
+            wall_clock: self.context.wall_clock,
             context: &mut self.context,
             pending: &self.pending,
             backlog: &self.backlog,
@@ -345,19 +345,18 @@ impl Cell {
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),
             traffic: &mut self.traffic,
-            wall_clock: self.wall_clock,
         }
     }
 
     fn writing(&mut self) -> Writing<'_> {
         Writing {
+            wall_clock: self.context.wall_clock,
             context: &mut self.context,
             copies: &mut self.copies,
             backlog: &mut self.backlog,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),
-            wall_clock: self.wall_clock,
         }
     }
 

@@ -16,9 +16,9 @@ use std::time::Duration;
 use huddle_base::{Time, WallClock, probe};
 use huddle_wire::ServerId;
 use huddle_wire::peer::{PeerMessage, TimeOfDay};
+use huddle_wire::snapshot::CLOCK_TOLERANCE_MILLIS;
 
-/// Clocks that differ by no more than this agree. Guessed: well above what NTP leaves on one site.
-const TOLERANCE_MICROS: i64 = 20_000;
+const TOLERANCE_MICROS: i64 = CLOCK_TOLERANCE_MILLIS * 1000;
 /// Guessed. A wrong clock is noticed at once, and the interval only bounds how old a reading is.
 const ASK_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while nobody is served. Guessed: under a router's wait before it asks again.

@@ -4,6 +4,7 @@
 //! explains its steps.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::commit::shares::ShareMessage;
@@ -27,8 +28,9 @@ pub enum MoveMessage {
     Declined { offer: OfferId },
     /// Target to source: `contents` is staged. Please release it, and give the decision.
     Staged { request: Request, contents: StagedContents },
-    /// Source to target: the committed decision on the target's move with this number.
-    Settle { number: u64, decision: Decision },
+    /// Source to target: the committed decision on the target's move with this number. If it hands over
+    /// slots, none of their keys was deleted for an expiry after `expired_through`.
+    Settle { number: u64, decision: Decision, expired_through: Option<UnixMillis> },
     /// Target to source: the decision is committed here too.
     Settled { number: u64 },
     /// Source to home: these items have new owners.

@@ -22,6 +22,9 @@ pub const HOLD_SPAN_MAX: Duration = Duration::from_secs(1);
 /// keys. Guessed: a third of a deadline.
 pub const CLOCK_SKEW_MILLIS_MAX: i64 = 1000;
 
+/// A cell's clocks agree if they differ by no more than this. Guessed: well above what NTP leaves on one site.
+pub const CLOCK_TOLERANCE_MILLIS: i64 = 20;
+
 /// An entry of a cell's log that has been applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

@@ -40,6 +40,7 @@ const OPEN_COMMITS_MAX: usize = 8;
 #[derive(Default)]
 pub(crate) struct Transactions {
     pub has_twins: bool,
+    pub seed: u64,
     calls: Vec<Call>,
     /// Each with its calls, and the keys that it reads. One that needn't be a snapshot has a call for
     /// each list.
@@ -63,12 +64,12 @@ struct OpenCommit {
 
 impl Transactions {
     /// Operations come often, so that many overlap.
-    pub fn plan(scenario: &mut Scenario, has_twins: bool) -> Self {
+    pub fn plan(scenario: &mut Scenario, has_twins: bool, seed: u64) -> Self {
         scenario.keys = LISTS.end + if has_twins { twins::COUNT } else { 0 };
         scenario.operation_gap /= 4;
         scenario.settings.capacity_bytes *= 4;
         scenario.write_odds /= 2.0;
-        Self { has_twins, ..Self::default() }
+        Self { has_twins, seed, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -44,7 +44,9 @@ pub(super) fn judge(replies: &[Bytes]) -> Result<(), String> {
 
 /// The first servers of each cell agree, and cells differ by more than an entry takes. No clock is set
 /// back, since one twin may have gone by then.
-pub(crate) fn wall_clock(server: usize, now: Micros, reading: Time) -> WallClock {
-    let ahead = [15, 0, 30][server / 3 % 3] * MILLISECOND;
+pub(crate) fn wall_clock(seed: u64, server: usize, now: Micros, reading: Time) -> WallClock {
+    // Each hundred seeds have one width.
+    let step_millis = [15, 75, 400][(seed / 100 % 3) as usize];
+    let ahead = [1, 0, 2][server / 3 % 3] * step_millis * MILLISECOND;
     WallClock { offset_micros: (now + ahead) as i64 - reading.micros as i64 }
 }

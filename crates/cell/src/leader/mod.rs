@@ -148,8 +148,8 @@ impl Leader {
                 self.decide(context, request, contents)
             }
             MoveMessage::Staged { .. } | MoveMessage::Share(_) | MoveMessage::Fence(_) => {}
-            MoveMessage::Settle { number, decision } => {
-                self.arrivals.settle(now, context, from, number, decision)
+            MoveMessage::Settle { number, decision, expired_through } => {
+                self.arrivals.settle(now, context, from, number, decision, expired_through)
             }
             MoveMessage::WantPart { number, part } => {
                 outgoing::send_part(now, context, MoveId { target: from, number }, part)

@@ -18,6 +18,8 @@ const LAZY: (Duration, Duration) = (Duration::from_millis(1900), Duration::from_
 pub(super) struct Retry {
     pub sent: u32,
     pub at: Time,
+    /// Whether the sender has put it off, so that nobody has failed to answer.
+    pub is_put_off: bool,
 }
 
 impl Retry {
@@ -30,9 +32,13 @@ impl Retry {
         self.wait(now, LAZY);
     }
 
+    pub fn put_off(&mut self, until: Time) {
+        (self.at, self.is_put_off) = (until, true);
+    }
+
     fn wait(&mut self, now: Time, (first, longest): (Duration, Duration)) {
         self.sent = self.sent.saturating_add(1);
-        self.at = now + backoff(first, longest, self.sent);
+        (self.at, self.is_put_off) = (now + backoff(first, longest, self.sent), false);
     }
 }
 

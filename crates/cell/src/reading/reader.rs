@@ -130,7 +130,7 @@ impl Cell {
             fences: LoggedFences::of(state, &self.pending),
             locks: state.shares.locks().clone(),
             advised: self.traffic.advised.items.clone(),
-            wall_clock: self.wall_clock,
+            wall_clock: self.context.wall_clock,
             term: replica.term(),
             leader: replica.leader(),
             load: self.context.load,

@@ -69,7 +69,7 @@ impl Changes {
         }
     }
 
-    pub(super) fn note_expired(&self, expires_at: Option<UnixMillis>) {
+    pub fn note_expired(&self, expires_at: Option<UnixMillis>) {
         let latest = &mut self.write().expired_through;
         *latest = expires_at.max(*latest);
     }

@@ -8,12 +8,13 @@
 //! after a crash, and a new leader resumes from the state alone.
 
 mod admission;
+mod clocks;
 mod invitations;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use huddle_base::{Time, probe};
+use huddle_base::{Time, UnixMillis, probe};
 use huddle_wire::limits::QUALIFIED_KEY_BYTES_MAX;
 use huddle_wire::moves::{Decision, Handover, MoveMessage, OfferId, Pointer};
 use huddle_wire::{CellId, CellStage, KeyHash, SlotRange};
@@ -21,7 +22,7 @@ use huddle_wire::{CellId, CellStage, KeyHash, SlotRange};
 use super::retry::{Retry, RetryTimer};
 use crate::context::Context;
 use crate::round::Pace;
-use crate::state::{PART_KEYS_MAX, Staged, State, Step};
+use crate::state::{PART_KEYS_MAX, Staged, State, Step, expiry_behind};
 pub(super) use admission::{Admission, share_bytes};
 
 /// No real epoch comes near this. One above it is refused, so that the next can't overflow.
@@ -46,6 +47,8 @@ struct Arrival {
     pace: Pace,
     /// When to ask for the decision again. None while a part or the Settle is on its way through the log.
     retry: Option<Retry>,
+    /// When its `clocks` let it settle. The first word of its decision says, since other keys go on expiring.
+    settles_at: Option<Time>,
 }
 
 impl Arrivals {
@@ -55,7 +58,10 @@ impl Arrivals {
         for (&number, incoming) in &state.incoming {
             probe::hit("cell: a new leader resumed a staged move");
             let (source, offer, retry) = (incoming.source, incoming.offer, Some(Retry::default()));
-            arrivals.insert(number, Arrival { source, offer, pace: Pace::Ordered, retry });
+            arrivals.insert(
+                number,
+                Arrival { source, offer, pace: Pace::Ordered, retry, settles_at: None },
+            );
             arrivals.retry_timer.fire_by(now);
         }
         arrivals
@@ -84,7 +90,7 @@ impl Arrivals {
         let mut retry = Retry::default();
         ask_for_release(now, context, number, &mut retry);
         self.retry_timer.fire_by(retry.at);
-        self.insert(number, Arrival { source, offer, pace, retry: Some(retry) });
+        self.insert(number, Arrival { source, offer, pace, retry: Some(retry), settles_at: None });
     }
 
     /// Takes a source's decision.
@@ -95,6 +101,7 @@ impl Arrivals {
         source: CellId,
         number: u64,
         decision: Decision,
+        expired_through: Option<UnixMillis>,
     ) {
         let Some(arrival) = self.staged.get_mut(&number) else {
             // A number that this leader has not reached yet is a later leader's to confirm.
@@ -108,11 +115,23 @@ impl Arrivals {
         if arrival.source != source || !is_well_formed(&decision) || arrival.retry.is_none() {
             return;
         }
+        let settles_at = *arrival
+            .settles_at
+            .get_or_insert_with(|| clocks::passed_at(now, context, expired_through));
         if let Decision::SlotsInParts { parts, .. } = decision
             && parts != Some(context.state.parts_kept(number))
         {
             return ask_for_part(context, source, number);
         }
+        if now < settles_at {
+            arrival.retry.insert(Retry::default()).put_off(settles_at);
+            return self.retry_timer.fire_by(settles_at);
+        }
+        // These slots may be handed on at once.
+        context
+            .state
+            .changes
+            .note_expired(expired_through.min(Some(context.wall_clock.at(now).plus(-1))));
         arrival.retry = None;
         context.add_step(now, Step::Settle { number, decision }, arrival.pace);
     }
@@ -176,7 +195,9 @@ impl Arrivals {
                 let step = Step::Settle { number, decision: Decision::CANCELLED };
                 context.add_step(now, step, Pace::Ordered);
             } else {
-                context.outbox.try_next_seat(&context.map, arrival.source, retry.sent);
+                if !retry.is_put_off {
+                    context.outbox.try_next_seat(&context.map, arrival.source, retry.sent);
+                }
                 if matches!(context.state.incoming[&number].staged, Staged::Slots(_)) {
                     context.outbox.add_detour(arrival.source);
                 }
@@ -191,7 +212,15 @@ impl Arrivals {
     }
 }
 
+/// Items are served as soon as they are released, so placeholders wait for this cell's `clocks` here.
 fn ask_for_release(now: Time, context: &mut Context, number: u64, retry: &mut Retry) {
+    let values =
+        context.state.incoming[&number].offered_items().filter_map(|it| it.value.as_deref());
+    let passed_at = |value| clocks::passed_at(now, context, expiry_behind(value));
+    if let Some(at) = values.map(passed_at).max().filter(|&at| now < at) {
+        retry.at = at;
+        return;
+    }
     let (request, contents) = context.state.release_request(number);
     context
         .outbox

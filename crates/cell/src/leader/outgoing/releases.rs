@@ -163,5 +163,9 @@ pub(super) fn send_decision(context: &mut Context, id: MoveId, decision: Decisio
     if context.is_marked() && matches!(decision, Decision::SlotsInParts { .. }) {
         return;
     }
-    context.outbox.send(id.target, MoveMessage::Settle { number: id.number, decision });
+    let has_slots = !matches!(decision, Decision::Items(_));
+    let expired_through = context.state.changes.read().expired_through.filter(|_| has_slots);
+    context
+        .outbox
+        .send(id.target, MoveMessage::Settle { number: id.number, decision, expired_through });
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::locks::{Locks, Sharing};
 pub(crate) use self::outcomes::Outcomes;
-pub(crate) use self::running::distinct_keys;
+pub(crate) use self::running::{distinct_keys, expiry_behind};
 pub(crate) use self::shares::Shares;
 use super::{Applied, Applier};
 

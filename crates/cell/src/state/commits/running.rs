@@ -8,7 +8,9 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, probe};
-use huddle_commands::{Keys, Limit, is_blind, needs_value, placeholder, watched_placeholder};
+use huddle_commands::{
+    Keys, Limit, Stored, is_blind, is_placeholder, needs_value, placeholder, watched_placeholder,
+};
 use huddle_store::HEADS_ONLY;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share};
 use huddle_wire::commit::{Commit, Committed, Times, Version};
@@ -105,6 +107,12 @@ fn first_expiry(commit: &Commit, keys: &[RunKey<'_>], places: &[u32]) -> UnixMil
     };
     let first = places.iter().enumerate().filter_map(expiry).min();
     first.filter(|_| !planted::is_on(Bug::ExpireInMidCommit)).unwrap_or(UnixMillis::NEVER)
+}
+
+/// If this is a placeholder, the latest expiry of an item whose place it can have taken.
+pub(crate) fn expiry_behind(stored: &[u8]) -> Option<UnixMillis> {
+    let own = is_placeholder(stored).then(|| Stored::parse(stored).expires_at)??;
+    Some(own.plus(-PLACEHOLDER_MILLIS - 1))
 }
 
 /// Each key of a commit, once.

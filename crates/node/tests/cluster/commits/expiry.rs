@@ -1,16 +1,22 @@
 //! Keys of two cells that expire together, while one of the cells is slow or has another time of day.
 
+use std::cell::OnceCell;
+
 use bytes::Bytes;
 use huddle_commands::Reply;
-use huddle_router::{Found, Output, QueryRequest, Uncommitted, Want};
-use huddle_wire::CellId;
+use huddle_router::{Found, Output, QueryRequest, Ticket, Uncommitted, Want};
 use huddle_wire::commit::Commit;
+use huddle_wire::coordination::Order;
+use huddle_wire::moves::{MoveMessage, StagedContents};
+use huddle_wire::step::Call;
+use huddle_wire::{CellId, KeyHash, SlotRange};
 
 use super::{is_settle, on_all, replies, step};
 use crate::harness::Packet;
 use crate::items::set_clocks;
+use crate::moves::carries;
 use crate::seconds;
-use crate::shop::Shop;
+use crate::shop::{Shop, key};
 
 /// One key in each of two cells. The first expires no later than the second.
 fn with_expiring_keys() -> (Shop, Vec<Bytes>) {
@@ -120,6 +126,116 @@ fn no_query_is_torn_at_a_follower_whose_clock_is_a_little_behind_its_leaders() {
         }
         assert_eq!(shop.values(&keys), ["-"; 2]);
     }
+}
+
+#[test]
+fn no_query_is_torn_while_clocks_differ_both_between_cells_and_within_them() {
+    for ahead_millis in [60, 150, 900] {
+        let mut shop = Shop::open(6, 6);
+        let (keys, leader) = (shop.spread_keys(), shop.leader_of(CellId(1)).unwrap());
+        set_ahead(&mut shop, 1, ahead_millis);
+        set_clocks(&mut shop, [leader], ahead_millis + 18);
+        shop.run(seconds(10));
+        for phase in 0..20 {
+            shop.commit(on_all("set", &keys, &["1", "px", &(100 + phase).to_string()])).unwrap();
+            while assert_whole(&mut shop, &keys) != "-" {}
+        }
+    }
+}
+
+/// Returns the value that a query finds under both keys.
+fn assert_whole(shop: &mut Shop, keys: &[Bytes]) -> String {
+    let mut values = shop.values(keys);
+    assert_eq!(values[0], values[1], "it saw one key without the other");
+    assert_ne!(values[0], "?");
+    values.remove(0)
+}
+
+#[test]
+fn a_key_that_has_just_expired_moves_to_a_slower_cell_without_tearing_a_query() {
+    let mut shop = Shop::open(6, 6);
+    set_ahead(&mut shop, 1, 800);
+    let item = shop.native_of(CellId(0));
+    let keys = [shop.keys_of(0, 1).remove(0), key(item)];
+    assert_eq!(shop.gather(item..item + 1, CellId(1)), 1);
+    shop.settle();
+    shop.commit(on_all("set", &keys, &["1", "px", "50"])).unwrap();
+    shop.run(seconds(1) / 10);
+    assert_eq!(shop.gather(item..item + 1, CellId(0)), 1);
+    assert_whole(&mut shop, &keys);
+}
+
+#[test]
+fn a_slot_moves_to_a_slower_cell_without_tearing_a_query() {
+    let mut shop = Shop::open(6, 6);
+    set_ahead(&mut shop, 1, 800);
+    shop.loses = Box::new(|packet| carries(packet, |it| staged_slots(it).is_some()));
+    shop.order(Order::DrainCell(CellId(1))).unwrap();
+    let slots = OnceCell::new();
+    shop.wait_until("slots are staged", |cluster| {
+        let note = |it: &_| staged_slots(it).is_some_and(|it| slots.set(it).is_ok());
+        cluster.network.iter().any(|packet| carries(packet, note))
+    });
+    let is_leaving = |key: &Bytes| slots.get().unwrap().contains(KeyHash::of(key).slot());
+    let leaving = shop.keys_of(1, 1000).into_iter().find(is_leaving).unwrap();
+    let keys = [shop.keys_of(0, 1).remove(0), leaving];
+    shop.commit(on_all("set", &keys, &["1", "px", "300"])).unwrap();
+    shop.run(seconds(1) / 3);
+    shop.loses = Box::new(|_| false);
+    while shop.query_keys(keys[1..].to_vec(), Want::Presence).found != [Found::Absent(CellId(0))] {}
+    assert_whole(&mut shop, &keys);
+}
+
+fn staged_slots(message: &MoveMessage) -> Option<SlotRange> {
+    match message {
+        MoveMessage::Staged { contents: StagedContents::Slots(it), .. } => Some(it.slots),
+        _ => None,
+    }
+}
+
+/// Begins a query of `TTL` or `PTTL`.
+fn ask_lives(shop: &mut Shop, name: &str, keys: &[Bytes]) -> Ticket {
+    let command = huddle_commands::find(name.as_bytes()).unwrap().number().unwrap();
+    let asks = vec![huddle_commands::ask(Call { command, words: Vec::new() }, || 0); keys.len()];
+    let (now, request) = (shop.now, QueryRequest::new(keys.to_vec(), Want::Values));
+    shop.router().query(now, QueryRequest { asks, ..request }).unwrap()
+}
+
+fn lives(shop: &mut Shop, ticket: Ticket) -> Vec<Reply> {
+    let Output::Answered(_, answered) = shop.finish(ticket) else { unreachable!() };
+    let life = |found| match found {
+        Found::Replied { reply, .. } => Reply::decode(reply),
+        other => panic!("{other:?}"),
+    };
+    answered.found.into_iter().map(life).collect()
+}
+
+#[test]
+fn a_query_counts_all_times_to_live_from_the_latest_time_of_its_cells() {
+    for (fast_cell, ahead_millis, delays) in [(0, 0, 1), (0, 900, 0), (1, 150, 1)] {
+        let mut shop = Shop::open(6, 6);
+        set_ahead(&mut shop, fast_cell, ahead_millis);
+        let keys = [shop.spread_keys(), shop.spread_keys()].concat();
+        for (name, unit) in [("pttl", 1), ("ttl", 1000)] {
+            shop.commit(on_all("set", &keys, &["1", "px", "9750"])).unwrap();
+            let ticket = ask_lives(&mut shop, name, &keys);
+            (0..delays).for_each(|_| delay_second_cell(&mut shop));
+            let lives = lives(&mut shop, ticket);
+            assert!(lives.iter().all(|it| *it == lives[0]), "{lives:?}");
+            let expected = 8000 / unit..=(9750 - 300 * delays + unit / 2) / unit;
+            assert!(matches!(lives[0], Reply::Integer(it) if expected.contains(&it)), "{lives:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cell_whose_clocks_are_far_ahead_shortens_no_time_to_live_in_another() {
+    let mut shop = Shop::open(6, 6);
+    let keys = shop.spread_keys();
+    set_ahead(&mut shop, 1, 3_600_000);
+    shop.commit(on_all("set", &keys[..1], &["1", "ex", "60"])).unwrap();
+    let ticket = ask_lives(&mut shop, "ttl", &keys);
+    assert_eq!(lives(&mut shop, ticket), [60, -2].map(Reply::Integer));
 }
 
 #[test]
