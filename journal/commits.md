@@ -154,6 +154,17 @@ After `UNKNOWN`, the rest of that pipeline's writes wait for the outcome, or fai
 That can't be closed. The Decide may be anywhere in the network, and only its silent cell can cancel it. An expiry time in the request would make order depend on clocks.
 And holding back everything would make one dead cell stop a pool's connections for the keys of all healthy ones.
 
+## The cost, once more
+
+Three alternating runs of `redis-benchmark -t set -d 100 -r 1000000 -c 1` compared 0.5 with `2808babb`, on 18 servers that had just started on 32 quiet cores.
+
+| a second | 0.5 | now |
+|---|---|---|
+| a lone `SET` | 768, 843, 575 | 249, 615, 609 |
+| pipelines of 1,000 | 128,000, 150,000, 118,000 | 46,000, 73,000, 79,000 |
+
+By the medians a lone `SET` has 79% of its rate, and pipelines 57%. We don't know why the first run was so much slower.
+
 ## What went wrong
 
 - A Decide that waited at a healthy leader for half a second made the router take that leader for silent, and hold back further writes, as it must for a write that can't be repeated. That held back the cancellation too, so the commit ended as unknown.

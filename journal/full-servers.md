@@ -95,6 +95,22 @@ Two more were tried and left out.
 In a load that thread spends 20% on searches, 18% on keeping and freeing recent changes, 15% on sending entries, and 8% on encoding and decoding them. Copies of values are only 6%, and their checksums 1%,
 so one buffer from socket to table would gain little, and we didn't build it. The next step is to search on other threads, while an entry is being synced.
 
+## Beside 0.5 and Redis
+
+These are three alternating runs on 32 quiet cores and one disk, with default options and every answer checked. Each figure is the median, with the worst run in brackets. They are too short for cleaning to begin.
+
+    scripts/full_cell.py --items 250000 --runs 1 --seconds 6 --steps steady writers bulk rebuild -- PROGRAM redis
+
+| | 0.5 | `2808babb` | Redis |
+|---|---|---|---|
+| p99 of writes at 1,000 a second, ms | 27 (42) | 6.9 (9.1) | 7.6 (9.4) |
+| 64 writers, a second | 10,100 (7,500) | 13,300 (13,200) | 11,700 (10,600) |
+| a load, items a second | 28,000 (27,500) | 41,800 (39,400) | 74,900 (63,400) |
+| CPU for a loaded item, µs | 31 (36) | 24 (26) | 8.2 (9.6) |
+| bytes written for a byte, in bulk overwrites | 5.8 (6.0) | 3.9 (3.9) | 1.1 (1.1) |
+| p99 of reads beside those, ms | 54 (131) | 34 (35) | 18 (22) |
+| a rebuild, MB a second | 148 (125) | 228 (208) | 132 (129) |
+
 ## One sync in place of two
 
 Not built. The second sync tells a damaged last record from a torn one ([bug 11](bugs/11-flipped-bit-in-the-log.md)). Merely leaving it out, which is unsafe, took a lone `SET` from 1.55 to 1.28 ms in one run,

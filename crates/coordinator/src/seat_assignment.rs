@@ -252,7 +252,7 @@ impl<'a> SeatAssigner<'a> {
         if candidates.is_empty() {
             return Err(format!(
                 "server {first} keeps a disk from an earlier seat in this group, and might take no \
-                 part: add an empty spare, or see \"A disk that is kept\" in operating.md"
+                 part: add an empty spare, or see \"Disks that are kept\" in recovery.md"
             ));
         }
         Ok(())
