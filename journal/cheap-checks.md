@@ -28,6 +28,10 @@ An hour earlier, on another such machine, the default had 0.51 to 0.58 of the ri
 
 With 9 servers and 500 queries a second, we killed a follower, killed a leader and paused a follower, once each. No second had a p99 above 8.2 ms, and no read failed.
 
+`builtin:bazaar,scale=0.3,hours=3,seed=77` on 48 servers ran three times in turn with 0.5, but the host kept the cores waiting for up to as long as they ran, and the rival's own rate varied nearly threefold.
+`093fa86e` got 0.39, 0.51 and 0.97 of that rate. 0.5 got 0.11 and 0.16, and its other run was cut off. At a fixed 4,000 a second, two runs of each fell far behind and had errors, ours 13,236 and 10,891.
+The script adds refusals and wrong answers together, and we didn't split them. These runs need repeating.
+
 ## The trial
 
 One build had a switch for each variant, on one cluster, in alternating runs of 3 s. The gateway had 8 threads, 64 clients and no copies. Every answer was checked, and none was wrong.

@@ -12,7 +12,7 @@ Of 116 promises, **109 were kept, 3 were called broken, and 4 weren't exercised.
 |---|---|---|
 | B16 | In six scenarios a `SCAN` that failed closed its connection. A gateway now does that to a client that names no library, [for phpredis's sake](../../docs/gateway.md#errors). | The scanner names a library. A closed connection is still a breach. |
 | K4 | The string that an import had to skip took 1 MiB and a byte, which now fits. | It takes 16 MiB and a byte. |
-| P33 | Two servers restarted together, and served without the dead third. But the scenario waits longer on a late machine, and after 25 s a spare had taken the seat. | A restart that comes over 24 s after the death is no case of `pair_waits`. Its answers are still judged. |
+| P33 | Two servers restarted together, and served without the dead third. But the scenario waits longer on a late machine, and after 25 s a spare had taken the seat. | For three runs, a restart over 24 s after the death was no case of `pair_waits`. A review found that weaker, so it has its old form again, and can give this false alarm on a very late machine. |
 | O19 | The scenario never started, since it wrote its seeds over another option. | It finds the option by its name. |
 
 P7 and G25 had no case on so busy a machine, and P14 has no scenario any more.
