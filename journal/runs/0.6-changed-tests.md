@@ -126,3 +126,14 @@ A recovery gave the only cell and the coordinator to servers 0, 4 and the absent
 So server 0 had restarted with the only folder. A server that no member has answered invites nobody (`Identity::may_invite`), since its folder may be old, and empty servers can't answer until they are invited.
 That is a group with two empty disks, which [waits for an operator](../../docs/promises.md#what-the-promises-assume). The simulation's operator didn't recover again.
 The simulation should count a plan's new holder as its group's bad disk from the time of the plan, or recover again. We changed neither, and didn't check whether `52e75740` covers this.
+
+## From `671a127f` to `dc346339`
+
+A fourth model, which wrote none of these, read every changed line of an existing test, case or judge. None became weaker, and none was deleted.
+
+| tests | commit | verdict |
+|---|---|---|
+| the simulation's `--workload expiries` | `d29ddb18` | As strict in CI. Seeds 0 to 99, which its two earlier tests use, keep their clocks, and no draw or judge changed. A new test adds 60 seeds with wider clocks. **Beyond seed 99 its workload changed:** of the 2,000 seeds of `cargo xtask sim`, 700 keep clocks that differ by 30 ms, and the others have 150 or 800. |
+| `commits::expiry` | `d29ddb18` | Stricter. It has five more tests, and the earlier ones are unchanged. |
+| `an_answer_that_the_query_has_dropped_…` | `cebd28d1` | As strict. It follows a new field and a new argument, with the same assertion. |
+| C1 to C3, in the list of promises | `093fa86e` | As strict. Only the names of their sources changed. |
