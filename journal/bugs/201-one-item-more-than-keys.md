@@ -25,3 +25,5 @@ After failed moves, homing backs off for up to 25 s. The check overwrites its `d
 ## What is left
 
 The check should let tombstones go home before it pauses moves, and then compare as strictly as now. If the difference recurs, resume moves: one that stays is no tombstone.
+
+It has since [recurred on `093fa86e`](../runs/0.6-promises.md), with three items. On that run's disks, the difference went once moves were resumed.

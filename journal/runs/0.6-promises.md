@@ -95,3 +95,18 @@ The first judged 9.3 million reads of keys, 964,000 saved writes and 397,000 tra
 
 **The check missed two bugs** that `797aca8f` had, and that the simulation found meanwhile: 196, a lost write, and 197, a torn query.
 No client of ours sets an expiry that has passed, which 196 needs. And 197 needs clocks that differ by milliseconds, and all but one of our scenarios share one time of day.
+
+## `093fa86e`, seed 61742: a wrong answer
+
+Another model ran all 63 scenarios once, after the fixes of bugs 197 to 199. They took 8 minutes, ten at a time.
+**149 promises were kept, 4 were called broken, and 3 have no scenario.** There were two breaches, and no write was lost.
+
+| promises | what happened |
+|---|---|
+| X2, X6 and X12, which share the check `rules` | In `atomic_tangle`, one pipeline of `GET`s saw half of a transfer. This is [bug 202](../bugs/202-doubt-splits-a-pipeline.md), which is open. The promise that it really breaks is X4, whose row doesn't name that check, and which so counts among the kept. |
+| B6 | After `tangled_orders`, a cell at rest counted 468 items, and had 465 keys. This is [bug 201](../bugs/201-one-item-more-than-keys.md) again. |
+
+We started the second cluster again from copies of its disks. The difference stayed while moves were paused, and was gone 2 s after `RESUME`. Every gateway found the same 1,474 keys before and after.
+That fits stranded tombstones, though we didn't read the records themselves.
+
+On this build we also repeated a tester's runs that had shown torn queries and unequal times to live. Neither recurred, in 32,750 reads with one clock, and 14,014 with cells 150 ms apart and servers up to 60 ms off.
