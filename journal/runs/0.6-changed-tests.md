@@ -127,7 +127,7 @@ So server 0 had restarted with the only folder. A server that no member has answ
 That is a group with two empty disks, which [waits for an operator](../../docs/promises.md#what-the-promises-assume). The simulation's operator didn't recover again.
 The simulation should count a plan's new holder as its group's bad disk from the time of the plan, or recover again. We changed neither, and didn't check whether `52e75740` covers this.
 
-## From `671a127f` to `dc346339`
+## From `671a127f` to `9efe720d`
 
 A fourth model, which wrote none of these, read every changed line of an existing test, case or judge. None became weaker, and none was deleted.
 
@@ -137,3 +137,4 @@ A fourth model, which wrote none of these, read every changed line of an existin
 | `commits::expiry` | `d29ddb18` | Stricter. It has five more tests, and the earlier ones are unchanged. |
 | `an_answer_that_the_query_has_dropped_…` | `cebd28d1` | As strict. It follows a new field and a new argument, with the same assertion. |
 | C1 to C3, in the list of promises | `093fa86e` | As strict. Only the names of their sources changed. |
+| `death`'s `pair_waits` | `9efe720d` | Stricter. It is no longer skipped on a late machine. Our whole check had run the earlier form. |
