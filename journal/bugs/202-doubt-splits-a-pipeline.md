@@ -1,6 +1,6 @@
 # 202. After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction
 
-**Open.** It is a wrong answer. Found by [the check of the promises](../runs/0.6-promises.md), in `atomic_tangle`. It has no test yet.
+**Fixed in part.** It is a wrong answer. Found by [the check of the promises](../runs/0.6-promises.md), in `atomic_tangle`.
 
 **How it showed.** A connection got `UNKNOWN` for a write to accounts 1 and 6, and then sent `GET`s of accounts 0 to 11 in one pipeline.
 While it waited, another client moved 6 from account 3 to account 0. The replies had the old account 0 and the new account 3, so their total was 1,194 in place of 1,200.
@@ -13,4 +13,8 @@ While it waited, another client moved 6 from account 3 to account 0. The replies
 2. On that connection, pipeline `GET a`, `GET d` and `GET b`.
 3. On another, send `MSET a 101 b 99`. Then resume the servers. The pipeline gives 100 for `a`, and 99 for `b`.
 
-**A likely fix,** which we haven't tried: consecutive reads wait together if any of them is in doubt. Those that are answered at the deadline must be one query too.
+**Fix.** Consecutive reads wait together if any of them is in doubt. At the deadline those in doubt all fail, and the rest are one query.
+The test is `consecutive_reads_stay_one_query_around_a_key_in_doubt`, which failed without it.
+
+**Still open.** Reading the code showed that the limits on a batch's size cut a run of reads too, and nothing joins the parts into one snapshot.
+`a_long_pipeline_of_reads_is_one_snapshot` is expected to fail. No bounded memory can do that for a pipeline of any length, but a guess from earlier values shouldn't cut one that would fit. That is untried.

@@ -13,6 +13,7 @@ use huddle_wire::step::{Action, Call, Step};
 
 use super::{Connection, Entry, Kind, Running};
 use crate::batch::{Asked, Batch, Work};
+use crate::failure::Failure;
 use crate::request::{Data, Form, Member, Request, Task};
 use crate::table::TaskKind;
 
@@ -52,7 +53,7 @@ impl Connection {
     pub(super) fn cut(&mut self, now: Time) -> Result<Batch, &'static str> {
         let (since, deadline) = (*self.waiting_since.get_or_insert(now), self.bounds.deadline);
         let (due, grace) = (since + deadline, deadline / GRACE_DIVISOR);
-        let (oldest, is_hasty) = (&self.queue[0].request, self.pipeline.is_late);
+        let is_hasty = self.pipeline.is_late;
         let mut batch = Batch {
             work: Work::AwaitDoubt,
             ends_by: due,
@@ -61,8 +62,16 @@ impl Connection {
             work_bytes: 0,
             reply_bytes: 0,
         };
+        let doubted = self.doubted_places();
+        if !doubted.is_empty() && !is_hasty && now < due {
+            return Ok(batch);
+        }
+        for place in doubted.into_iter().filter(|&place| place > 0) {
+            self.fail(place, Failure::Unavailable, IN_DOUBT);
+        }
+        let oldest = &self.queue[0].request;
         if self.doubts.hold_back(oldest) {
-            return if is_hasty || now >= due { Err(IN_DOUBT) } else { Ok(batch) };
+            return Err(IN_DOUBT);
         } else if now >= due + grace {
             return Err(TIME_IS_UP);
         }
@@ -85,6 +94,18 @@ impl Connection {
         let Batch { commands, reply_bytes, .. } = batch;
         self.running = Some(Running { span, commands, kind, began_at: now, reply_bytes });
         Ok(batch)
+    }
+
+    /// The places of the requests that the oldest must wait with, and that a doubt holds back. Consecutive reads
+    /// are one snapshot, so they wait together.
+    fn doubted_places(&self) -> Vec<usize> {
+        if self.doubts.is_empty() {
+            return Vec::new();
+        }
+        let is_read = |it: &&Entry| matches!(sharing(&it.request), Sharing::Read | Sharing::Ready);
+        let together = self.queue.iter().take_while(is_read).count().max(1);
+        let is_held = |request: &Request| !request.is_ready() && self.doubts.hold_back(request);
+        (0..together).filter(|&place| is_held(&self.queue[place].request)).collect()
     }
 
     /// The protocol can't say that a reply is coming, and a client that gives up may send its writes again. So a

@@ -50,12 +50,16 @@ impl Doubts {
         self.keys.shrink_to_fit();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     #[inline]
     pub fn hold_back(&self, request: &Request) -> bool {
         let is_doubted = |key: &Bytes| {
             self.keys.contains_key(&KeyHash::of(key).0) || self.all.iter().any(|doubt| doubt.1)
         };
-        !self.all.is_empty()
+        !self.is_empty()
             && (request.may_touch_any_key()
                 || self.unheard.is_some() && request.writes()
                 || request.touched_keys().any(is_doubted))

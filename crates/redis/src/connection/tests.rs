@@ -328,6 +328,30 @@ fn nothing_touches_the_keys_of_an_unknown_write_until_it_is_resolved() {
 }
 
 #[test]
+fn consecutive_reads_stay_one_query_around_a_key_in_doubt() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.ask("GET a, GET b"), "$-1 $-1");
+    let whole = bench.batches.clone();
+    assert_eq!(bench.ask("SET lost 1"), "-UNKNOWN lost");
+    let refused = "-UNAVAILABLE lost (an earlier write of this connection may yet be applied)";
+    assert_eq!(bench.ask("GET a, GET lost, GET b"), format!("$-1 {refused} $-1"));
+    assert_eq!(bench.batches[0], "W1");
+    assert_eq!(bench.batches[1..], whole);
+    let replies = bench.ask("GET lost, GET a, GET lost, GET b");
+    assert_eq!(replies, format!("{refused} $-1 {refused} $-1"));
+    assert_eq!(bench.batches[1..], whole);
+}
+
+// Expected to fail: bug 202.
+#[test]
+#[should_panic(expected = "each part is a snapshot of its own")]
+fn a_long_pipeline_of_reads_is_one_snapshot() {
+    let mut bench = Bench::new();
+    bench.ask(&["GET a"; 5000].join(", "));
+    assert_eq!(bench.batches.len(), 1, "each part is a snapshot of its own");
+}
+
+#[test]
 fn a_watch_of_any_keys_guards_a_transaction_on_any_others() {
     let mut bench = Bench::new();
     let transaction = "MULTI, INCR c, RENAME c d, EXEC";
