@@ -143,3 +143,9 @@ No program can listen before it runs, so the test was wrong. The tests' `restart
 All cases run from one queue, longest first, and as root each has a network of its own. That includes each test of `cargo test --workspace`, which Cargo
 hands to the queue. A case with real timeouts starts only when there are cores for it, and those in virtual time get what is left.
 The queue goes by the times in `.ci/times.tsv`, and a new case needs no entry. To renew them, copy `target/ci/times.tsv` there after a whole run on an idle machine.
+
+## A search for a leader that kept its first map
+
+`the_small_samples_of_0_3_and_0_4_are_opened` failed in one whole run of four: `HUDDLE.MOVE` found no leader of a cell that had one. That test starts every server at a new address.
+By the logs, the leader's had only just entered the map, and a gateway asks for maps once a second. The search went on for 3 s with the map that it began with. It now takes the latest at each try.
+We read this cause from the logs and the code, and didn't reproduce it.

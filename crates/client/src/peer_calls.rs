@@ -5,7 +5,7 @@
 //! time. A request that changes something is never sent again once a server may have acted on it.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -75,7 +75,7 @@ impl Client {
         let (map, is_brief) = (self.map(), matches!(control, Control::GetOverview { .. }));
         let seats = map.seats(group).ok_or(Unanswered::NotAsked)?;
         let deadline = Instant::now() + if is_brief { Duration::ZERO } else { self.inner.deadline };
-        self.inner.admin.ask_leader(&map, seats, control, wait_max, deadline).await
+        self.inner.admin.ask_leader(|| self.map(), seats, control, wait_max, deadline).await
     }
 
     /// Why `server` has refused this client's calls, if it has since then.
@@ -163,7 +163,7 @@ impl AdminConnections {
     /// once. `control` goes to a second server only if the first did nothing, or if it only reads.
     pub async fn ask_leader(
         &self,
-        map: &Map,
+        latest_map: impl Fn() -> Arc<Map>,
         seats: Seats,
         control: &Control,
         wait_max: Duration,
@@ -174,6 +174,8 @@ impl AdminConnections {
         let group = (seats.servers, coordinates);
         let mut next = lock(&self.leaders).get(&group).copied();
         loop {
+            // The leader may have a new address, which the client learns only meanwhile.
+            let map = latest_map();
             let mut untried = seats.servers.to_vec();
             // Each server that doesn't lead, with the one that it follows.
             let mut followers = BTreeMap::new();
