@@ -18,3 +18,4 @@ The test is `consecutive_reads_stay_one_query_around_a_key_in_doubt`, which fail
 
 **Still open.** Reading the code showed that the limits on a batch's size cut a run of reads too, and nothing joins the parts into one snapshot.
 `a_long_pipeline_of_reads_is_one_snapshot` is expected to fail. No bounded memory can do that for a pipeline of any length, but a guess from earlier values shouldn't cut one that would fit. That is untried.
+A review added that a gateway which is short of memory makes its batches smaller too.

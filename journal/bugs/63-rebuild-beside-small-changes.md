@@ -1,6 +1,6 @@
 # 63. Small changes to large items keep a rebuild from ending
 
-**Fixed.** Found by the reviews and tests of 0.4.
+**Open again** (see the end). Found by the reviews and tests of 0.4.
 
 **How it showed.** With 200 `HINCRBY`s a second on hashes of 1 MB, an emptied server wasn't ready after 5.7 GB had been sent for a table of 200 MB.
 
@@ -16,3 +16,9 @@ from the size that it then has, and not from 256 MiB.
 **What failed.** We didn't keep one view and replay the log, which would slow nobody. While a view is kept, the giver's disk can't reuse space, and 200 such changes a second would take 200 MB a second.
 
 **Review.** A review read the throttle and the transfer's allowance for a load that they miss, and found none. For floods of large writes, see [bug 62](62-refused-writes-go-to-followers.md).
+
+**It has returned.** The case passed in two whole runs of CI, and failed in one, on `d8df09ee`: 1,674 MB were sent in 70 s. It then failed 4 times in 6 beside the end of that run, which has the floods of large writes.
+Minutes later the same program passed 8 times in 8, and a copy of the case that keeps the servers' logs 21 times in 21. So no failure has logs. We don't know whether 0.5 fails under that load too.
+
+Three of those 21 runs had an election, so we guessed that the source had lost the lead, after which nothing throttles writes. A trial had such a source ask the leader to slow large commands.
+But without it, three forced elections in mid-copy did no harm, so the trial wasn't kept. Next, keep the logs and run the case beside `62-huge_writes`, since a slow disk is the other suspect.
