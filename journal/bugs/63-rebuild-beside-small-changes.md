@@ -18,7 +18,10 @@ from the size that it then has, and not from 256 MiB.
 **Review.** A review read the throttle and the transfer's allowance for a load that they miss, and found none. For floods of large writes, see [bug 62](62-refused-writes-go-to-followers.md).
 
 **It has returned.** The case passed in two whole runs of CI, and failed in one, on `d8df09ee`: 1,674 MB were sent in 70 s. It then failed 4 times in 6 beside the end of that run, which has the floods of large writes.
-Minutes later the same program passed 8 times in 8, and a copy of the case that keeps the servers' logs 21 times in 21. So no failure has logs. We don't know whether 0.5 fails under that load too.
+Minutes later the same program passed 8 times in 8, and a copy of the case that keeps the servers' logs 21 times in 21. We don't know whether 0.5 fails under that load too.
 
 Three of those 21 runs had an election, so we guessed that the source had lost the lead, after which nothing throttles writes. A trial had such a source ask the leader to slow large commands.
-But without it, three forced elections in mid-copy did no harm, so the trial wasn't kept. Next, keep the logs and run the case beside `62-huge_writes`, since a slow disk is the other suspect.
+But without it, three forced elections in mid-copy did no harm, so the trial wasn't kept.
+
+That copy, which waits 24 s, then failed 3 times in 8 beside `62-huge_writes_and_faults`, and 0 in 6 a minute later. The logs of the failures show no election, and the link was full throughout.
+Next, record which server is the source, and whether the leader throttles at all.
