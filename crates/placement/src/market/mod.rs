@@ -118,6 +118,7 @@ impl Market {
             noise_factor: self.noise.factor(move_price),
             sample: self.sampling.advance(seconds, bids.len()),
             cells,
+            bundles: Default::default(),
         };
         Round { grants: outcome.grants, prices }
     }

@@ -1,7 +1,12 @@
 //! What placement sends between routers, cells and the coordinator. None of it affects an answer.
 
+mod bundles;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::bundles::{
+    BundlePrices, Bundling, Reached, SeatId, SeatPrices, ShelfReport, Standing, Targets, Terms,
+};
 use crate::CellId;
 
 /// The shape of one query, sent with each of its requests.
@@ -23,6 +28,8 @@ pub struct Summary {
     /// Whether it is outside the [`QuerySample`], so that it pays no rent. `cells` then lists only
     /// those that hold more of it than chance would give.
     pub is_skipped: bool,
+    /// What it has to do with bundles.
+    pub bundling: Bundling,
 }
 
 impl Summary {
@@ -58,6 +65,8 @@ pub struct Demand {
     pub holdout: HoldoutCount,
     /// Its visits since the last report.
     pub traffic: Traffic,
+    /// How often the items that it might have copied were read, since the last report.
+    pub reached: Vec<Reached>,
 }
 
 /// One cell's load, in item reads a second. Under the automatic read limit, other work is counted
@@ -189,6 +198,8 @@ pub struct ClusterPrices {
     pub sample: QuerySample,
     /// Every cell, indexed by id.
     pub cells: Vec<CellPrices>,
+    /// What a copy on a server costs, and is likely to save.
+    pub bundles: BundlePrices,
 }
 
 /// What others need to know of one cell.
