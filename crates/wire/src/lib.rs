@@ -42,6 +42,7 @@ pub mod redis_cluster;
 pub mod replica;
 pub mod seating;
 pub mod seeding;
+pub mod signs;
 pub mod snapshot;
 pub mod step;
 pub mod usage;

@@ -1,0 +1,47 @@
+//! *Signs*: the few keys by which routers find a whole set. No answer depends on any of it.
+//!
+//! A server numbers what it announces. So a router can tell what it has missed, whichever way the news came,
+//! and asks for that.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyHash, ServerId};
+
+/// What a server says of one key. It replaces whatever that server said of it before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sign {
+    /// The key.
+    pub hash: KeyHash,
+    /// What is said.
+    pub kind: SignKind,
+}
+
+/// What a sign says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SignKind {
+    /// The server has a bundle with this key, and may be asked for the whole query.
+    Set,
+    /// It has a copy of this item, which many sets share.
+    Item,
+    /// Its cell owns a set with this key.
+    Owned,
+    /// The sign is withdrawn.
+    Gone,
+}
+
+/// The announcements of one server whose numbers are `after + 1 ..= through`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct SignSpan {
+    pub server: ServerId,
+    pub after: u64,
+    pub through: u64,
+}
+
+/// Announcements, oldest first. Those that have since been replaced may be left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct SignNews {
+    pub span: SignSpan,
+    pub signs: Vec<Sign>,
+}
