@@ -61,7 +61,8 @@ def history_in(welcome):
 def read_request(cell, history, keys):
     request_id, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
     numbers = READ, request_id, cell, history, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat
-    head = map(varint, numbers)
+    no_borrowing = 0
+    head = map(varint, [*numbers, no_borrowing])
     lookups = (struct.pack("<BI", 0, len(key)) + key.encode("latin-1") for key in keys)
     return b"".join([*head, struct.pack("<I", len(keys)), *lookups])
 
@@ -77,6 +78,7 @@ def answers_in(frame):
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
     _applied, _changed, _joint, _holds_from, _holds_until = (take_varint(file) for _ in range(5))
+    _nothing_lent = take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):
         yield (kind := take_varint(file))

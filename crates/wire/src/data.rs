@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
 use crate::ask::{Ask, Told};
+use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::copies::FenceNews;
 pub use crate::item::Condition;
@@ -62,6 +63,8 @@ pub struct Read {
     pub summary: Option<Summary>,
     /// None in a query's first round.
     pub repeat: Option<Box<Repeat>>,
+    /// Whether the server's copies may answer.
+    pub borrow: Option<Borrow>,
 }
 
 impl Read {
@@ -77,6 +80,7 @@ impl Read {
             reply_bytes_max: u32::MAX,
             summary,
             repeat: None,
+            borrow: None,
         }
     }
 }
@@ -127,6 +131,8 @@ pub enum ReplyBody {
         news: FenceNews,
         /// Where they stand in the log.
         dates: Dates,
+        /// None if no answer is from a copy.
+        lent: Option<Box<Lent>>,
     },
     /// Nothing was done, and nothing ever will be: the request may be sent again.
     Refused(Refusal),
@@ -143,7 +149,8 @@ pub enum ReplyBody {
 impl ReplyBody {
     /// The reply to [`Read::sign_of_life`].
     pub fn sign_of_life() -> Self {
-        Self::Read { answers: Vec::new(), news: FenceNews::default(), dates: Dates::default() }
+        let (answers, news, dates, lent) = Default::default();
+        Self::Read { answers, news, dates, lent }
     }
 }
 

@@ -11,6 +11,7 @@
 
 pub mod ask;
 pub mod backup;
+pub mod bundles;
 pub mod codec;
 pub mod commit;
 pub mod control;

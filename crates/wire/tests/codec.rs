@@ -25,6 +25,7 @@ fn read_request() -> Request {
     let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
     let read = Read {
         repeat: Some(Box::new(Repeat { since: Some(300), ..Repeat::default() })),
+        borrow: Some(Default::default()),
         fences_after: u64::MAX,
         mode: ReadMode::Checked,
         wants_values: true,
@@ -67,6 +68,11 @@ fn read_reply() -> Reply {
         wall_time: UnixMillis(-1),
     };
     reply(ReplyBody::Read {
+        lent: Some(Box::new(huddle_wire::bundles::Lent {
+            session: Default::default(),
+            expires_at: UnixMillis::NEVER,
+            copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9, joint: 7 } })],
+        })),
         answers,
         news,
         dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 }, ..Dates::default() },
@@ -144,8 +150,12 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
 fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let value = Bytes::from(vec![7; 5000]);
     let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
-    let message =
-        reply(ReplyBody::Read { answers, news: FenceNews::default(), dates: Dates::default() });
+    let message = reply(ReplyBody::Read {
+        answers,
+        news: FenceNews::default(),
+        dates: Dates::default(),
+        lent: None,
+    });
     let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);

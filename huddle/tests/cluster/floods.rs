@@ -47,6 +47,7 @@ async fn flood_without_reading(mode: ReadMode) {
         let lookups = vec![Lookup { key: "large".into(), proof: None }];
         let read = Read {
             repeat: None,
+            borrow: None,
             fences_after: 0,
             mode,
             wants_values: true,

@@ -265,7 +265,7 @@ impl Reading<'_> {
         );
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
-        self.context.reply(requester, ReplyBody::Read { answers, news, dates });
+        self.context.reply(requester, ReplyBody::Read { answers, news, dates, lent: None });
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(
             now,

@@ -241,7 +241,10 @@ impl Reader {
         let served =
             Served { summary, items: served, more_items: 0, visits: 1, pings, value_bytes };
         let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
-        Attempt::Answered(self.reply(id, ReplyBody::Read { answers, news, dates }), served)
+        Attempt::Answered(
+            self.reply(id, ReplyBody::Read { answers, news, dates, lent: None }),
+            served,
+        )
     }
 
     /// Says that nothing was done.

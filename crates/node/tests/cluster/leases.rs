@@ -42,6 +42,7 @@ fn ask_with_proof(
     let lookups = vec![Lookup { key: key(item), proof }];
     let read = Read {
         repeat: None,
+        borrow: None,
         fences_after: 0,
         mode,
         wants_values: true,
@@ -351,6 +352,7 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
     let (leader, item) = (shop.leader_of(CELL).unwrap(), shop.native_of(CELL));
     let read = Read {
         repeat: None,
+        borrow: None,
         fences_after: 0,
         mode: ReadMode::Lease,
         wants_values: true,

@@ -1,9 +1,9 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat), count: u32,
+//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
-//! reply    1, postcard(id, term, leader, load, news, dates),
+//! reply    1, postcard(id, term, leader, load, news, dates, lent),
 //!          count: u32, bytes of all values: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then all the values, end to end
@@ -55,6 +55,7 @@ impl Message for Request {
             reply_bytes_max,
             summary,
             repeat,
+            borrow,
         } = read;
         head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
         head.put_u8(READ);
@@ -62,7 +63,7 @@ impl Message for Request {
             head,
             &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
         );
-        put_postcard(head, &(reply_bytes_max, asks, repeat));
+        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow));
         head.put_u32_le(lookups.len() as u32);
         for Lookup { key, proof } in lookups {
             head.put_u8(u8::from(proof.is_some()) * HAS_PROOF);
@@ -83,7 +84,7 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks, repeat) = cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat, borrow) = cursor.postcard()?;
         let count = cursor.count()?;
         let mut lookups = Vec::with_capacity(count);
         for _ in 0..count {
@@ -103,6 +104,7 @@ impl Message for Request {
             reply_bytes_max,
             summary,
             repeat,
+            borrow,
         };
         Ok(Self { id, cell, history, body: RequestBody::Read(read) })
     }
@@ -113,13 +115,13 @@ impl Message for Reply {
         if let ReplyBody::Mirror(body) = &self.body {
             return mirror_reads::put_reply(head, self, body);
         }
-        let ReplyBody::Read { answers, news, dates } = &self.body else {
+        let ReplyBody::Read { answers, news, dates, lent } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
         head.reserve(128 + 5 * answers.len());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates));
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, lent));
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
         answers.iter().for_each(|answer| put_answer(head, answer));
@@ -145,7 +147,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, news, dates) = cursor.postcard()?;
+        let (id, term, leader, load, news, dates, lent) = cursor.postcard()?;
         let count = cursor.count()?;
         let value_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
@@ -156,7 +158,7 @@ impl Message for Reply {
         }
         head.finish()?;
         cursor.finish()?;
-        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, news, dates } })
+        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, news, dates, lent } })
     }
 }
 

@@ -127,6 +127,7 @@ impl Query {
             reply_bytes_max,
             summary,
             repeat,
+            borrow: None,
         };
         let mut part = SubRequest { cell, server, positions };
         if may_choose && answerer.is_none() {

@@ -44,7 +44,7 @@ impl FakeCluster {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
                     let news = self.news.get(&cell).cloned().unwrap_or_default();
-                    ReplyBody::Read { answers, news, dates: Default::default() }
+                    ReplyBody::Read { answers, news, dates: Default::default(), lent: None }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),

@@ -1,0 +1,34 @@
+//! What routers ask of a server's copies, and what a copy costs.
+//!
+//! A *bundle* is read-only copies of one set, on one server. That server is their *holder*. It answers an
+//! ordinary read from them and from its own cell's items together, if the read asks to [`Borrow`].
+
+use huddle_base::UnixMillis;
+use serde::{Deserialize, Serialize};
+
+use crate::copies::{Fence, Session};
+use crate::snapshot::Origin;
+
+/// So many copies take one permit of the move budget. Measured: `journal/bundles.md`.
+pub const COPIES_PER_PERMIT: u32 = 10;
+/// The share of a permit that one copy takes.
+pub const COPY_PRICE: f32 = 1.0 / COPIES_PER_PERMIT as f32;
+
+/// Lets a server answer a read's keys from its copies. Only keys without asks are lent, and none if the read has a
+/// [`since`](crate::snapshot::Repeat::since).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Borrow {
+    /// Ends the session in which it last answered this router. It may not have heard so.
+    pub fence: Option<Fence>,
+}
+
+/// Which of a reply's values are copies. The reply's dates say nothing of those.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lent {
+    /// They count only if this session had no fence when the query began.
+    pub session: Session,
+    /// The soonest expiry among them.
+    pub expires_at: UnixMillis,
+    /// Each one's position in the read, in rising order, with its owner and how new it is.
+    pub copies: Vec<(u16, Origin)>,
+}
