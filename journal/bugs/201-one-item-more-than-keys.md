@@ -1,6 +1,6 @@
 # 201: A cell at rest counts one item more than it has keys
 
-**Open.** The likely cause is harmless, but the run's disks are gone, so it isn't proved. There is no test.
+**Fixed.**
 
 ## What was seen
 
@@ -22,8 +22,9 @@ After failed moves, homing backs off for up to 25 s. The check overwrites its `d
 - **A placeholder** is unlikely. Only `d:` keys expire so soon, and all were overwritten.
 - **A fault of the table** is unlikely, but not excluded. A count that drifted would have to be the same on three replicas, though two of them had been rebuilt during the run. The 58 judged scans missed no key.
 
-## What is left
+## The fix
 
-The check should let tombstones go home before it pauses moves, and then compare as strictly as now. If the difference recurs, resume moves: one that stays is no tombstone.
+It [recurred on `093fa86e`](../runs/0.6-promises.md), with three items. On that run's disks, the difference went once moves were resumed, which only tombstones explain.
 
-It has since [recurred on `093fa86e`](../runs/0.6-promises.md), with three items. On that run's disks, the difference went once moves were resumed.
+We first meant to change the check. But a user expects the status to count what `DBSIZE` does, so it now leaves out tombstones and placeholders, and the check stays as it was.
+The test is `the_status_does_not_count_deleted_items_whose_records_cannot_go_home`.

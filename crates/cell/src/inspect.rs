@@ -39,7 +39,7 @@ pub fn survey_table(
 ) -> TableSurvey {
     let state = State::load(cell, table);
     TableSurvey {
-        items: state.totals.key_counts.iter().map(|it| it.keys).sum(),
+        items: state.totals.keys(),
         mend_serial: state.totals.recovery.serial,
         is_unmended: state.reconciling.is_unmended(generation, term),
     }
@@ -64,7 +64,7 @@ impl Cell {
             staged_bytes: totals.staged_bytes,
             capacity_bytes: totals.capacity_bytes,
             capacity_serial: totals.capacity_serial,
-            items: totals.items,
+            items: totals.keys(),
             moved: totals.permits.moved_total,
             open_moves: open_moves as u32,
             items_served: self.traffic.evidence.items_served,

@@ -10,7 +10,14 @@ use huddle_wire::KeyHash;
 use huddle_wire::keyspace::{DATABASES, Database, KeyCount};
 
 use super::layout::{Header, ItemKey, Section, scan_keys};
-use super::{Applier, State};
+use super::{Applier, State, Totals};
+
+impl Totals {
+    /// The keys that exist, in all databases.
+    pub fn keys(&self) -> u64 {
+        self.key_counts.iter().map(|it| it.keys).sum()
+    }
+}
 
 /// What the counts know of a key.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

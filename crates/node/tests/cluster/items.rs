@@ -400,3 +400,17 @@ fn a_write_whose_results_are_too_large_changes_nothing() {
     let length = Change::run("long", vec![Operation::Read(Projection::Length)]);
     assert_eq!(run_all(&mut shop, vec![length]), [Value::Integer(LARGE_BYTES as i64 - 100)]);
 }
+
+#[test]
+fn the_status_does_not_count_deleted_items_whose_records_cannot_go_home() {
+    let mut shop = Shop::open_with(6, 6, crate::shop::hashed());
+    assert!(shop.gather(0..20, CellId(1)) > 0);
+    shop.settle();
+    shop.order(Order::PauseMoves(true)).unwrap();
+    shop.run(Duration::from_secs(3));
+    shop.write(ITEMS);
+    shop.delete(0..20);
+    shop.run(Duration::from_secs(3));
+    let counted = shop.status_of(CellId(0)).items + shop.status_of(CellId(1)).items;
+    assert_eq!(counted, ITEMS.len() as u64 - 20);
+}

@@ -177,7 +177,7 @@ pub struct CellStatus {
     pub capacity_bytes: u64,
     /// The map's `capacity_serial` that goes with it.
     pub capacity_serial: u64,
-    /// Items that the cell owns, tombstones included.
+    /// Items that the cell owns, and that exist.
     pub items: u64,
     /// Items that have left the cell, ever.
     pub moved: u64,
