@@ -229,9 +229,9 @@ impl Client {
     }
 
     /// The sum of the cells' running counts, for each database. It is off by the items that are
-    /// between two cells, and includes those whose expiry has only just passed. Leaders give
-    /// them under their leases.
+    /// between two cells, and includes those whose expiry has only just passed.
     pub async fn key_counts(&self) -> Result<[KeyCount; DATABASES], Error> {
+        self.pass_guard().await?;
         let mut asking = JoinSet::new();
         for cell in self.stocked_cells() {
             asking.spawn(self.clone().key_counts_of(cell));
@@ -264,6 +264,13 @@ impl Client {
         let map = self.map();
         let may_hold_keys = |it: &CellEntry| !it.is_being_added() || map.may_have_started(it);
         map.live_cells().filter(|(_, entry)| may_hold_keys(entry)).map(|(cell, _)| cell).collect()
+    }
+
+    /// Waits until enough cells have answered to show that no recovery had given any of this map's up. The
+    /// page at the end of a scan needs no request, and is guarded like any other result.
+    async fn pass_guard(&self) -> Result<(), Error> {
+        let page = self.call(|caller| Call::List(list_from(Cursor::END, None, 1), caller)).await?;
+        page.map(drop).ok_or_else(|| Error::Unavailable("too few cells answer".into()))
     }
 
     async fn key_counts_of(self, cell: CellId) -> Result<[KeyCount; DATABASES], Error> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Options, Want};
 use huddle_wire::generation::Generation;
+use huddle_wire::keyspace::{Cursor, List};
 use huddle_wire::{CellId, Map};
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -49,6 +50,19 @@ fn fewer_cells_than_the_guard_has_fool_no_router_however_its_clock_stood_still()
         let write = cluster.begin_write(vec![Change::delete(key[0].clone())]);
         assert!(!gets_a_value(&mut cluster, &key), "{given_up} of {cells} cells answered");
         assert_eq!(cluster.end_write(write), [Written::Unknown]);
+    }
+}
+
+/// The client's count of keys relies on this.
+#[test]
+fn the_empty_page_at_the_end_of_a_scan_is_guarded_too() {
+    for given_up in [0, 1] {
+        let (mut cluster, _) = serving(3, plain());
+        (0..given_up).for_each(|_| give_up(&mut cluster, 1));
+        let end = List { from: Cursor::END, ..List::default() };
+        let ticket = cluster.router.list(cluster.now, end).unwrap();
+        cluster.wait(millis(4000));
+        assert_eq!(cluster.listed[&ticket].is_some(), given_up == 0);
     }
 }
 

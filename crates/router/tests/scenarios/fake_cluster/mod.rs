@@ -96,6 +96,7 @@ pub struct FakeCluster {
     writing: BTreeMap<Ticket, Vec<Change>>,
     written: BTreeMap<Ticket, Vec<Written>>,
     pub resolved: BTreeMap<Ticket, Resolution>,
+    pub listed: BTreeMap<Ticket, Option<keyspace::Page>>,
     commits: commits::Commits,
     /// For a sibling, the first router, with its own copy of the cluster. It runs in step.
     first: Option<Box<FakeCluster>>,
@@ -170,6 +171,7 @@ impl FakeCluster {
             writing: BTreeMap::new(),
             written: BTreeMap::new(),
             resolved: BTreeMap::new(),
+            listed: BTreeMap::new(),
             commits: Default::default(),
             first: None,
             woken: Arc::default(),
@@ -325,9 +327,8 @@ impl FakeCluster {
                     self.written.insert(*ticket, written(&self.writing[ticket], ended.clone()));
                 }
                 Output::Resolved(ticket, how) => drop(self.resolved.insert(*ticket, *how)),
-                Output::Listed(..) | Output::Locked(..) => {
-                    unimplemented!("scans and locks")
-                }
+                Output::Listed(ticket, page) => drop(self.listed.insert(*ticket, page.clone())),
+                Output::Locked(..) => unimplemented!("locks"),
                 Output::Request(server, request) if self.clogged.contains(server) => {
                     unsent.push(request.id);
                     continue;
