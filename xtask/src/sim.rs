@@ -12,13 +12,14 @@ const WORKLOADS: [&str; 5] = [
     "--workload transactions",
     "--workload expiries",
 ];
-const MODES: [&str; 9] = [
+const MODES: [&str; 10] = [
     "",
     " --reading-threads",
     " --mirrors",
     " --mirrors --freezes",
     " --mirrors --freezes --ambushes",
     " --mirrors --freezes --ambushes --panels",
+    " --siblings --freezes",
     " --stalls",
     " --death",
     " --wide",

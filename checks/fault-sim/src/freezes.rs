@@ -59,6 +59,11 @@ impl World {
     }
 
     pub fn freeze(&mut self, process: Process, until: Micros) {
+        let Process::Router(router) = process else { return self.stop_clock(process, until) };
+        self.family(router).into_iter().for_each(|it| self.stop_clock(Process::Router(it), until));
+    }
+
+    fn stop_clock(&mut self, process: Process, until: Micros) {
         let (clock, paused_until) = match process {
             Process::Server(server) => {
                 let host = &mut self.servers[server];

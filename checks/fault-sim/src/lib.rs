@@ -36,6 +36,7 @@ mod routers;
 mod scenario;
 mod seat_moves;
 mod servers;
+mod siblings;
 mod stale_exclusion;
 mod stalls;
 mod surge;
@@ -114,6 +115,8 @@ pub struct Options {
     pub workload: Workload,
     /// Whether servers answer reads on other threads than their node's.
     pub reading_threads: bool,
+    /// Whether some routers are threads of one process.
+    pub siblings: bool,
     /// Whether routers read at mirrors.
     pub mirrors: bool,
     /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.

@@ -27,6 +27,9 @@ struct Args {
     /// Let servers answer reads on other threads, as with `huddle server --threads 2`.
     #[arg(long)]
     reading_threads: bool,
+    /// Make some routers threads of one process.
+    #[arg(long)]
+    siblings: bool,
     /// Let routers read at mirrors.
     #[arg(long)]
     mirrors: bool,
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
     let options = Options {
         workload: args.workload,
         reading_threads: args.reading_threads,
+        siblings: args.siblings,
         mirrors: args.mirrors,
         freezes: args.freezes,
         ambushes: args.ambushes,

@@ -1,6 +1,7 @@
 //! The simulated shell of a router: it feeds a production `Router`, and carries out what it asks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use huddle_base::Time;
 use huddle_router::{Output, Port, Router};
@@ -11,6 +12,7 @@ use rand::Rng;
 
 use crate::checks::{Checked, Promise, Violation, ensure};
 use crate::network::{Process, ToRouter, ToServer};
+use crate::siblings::Woken;
 use crate::world::{Clock, Event, MILLISECOND, Micros, World};
 
 /// A router that takes this many turns at one instant is spinning.
@@ -23,18 +25,21 @@ pub(crate) struct RouterHost {
     /// Its open links, and those that it is opening.
     pub links: BTreeMap<(ServerId, Port), usize>,
     pub clock: Clock,
+    pub woken: Arc<Woken>,
     wake_at: Option<Micros>,
 }
 
 impl RouterHost {
     pub fn new(clock: Clock) -> Self {
-        Self { router: None, paused_until: 0, links: BTreeMap::new(), clock, wake_at: None }
+        let (links, woken) = Default::default();
+        Self { router: None, paused_until: 0, links, clock, woken, wake_at: None }
     }
 }
 
 impl World {
     pub fn start_router(&mut self, router: usize) -> Checked {
-        if self.routers[router].router.is_some() {
+        let family = self.family(router);
+        if self.routers[router].router.is_some() || router != family[0] {
             return Ok(());
         }
         // It gets its map from any server, however old that server's is.
@@ -48,12 +53,24 @@ impl World {
         };
         self.checks.identity.check_id("a router", cluster_id)?;
         let (id, options) = (RouterId(self.random.random()), self.scenario.routers[router].clone());
-        let host = &mut self.routers[router];
-        host.router = Some(Router::new(id, options, map, host.clock.read(self.now)));
-        self.step_router(router, |_, _| {})
+        let clock = self.routers[router].clock;
+        let first = Router::new(id, options, map, clock.read(self.now));
+        let common = Arc::clone(first.common());
+        self.routers[router].router = Some(first);
+        for &member in family.iter().filter(|_| family.len() > 1) {
+            let host = &mut self.routers[member];
+            let sibling = || Router::sibling(Arc::clone(&common), clock.read(self.now));
+            host.router.get_or_insert_with(sibling).set_waker(&Arc::clone(&host.woken).into());
+            host.clock = clock;
+        }
+        family.into_iter().try_for_each(|member| self.run_router(member))
     }
 
     pub fn crash_router(&mut self, router: usize) {
+        self.family(router).into_iter().for_each(|member| self.stop_router(member));
+    }
+
+    fn stop_router(&mut self, router: usize) {
         self.note(format_args!("router {router} crashes"));
         let host = &mut self.routers[router];
         (host.router, host.paused_until) = (None, 0);
@@ -112,15 +129,21 @@ impl World {
             turns += 1;
             ensure(turns < TURNS_MAX, Promise::Rest, || format!("router {router} spins"))?;
         }
+        let host = &self.routers[router];
+        if let Some(at) = host.router.as_ref().and_then(|it| host.clock.when(it.poll_timeout())) {
+            self.wake_router_at(router, at);
+        }
+        self.wake_siblings(router);
+        Ok(())
+    }
+
+    pub fn wake_router_at(&mut self, router: usize, at: Micros) {
         let host = &mut self.routers[router];
-        let due = host.router.as_ref().and_then(|running| host.clock.when(running.poll_timeout()));
-        if let Some(at) = due.map(|at| at.max(self.now + 10).max(host.paused_until))
-            && host.wake_at.is_none_or(|armed| at < armed)
-        {
+        let at = at.max(self.now + 10).max(host.paused_until);
+        if host.wake_at.is_none_or(|armed| at < armed) {
             host.wake_at = Some(at);
             self.schedule(at, Event::Wake(Process::Router(router)));
         }
-        Ok(())
     }
 
     fn carry_out_for_router(&mut self, router: usize, output: Output) -> Checked {

@@ -141,6 +141,7 @@ pub(crate) struct World {
     pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub has_freezes: bool,
+    pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
     pub death: Option<Death>,
@@ -173,6 +174,9 @@ impl World {
         let servers = scenario.servers() + usize::from(options.wide);
         let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
             .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries, seed));
+        if options.siblings {
+            crate::siblings::plan(&mut scenario);
+        }
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
@@ -200,6 +204,7 @@ impl World {
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
             has_freezes: options.freezes,
+            has_siblings: options.siblings,
             ambushes,
             stalls: options.stalls.then(Stalls::default),
             death,

@@ -437,6 +437,7 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
+            siblings: false,
             ambushes: false,
             panels: false,
             stalls: matches!(
