@@ -1,4 +1,4 @@
-//! The move feed: it tells routers which items have arrived in this cell.
+//! The move feed: it tells routers which items have arrived in this cell, and what `signs` its servers have announced.
 //!
 //! Its positions are log indexes, so a router can resume it at any replica. Routers use it only for
 //! hints, so no answer depends on it. It therefore keeps only the latest arrivals, in memory, and a
@@ -16,13 +16,17 @@ use std::time::Duration;
 use huddle_base::{SeededMap, Time};
 use huddle_wire::control::Notice;
 use huddle_wire::feed::News;
+use huddle_wire::signs::Sign;
 use huddle_wire::{ConnectionId, KeyHash};
 
 use crate::Cell;
 use crate::context::Context;
+use crate::signs::{self, HeardSigns};
 
 /// Arrivals wait at most this long, to share a message. Guessed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(40);
+/// Derived: signs then cause at most 800 notices a second, which is about 1% of a core.
+const SUBSCRIBERS_PER_SIGN_INTERVAL: usize = 4;
 /// A pass sends to this many subscribers, and then pauses. Derived: at 15 µs a message the leader
 /// is held up for half a millisecond, and up to 128 routers get news every [`BATCH_INTERVAL`].
 const SUBSCRIBERS_AT_ONCE: usize = 32;
@@ -34,17 +38,33 @@ const TAIL_ITEMS_MAX: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(crate) struct Feed {
-    /// Each with the log index through which it has been told.
-    subscribers: BTreeMap<ConnectionId, u64>,
+    subscribers: BTreeMap<ConnectionId, Told>,
     /// Former subscribers that now use a relay. They are only counted.
     relayed: BTreeSet<ConnectionId>,
     tail: Tail,
-    /// These two are as of the start of the latest pass.
+    pub signs: HeardSigns,
+    /// These three are as of the start of the latest pass.
+    sent_signs: u64,
     sent_map_version: u64,
     sent_at: Time,
     /// Where and when an unfinished pass goes on.
     rest_of_pass: Option<(ConnectionId, Time)>,
     has_news: bool,
+}
+
+/// How much of one replica's feed somebody has been told.
+#[derive(Clone, Copy, Debug)]
+pub struct Told {
+    /// A log index.
+    through: u64,
+    signs: Option<u64>,
+}
+
+impl Told {
+    /// Nothing yet. It begins after the log index `after`, or else now.
+    pub fn nothing(after: Option<u64>) -> Self {
+        Self { through: after.unwrap_or(u64::MAX), signs: None }
+    }
 }
 
 /// The latest arrivals.
@@ -66,8 +86,8 @@ impl Feed {
 
     /// The table has jumped to `applied`, and what arrived meanwhile is unknown.
     pub fn restart(&mut self, applied: u64) {
-        let Self { subscribers, relayed, .. } = std::mem::take(self);
-        *self = Self { subscribers, relayed, ..Self::new(applied) };
+        let Self { subscribers, relayed, signs, .. } = std::mem::take(self);
+        *self = Self { subscribers, relayed, signs, ..Self::new(applied) };
     }
 
     pub fn subscribe(
@@ -77,7 +97,7 @@ impl Feed {
         after: Option<u64>,
     ) {
         self.relayed.remove(&connection);
-        self.notify(context, connection, after.unwrap_or(u64::MAX));
+        self.notify(context, connection, Told::nothing(after));
     }
 
     pub fn unsubscribe(&mut self, connection: ConnectionId) {
@@ -113,23 +133,28 @@ impl Feed {
             Some((next, _)) => self.subscribers.range(next..),
             None => {
                 (self.sent_at, self.sent_map_version) = (now, context.map.version);
-                self.has_news = false;
+                (self.has_news, self.sent_signs) = (false, self.signs.count());
                 self.subscribers.range(..)
             }
         };
-        let waiting = waiting.map(|(&connection, &after)| (connection, after));
+        let waiting = waiting.map(|(&connection, &told)| (connection, told));
         let mut waiting: Vec<_> = waiting.take(SUBSCRIBERS_AT_ONCE + 1).collect();
         if waiting.len() > SUBSCRIBERS_AT_ONCE {
             self.rest_of_pass = waiting.pop().map(|(next, _)| (next, now + PAUSE_IN_A_PASS));
         }
-        for (connection, after) in waiting {
-            self.notify(context, connection, after);
+        for (connection, told) in waiting {
+            self.notify(context, connection, told);
         }
     }
 
     pub fn poll_timeout(&self) -> Time {
         if let Some((_, at)) = self.rest_of_pass {
             return at;
+        }
+        // Many sets soon end, so a few subscribers hear of them sooner.
+        if self.sent_signs != self.signs.count() && !self.subscribers.is_empty() {
+            let turns = self.subscribers.len().div_ceil(SUBSCRIBERS_PER_SIGN_INTERVAL) as u32;
+            return self.sent_at + (signs::BATCH_INTERVAL * turns).min(BATCH_INTERVAL);
         }
         match (self.has_news, self.subscribers.is_empty()) {
             (true, _) => self.sent_at + BATCH_INTERVAL,
@@ -138,26 +163,37 @@ impl Feed {
         }
     }
 
-    fn notify(&mut self, context: &mut Context, connection: ConnectionId, after: u64) {
+    fn notify(&mut self, context: &mut Context, connection: ConnectionId, told: Told) {
         let (cell, through) = (context.state.id, context.replica.applied());
-        let after = after.max(self.tail.starts_after).min(through);
+        let after = told.through.max(self.tail.starts_after).min(through);
         let arrived = self.tail.since(after);
-        let map_version = context.map.version;
-        context.notify(connection, Notice::Feed { cell, map_version, after, through, arrived });
-        self.subscribers.insert(connection, through);
+        let (map_version, signs) = (context.map.version, self.signs.since(told.signs));
+        context
+            .notify(connection, Notice::Feed { cell, map_version, after, through, arrived, signs });
+        self.subscribers.insert(connection, Told { through, signs: Some(self.signs.count()) });
     }
 }
 
 impl Cell {
-    /// The items that have arrived since the log index `after`, as far as they are still known.
-    pub fn news(&self, after: u64) -> News {
+    /// What is new since `told`, as far as that is still known. It then counts as told.
+    pub fn tell_news(&self, told: &mut Told) -> News {
         let (cell, through) = (self.context.state.id, self.context.replica.applied());
-        News { cell, through, arrived: self.feed.tail.since(after) }
+        let before =
+            std::mem::replace(told, Told { through, signs: Some(self.feed.signs.count()) });
+        let (arrived, signs) =
+            (self.feed.tail.since(before.through), self.feed.signs.since(before.signs));
+        News { cell, through, arrived, signs }
     }
 
-    /// The log index of the latest arrival that is known, or zero.
-    pub fn last_arrival(&self) -> u64 {
-        self.feed.tail.arrivals.back().map_or(0, |&(index, _)| index)
+    /// Whether there is any.
+    pub fn has_news(&self, told: Told) -> bool {
+        self.feed.tail.arrivals.back().is_some_and(|&(index, _)| told.through < index)
+            || told.signs != Some(self.feed.signs.count())
+    }
+
+    /// Tells routers of this server's signs. One that stands already costs nothing.
+    pub fn announce(&mut self, signs: impl IntoIterator<Item = Sign>) {
+        signs.into_iter().for_each(|sign| self.signs.announce(sign));
     }
 }
 

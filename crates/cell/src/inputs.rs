@@ -81,6 +81,9 @@ impl Cell {
             (CellMessage::Starved { share_per_mille }, _) => {
                 self.starvation.handle_starved(now, context, from, share_per_mille);
             }
+            (CellMessage::Signs(message), _) => {
+                self.signs.handle_message(now, context, &mut self.feed.signs, (from, message));
+            }
             (CellMessage::OffersToLead, _) => self.starvation.handle_offer(now, context, from),
             (CellMessage::Move { .. } | CellMessage::Detour { .. }, _) | (_, None) => {}
         }
@@ -131,6 +134,7 @@ impl Cell {
             (Control::GetHints { list, from }, _) => {
                 context.notify(connection, hints::page(context, &self.traffic.recent, list, from));
             }
+            (Control::GetSigns(span), _) => self.signs.handle_request(context, connection, span),
             (Control::Copies { message, .. }, _) => {
                 self.copies.handle_message(now, context, Address::Router(connection), message)
             }

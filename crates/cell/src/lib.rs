@@ -113,6 +113,7 @@ mod reachability;
 mod read_holds;
 mod reading;
 mod round;
+mod signs;
 mod space;
 mod starvation;
 mod state;
@@ -136,6 +137,7 @@ use copies::Copies;
 pub use copies::REVOCATION_INTERVAL_DEFAULT;
 use expiry::Expiry;
 use feed::Feed;
+pub use feed::Told;
 pub use inspect::{Inspection, survey_table};
 use leader::Leader;
 use losses::Losses;
@@ -143,6 +145,7 @@ use pending::Pending;
 use reachability::Reachability;
 pub use reading::{Arrival, Attempt, Reader, Served, WaitCounts};
 use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
+use signs::OwnSigns;
 use starvation::Starvation;
 use writing::Writing;
 
@@ -167,6 +170,7 @@ pub struct Cell {
     copies: Copies,
     backlog: Backlog,
     feed: Feed,
+    signs: OwnSigns,
     traffic: Traffic,
     unchecked: Unchecked,
     waiting_reads: WaitingReads,
@@ -193,6 +197,7 @@ impl Cell {
     pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>, now: Time) -> Self {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
+            signs: OwnSigns::default(),
             context: Context::new(config, replica, map.clone()),
             traffic: Traffic::new(now),
             unchecked: Unchecked::default(),
@@ -272,6 +277,7 @@ impl Cell {
         {
             self.reachability.note_waiting_write(now);
         }
+        self.signs.advance(now, &mut self.context, &mut self.feed.signs);
         self.feed.advance(now, &mut self.context);
     }
 
@@ -306,6 +312,7 @@ impl Cell {
             .min(self.copies.poll_timeout(self.context.wall_clock))
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
+            .min(self.signs.poll_timeout())
             .min(self.feed.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.backlog.poll_timeout())

@@ -55,6 +55,10 @@ pub struct Args {
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
     pub hint_bytes: usize,
+    /// Memory for the few keys by which it finds each bundle or gathered set; with 0 it uses no bundle
+    #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().sign_bytes_max)]
+    #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
+    pub sign_bytes: usize,
     /// Which servers answer reads [default: as in the client library]
     #[arg(long, value_enum)]
     pub reads: Option<ReadsOption>,
@@ -190,6 +194,7 @@ impl Args {
             copies: self.copies,
             mirrors: self.mirrors,
             hint_bytes_max: self.hint_bytes,
+            sign_bytes_max: self.sign_bytes,
             value_bytes_max: self.router_value_bytes(self.thread_count()),
             // Each connection waits for its batch, and the budget bounds what batches ask for.
             sheds_backlog: false,

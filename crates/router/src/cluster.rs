@@ -12,6 +12,7 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_placement::Workload;
 use huddle_wire::data::{Request, RequestBody};
+use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, CellStage, KeyHash, Map, RequestId, ServerId, Slot};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -56,6 +57,7 @@ pub(crate) struct Cluster {
     domain: Option<String>,
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
+    seat_ids: FxHashMap<ServerId, SeatId>,
     /// The cells that give mirrors, in the order that all routers share.
     mirror_cells: Vec<CellId>,
     /// Each cell's leader is kept there, so that siblings learn from each other.
@@ -86,6 +88,7 @@ impl Cluster {
             domain,
             median_latency: MedianLatency::default(),
             homes: Vec::new(),
+            seat_ids: FxHashMap::default(),
             mirror_cells: Vec::new(),
             common,
             servers: FxHashMap::default(),
@@ -143,6 +146,10 @@ impl Cluster {
             let end = (usize::from(slots.last.0) + 1) / usize::from(SLOTS_PER_RUN);
             self.homes[first..end.max(first)].fill(Some(cell));
         }
+        self.seat_ids.clear();
+        for (cell, entry) in map.live_cells() {
+            self.seat_ids.extend((0..3).map(|at| (entry.seats.servers[at], SeatId::new(cell, at))));
+        }
         // The first servers also host the coordinator, so they come last.
         self.mirror_cells = map.live_cells().map(|(cell, _)| cell).collect();
         self.mirror_cells.reverse();
@@ -169,6 +176,10 @@ impl Cluster {
     pub fn seats(&self, cell: CellId) -> Option<[ServerId; 3]> {
         let entry = self.map.cell(cell).filter(|entry| entry.stage != CellStage::Removed)?;
         Some(entry.seats.servers)
+    }
+
+    pub fn seat_of(&self, server: ServerId) -> Option<SeatId> {
+        self.seat_ids.get(&server).copied()
     }
 
     pub fn server(&mut self, id: ServerId) -> &mut Server {

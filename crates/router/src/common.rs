@@ -30,13 +30,14 @@ use crate::progress::Progress;
 use crate::proofs::Proofs;
 use crate::server::Liveness;
 use crate::write_windows::Window;
-use crate::{Hints, Options};
+use crate::{Hints, Options, Signs};
 
 /// The state that a router shares with its siblings. See [`Router::sibling`](crate::Router::sibling).
 pub struct Common {
     pub(crate) id: RouterId,
     pub(crate) options: Options,
     pub(crate) hints: Lock<Hints>,
+    pub(crate) signs: Lock<Signs>,
     pub(crate) proofs: Lock<Proofs>,
     pub(crate) progress: Progress,
     pub(crate) contacts: Arc<Contacts>,
@@ -88,6 +89,7 @@ impl Common {
         Self {
             id,
             hints: Lock::new(Hints::new(options.hint_bytes_max)),
+            signs: Lock::new(Signs::new(options.sign_bytes_max)),
             proofs: Lock::default(),
             progress: Progress::default(),
             contacts: Arc::default(),
@@ -129,6 +131,7 @@ impl Common {
             Arc::new(Self { background, ..Self::new(id, self.options.clone(), map) })
         });
         *self.hints.write() = Hints::new(0);
+        *self.signs.write() = Signs::new(0);
         *self.copies() = Copies::new(self.id, 0);
         *self.held.write() = Held::default();
     }

@@ -115,7 +115,7 @@ mod types;
 mod write_windows;
 
 pub use common::Common;
-pub use hints::Hints;
+pub use hints::{Hints, Signs};
 pub use huddle_wire::Port;
 pub use options::{Mirrors, Options, Reads};
 pub use overload::Shedding;

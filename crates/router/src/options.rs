@@ -34,6 +34,8 @@ pub struct Options {
     pub mirrors: Mirrors,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
+    /// The most memory for signs: the few keys by which a set is found. With zero, it uses no bundle.
+    pub sign_bytes_max: usize,
     /// The most keys in all unfinished queries and writes. Beyond it, new ones are refused.
     pub keys_in_flight_max: usize,
     /// The most bytes of values that unfinished queries may hold. A query that passes it fails.
@@ -54,6 +56,7 @@ impl Default for Options {
             copies: 10_000,
             mirrors: Mirrors::Auto,
             hint_bytes_max: 64 << 20,
+            sign_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,
             sheds_backlog: true,

@@ -250,6 +250,8 @@ pub struct Counters {
     pub mirror_misses: u64,
     /// Moves heard of through feeds.
     pub feed_items: u64,
+    /// Signs heard of, or withdrawn, through feeds.
+    pub feed_signs: u64,
     /// Copies held now.
     pub copies: u64,
     /// Items that it now reads at mirrors, or is considering for that.
@@ -260,6 +262,10 @@ pub struct Counters {
     pub hints: u64,
     /// Memory that the hints take now.
     pub hint_bytes: u64,
+    /// Signs held now.
+    pub signs: u64,
+    /// Memory that they take now.
+    pub sign_bytes: u64,
     /// Keys in unfinished queries and writes now.
     pub keys_in_flight: u64,
     /// Queries that wait for room under the limit now.

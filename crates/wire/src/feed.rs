@@ -1,8 +1,9 @@
-//! News of moves, on its way from cells to a *relay*: a server that merges every cell's feed into
+//! News of moves and signs, on its way from cells to a *relay*: a server that merges every cell's feed into
 //! one stream for some of the routers. No answer depends on any of it.
 
 use serde::{Deserialize, Serialize};
 
+use crate::signs::SignNews;
 use crate::{CellId, KeyHash};
 
 /// A part of a cell's feed.
@@ -14,6 +15,8 @@ pub struct News {
     pub through: u64,
     /// The items that arrived in it, and haven't left.
     pub arrived: Vec<KeyHash>,
+    /// What its servers have announced meanwhile.
+    pub signs: Vec<SignNews>,
 }
 
 /// Between a relay and a replica of some cell.

@@ -18,6 +18,7 @@ use crate::feed::FeedMessage;
 use crate::founding::Sender;
 use crate::moves::MoveMessage;
 use crate::replica::{Body, RaftMessage, ReplicaMessage};
+use crate::signs::SignMessage;
 use crate::{CellId, ConnectionId, Map, RequestId, ServerEntry, ServerId};
 
 /// From one server to another.
@@ -169,6 +170,8 @@ pub enum CellMessage {
     Starved { share_per_mille: u16 },
     /// The answer of a follower that gets far more.
     OffersToLead,
+    /// From another replica of the same cell.
+    Signs(SignMessage),
     /// From a leader to a follower, which sends `messages` to the server `to` of `cell` as its own.
     Detour { cell: CellId, to: ServerId, messages: Vec<MoveMessage> },
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyHash, ServerId};
+use crate::{ConnectionId, KeyHash, ServerId};
 
 /// What a server says of one key. It replaces whatever that server said of it before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,4 +44,15 @@ pub struct SignSpan {
 pub struct SignNews {
     pub span: SignSpan,
     pub signs: Vec<Sign>,
+}
+
+/// Between the servers of a cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SignMessage {
+    /// The sender's latest.
+    News(SignNews),
+    /// The router on this connection of the sender's has asked for some of the receiver's.
+    Ask(ConnectionId, SignSpan),
+    /// The answer.
+    Page(ConnectionId, SignNews),
 }

@@ -13,7 +13,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 20] = [
+const ROUTER_COUNTERS: [RouterMetric; 21] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -36,13 +36,16 @@ const ROUTER_COUNTERS: [RouterMetric; 20] = [
     ("mirror_hits", "Keys that those mirrors held", |all| all.mirror_hits),
     ("mirror_misses", "Keys that they lacked", |all| all.mirror_misses),
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
+    ("feed_signs", "Signs heard of, or withdrawn, through feeds", |all| all.feed_signs),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 7] = [
+const ROUTER_GAUGES: [RouterMetric; 9] = [
     ("copies", "Leased copies held", |all| all.copies),
     ("mirrored_items", "Items that are, or may be, read at mirrors", |all| all.mirrored_items),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
+    ("signs", "Signs held", |all| all.signs),
+    ("sign_bytes", "Memory that signs take", |all| all.sign_bytes),
     ("keys_in_flight", "Keys in unfinished queries and writes", |all| all.keys_in_flight),
     ("queries_waiting", "Queries that wait for room under the limit", |all| all.queries_waiting),
     ("in_flight_limit_bytes", "What running queries may ask for", |all| all.in_flight_limit_bytes),

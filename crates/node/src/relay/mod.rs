@@ -74,18 +74,22 @@ impl Relay {
     }
 
     /// Takes a [`FeedMessage::Tell`].
-    pub fn handle_news(&mut self, from: ServerId, news: News, leads: bool, map: &Map) {
+    pub fn handle_news(&mut self, from: ServerId, mut news: News, leads: bool, map: &Map) {
         let Some(source) = self.sources.get_mut(&news.cell) else { return };
+        // A replica that is no longer asked goes on sending for a while.
         if source.server(news.cell, map) == Some(from) {
             source.is_fit = !leads;
+        } else {
+            news.signs.clear();
         }
-        // A replica that is no longer asked goes on sending for a while.
         if source.heard_through >= Some(news.through) {
-            return;
+            news.arrived.clear();
         }
-        source.heard_through = Some(news.through);
-        if !news.arrived.is_empty() && self.batch_items + news.arrived.len() <= BATCH_ITEMS_MAX {
-            self.batch_items += news.arrived.len();
+        source.heard_through = source.heard_through.max(Some(news.through));
+        let signs: usize = news.signs.iter().map(|it| it.signs.len() + 1).sum();
+        let items = news.arrived.len() + signs;
+        if items > 0 && self.batch_items + items <= BATCH_ITEMS_MAX {
+            self.batch_items += items;
             self.batch.push(news);
         }
     }

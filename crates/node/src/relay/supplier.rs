@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_cell::Cell;
+use huddle_cell::{Cell, Told};
 use huddle_wire::feed::FeedMessage;
 use huddle_wire::{CellId, ServerId};
 
@@ -26,7 +26,7 @@ pub(crate) struct Supplier {
 struct Listener {
     /// This server may have been given another seat since.
     cell: CellId,
-    told_through: u64,
+    told: Told,
     asked_at: Time,
 }
 
@@ -42,7 +42,7 @@ impl Supplier {
         if self.relays.len() >= RELAYS_MAX && !self.relays.contains_key(&from) {
             return None;
         }
-        let first = Listener { cell: id, told_through: after.unwrap_or(u64::MAX), asked_at: now };
+        let first = Listener { cell: id, told: Told::nothing(after), asked_at: now };
         let listener = self.relays.entry(from).or_insert(first);
         listener.asked_at = now;
         Some(listener.tell(cell))
@@ -60,13 +60,12 @@ impl Supplier {
         }
         self.next_at = now + BATCH_INTERVAL.max(INTERVAL_PER_CELL * cells as u32);
         self.forget_silent(now, id);
-        let last_arrival = cell.last_arrival();
-        let behind = self.relays.iter_mut().filter(|(_, it)| it.told_through < last_arrival);
+        let behind = self.relays.iter_mut().filter(|(_, it)| cell.has_news(it.told));
         behind.map(|(&relay, listener)| (relay, listener.tell(cell))).collect()
     }
 
     pub fn poll_timeout(&self, cell: &Cell) -> Option<Time> {
-        let is_behind = |listener: &Listener| listener.told_through < cell.last_arrival();
+        let is_behind = |listener: &Listener| cell.has_news(listener.told);
         self.relays.values().any(is_behind).then_some(self.next_at)
     }
 
@@ -78,8 +77,7 @@ impl Supplier {
 
 impl Listener {
     fn tell(&mut self, cell: &Cell) -> FeedMessage {
-        let news = cell.news(self.told_through);
-        self.told_through = news.through;
+        let news = cell.tell_news(&mut self.told);
         FeedMessage::Tell { news, leads: cell.replica().leads() }
     }
 }

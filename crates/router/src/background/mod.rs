@@ -20,6 +20,7 @@ use crate::Output;
 use crate::cluster::Cluster;
 use crate::common::Askers;
 use crate::hints::fetch::{Cursor, HintFetch};
+use crate::hints::gaps::SignGaps;
 use crate::hints::refresh::HintRefresh;
 use crate::relay::RelayChoice;
 use crate::shared::Shared;
@@ -43,6 +44,7 @@ pub(crate) struct Background {
     awaits_relay_until: Time,
     fetch: HintFetch,
     refresh: HintRefresh,
+    gaps: SignGaps,
     /// The routers that wait to hear from each cell's leader.
     waiting: Askers,
     live_cells: usize,
@@ -68,7 +70,8 @@ impl Background {
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
-        let hints_at = self.fetch.due().min(self.refresh.due()).min(self.relay.due());
+        let hints_at =
+            self.fetch.due().min(self.refresh.due()).min(self.gaps.due()).min(self.relay.due());
         let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
         timers.into_iter().fold(self.prices_at, Time::min)
     }
@@ -93,6 +96,11 @@ impl Background {
             self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
         }
         self.ask_for_hints(now, shared);
+        self.gaps.advance(now, |span| {
+            if let Some(seat) = shared.cluster.seat_of(span.server) {
+                self.subscriptions.send(seat.cell(), Control::GetSigns(span), &mut shared.cluster);
+            }
+        });
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
         cluster.map_is_old |= errands.map_is_old;

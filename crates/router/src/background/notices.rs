@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use huddle_base::Time;
 use huddle_wire::control::{Control, HintList, Notice};
 use huddle_wire::copies::{GrantorSays, ToHolder};
+use huddle_wire::signs::SignNews;
 use huddle_wire::snapshot::Entry;
 use huddle_wire::{CellId, KeyHash, ServerId};
 
@@ -29,6 +30,7 @@ impl Background {
             self.relay.note_heard(now, from);
             for news in parts.iter() {
                 self.subscriptions.handle_relayed(news.cell, news.through);
+                self.take_sign_news(&news.signs, shared);
                 take_arrivals(
                     Entry { cell: news.cell, index: news.through },
                     &news.arrived,
@@ -62,13 +64,20 @@ impl Background {
             Notice::NotLeader { leader, .. } => {
                 self.subscriptions.handle_not_leader(now, subscribed, leader, cluster);
             }
-            Notice::Feed { cell, map_version, after, through, arrived } if cell == subscribed => {
+            Notice::Feed { cell, map_version, after, through, arrived, signs }
+                if cell == subscribed =>
+            {
                 cluster.map_is_old |= map_version > cluster.map().version;
                 if self.subscriptions.handle_feed(now, cell, after, through) {
                     self.begin_fetch(cell, shared);
                 }
                 take_arrivals(Entry { cell, index: through }, &arrived, shared);
+                self.take_sign_news(&signs, shared);
                 self.leave_feed_to_relay(now, cell, shared);
+            }
+            Notice::Signs(page) => {
+                self.gaps.handle_page(now, page.span);
+                take_signs(&page, shared);
             }
             Notice::Hints { cell, list, owned, next } if cell == subscribed => {
                 take_page(cell, list, &owned, shared);
@@ -89,6 +98,15 @@ impl Background {
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}
+        }
+    }
+
+    fn take_sign_news(&mut self, all: &[SignNews], shared: &mut Shared) {
+        for news in all {
+            shared.counters.feed_signs += news.signs.len() as u64;
+            if take_signs(news, shared) {
+                self.gaps.handle_news(news.span);
+            }
         }
     }
 
@@ -122,6 +140,16 @@ fn take_arrivals(through: Entry, arrived: &[KeyHash], shared: &mut Shared) {
         shared.sightings.extend(hashes.iter().map(sighting));
         shared.learn_places();
     }
+}
+
+/// Says whether the map gives their server a seat.
+fn take_signs(news: &SignNews, shared: &Shared) -> bool {
+    let Some(seat) = shared.cluster.seat_of(news.span.server) else { return false };
+    for some in news.signs.chunks(HINTS_PER_LOCK) {
+        let mut signs = shared.common.signs.write();
+        some.iter().for_each(|&sign| signs.hear(seat, sign));
+    }
+    true
 }
 
 fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], shared: &Shared) {

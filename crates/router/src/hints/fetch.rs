@@ -20,7 +20,11 @@ const PAUSE_MIN: Duration = Duration::from_millis(2);
 /// The pause after a page is this many times as long as the page took. Guessed.
 const PAUSE_FACTOR: u32 = 3;
 /// After this long without its page, the router goes on to the next cell. Guessed.
-const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) fn pause_after(page_took: Duration) -> Duration {
+    (page_took * PAUSE_FACTOR).max(PAUSE_MIN)
+}
 
 /// Where the next page of one cell's hints starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,7 +109,7 @@ impl HintFetch {
             (None, HintList::Recent { .. }) => self.begin(cell, HintList::All),
             (None, HintList::All) => self.finished += 1,
         }
-        self.next_at = now + ((now - asked_at) * PAUSE_FACTOR).max(PAUSE_MIN);
+        self.next_at = now + pause_after(now - asked_at);
         true
     }
 }

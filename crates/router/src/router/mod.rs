@@ -310,6 +310,9 @@ impl Router {
             drop(copies);
             let hints = self.shared.common.hints.read();
             (counters.hints, counters.hint_bytes) = (hints.len() as u64, hints.bytes() as u64);
+            drop(hints);
+            let signs = self.shared.common.signs.read();
+            (counters.signs, counters.sign_bytes) = (signs.len() as u64, signs.bytes() as u64);
         }
         counters
     }

@@ -19,6 +19,7 @@ use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
+use crate::signs::{SignNews, SignSpan};
 use crate::waits::Wait;
 use crate::{CellId, KeyHash, Map, RequestId, ServerId};
 
@@ -41,6 +42,8 @@ pub enum Control {
     /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
     /// upward.
     GetHints { list: HintList, from: KeyHash },
+    /// Asks any replica of that server's cell for a page of its [`Notice::Signs`].
+    GetSigns(SignSpan),
     /// From a router that holds copies. `history` is as in a request.
     Copies { history: u64, message: ToGrantor },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
@@ -103,10 +106,19 @@ pub enum Notice {
     ClusterPrices(Arc<ClusterPrices>),
     /// Items that `cell` adopted in the log entries `after + 1 ..= through`. If `after` is beyond
     /// what the router has seen, the rest is lost. A subscription is confirmed by one of these at
-    /// once, and an idle feed repeats one every few seconds.
-    Feed { cell: CellId, map_version: u64, after: u64, through: u64, arrived: Vec<KeyHash> },
+    /// once, and an idle feed repeats one every few seconds. The first says how far each server's `signs` have got.
+    Feed {
+        cell: CellId,
+        map_version: u64,
+        after: u64,
+        through: u64,
+        arrived: Vec<KeyHash>,
+        signs: Vec<SignNews>,
+    },
     /// A page of a list of displaced items that `cell` owns, and where the next page starts.
     Hints { cell: CellId, list: HintList, owned: Vec<KeyHash>, next: Option<KeyHash> },
+    /// The end of the span that was asked for, or all of it.
+    Signs(SignNews),
     /// To a router that holds copies.
     Copies(ToHolder),
     /// How many items a [`Control::Move`] moved, and which keys this cell didn't own.

@@ -229,7 +229,17 @@ impl FakeCluster {
 
     pub fn feed(&mut self, cell: CellId, after: u64, keys: &[Bytes]) {
         let arrived = keys.iter().map(|key| KeyHash::of(key)).collect();
-        self.notify(cell, Notice::Feed { cell, map_version: 1, after, through: after, arrived });
+        self.notify(
+            cell,
+            Notice::Feed {
+                cell,
+                map_version: 1,
+                after,
+                through: after,
+                arrived,
+                signs: Vec::new(),
+            },
+        );
     }
 
     pub fn kill(&mut self, server: ServerId) {

@@ -119,7 +119,14 @@ impl FakeCluster {
             }
             Control::Subscribe { after } => {
                 let after = after.unwrap_or(0);
-                Notice::Feed { cell, map_version, after, through: after, arrived: Vec::new() }
+                Notice::Feed {
+                    cell,
+                    map_version,
+                    after,
+                    through: after,
+                    arrived: Vec::new(),
+                    signs: Vec::new(),
+                }
             }
             Control::GetHints { list, from } => self.page(cell, list, from),
             Control::GetClusterPrices if !leads => Notice::NotLeader { id: None, leader },
