@@ -25,6 +25,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [separate-machines](separate-machines.md) | Why did balance do nothing on separate machines, and what limits the gain there? |
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
+| [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
 | [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? |
 | [loud-copies](loud-copies.md) | What sets the p99 when a set turns loud, and how do gateways' copies carry it? |
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_base::Time;
-use huddle_placement::{Bid, Market, Supply};
+use huddle_placement::{Bid, COPY_PRICE_DEFAULT, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::ClusterPrices;
@@ -98,6 +98,8 @@ impl Bids {
             free_permits: free,
             returned_permits: permits.returned_total(),
             move_price: self.accounting.move_price(settings),
+            copy_price: COPY_PRICE_DEFAULT,
+            has_panels: map.panels_for_session() > 0,
             settings,
         };
         let allocation = self.market.round(now, supply, &bids);

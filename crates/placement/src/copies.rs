@@ -10,7 +10,7 @@
 use huddle_base::SeededMap;
 use huddle_wire::{CellId, KeyHash};
 
-use crate::planner::rank_of;
+use crate::first_keys::rank_of;
 use crate::review::Review;
 use crate::{Loudness, Workload};
 

@@ -98,8 +98,10 @@
 //! time is an argument. Each tuning constant is marked as derived, measured or guessed; the journal's
 //! entries on placement have the measurements.
 
+mod bundles;
 mod copies;
 mod costs;
+mod first_keys;
 mod forecast;
 mod holdings;
 mod ledger;
@@ -112,6 +114,7 @@ mod planner;
 mod price;
 mod review;
 
+pub use bundles::{COPY_PRICE_DEFAULT, COPY_WRITE_VISITS, Purchase, Shelf};
 pub use copies::CopyChooser;
 pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};
 pub use forecast::BINS as FORECAST_BINS;
@@ -120,7 +123,19 @@ pub use ledger::{Explanation, Ledger, Plan};
 pub use loudness::{Loudness, Workload};
 pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
 pub use mirrors::{MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, MirrorWidth, ReadWork, Unread};
-pub use planner::Planner;
+pub use planner::{Planner, Route, SignAt};
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 
 const SERVERS_PER_CELL: f32 = 3.0;
+
+/// The time in milliseconds that wrap.
+#[inline]
+fn millis(now: huddle_base::Time) -> u32 {
+    (now.micros / 1000) as u32
+}
+
+/// Spreads a number's bits.
+#[inline]
+fn mix(number: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
+}

@@ -294,7 +294,7 @@ impl Default for Settings {
             move_budget: MoveBudget::Auto,
             move_price: MovePrice::Auto,
             read_limit: ReadLimit::Auto,
-            evidence_bytes: 1 << 20,
+            evidence_bytes: 2 << 20,
             inbound_bytes_per_second: 16 << 20,
             moves_paused: false,
         }

@@ -9,7 +9,7 @@ use crate::{CellId, CellStage, Map};
 /// Derived: as many as a router's guard must hear in any case.
 pub const PANEL_CELLS: u16 = 4;
 /// With fewer, sessions have no panels. Derived: with one, a single cell that is down would leave none to ask.
-const PANELS_MIN: usize = 2;
+pub const PANELS_MIN: usize = 2;
 
 /// The cells of a panel.
 pub fn panel_cells(panel: u16) -> impl Iterator<Item = CellId> + Clone {

@@ -54,9 +54,10 @@ use self::room::Room;
 use self::shed::Shedding;
 use self::survival::SurvivalSample;
 use self::table::Table;
+use crate::bundles::{Buyer, Purchase};
 use crate::move_history::{Motive, MoveHistory};
 use crate::price::{GAIN_OF_EVICTION, MoveThreshold};
-use crate::{Holdings, forecast};
+use crate::{Holdings, forecast, millis};
 
 /// A cell that declined a move is not asked again for this long. Derived: by then a new list of
 /// prices shows why.
@@ -114,6 +115,9 @@ pub struct Ledger {
     /// The cell with room where space costs least.
     cheapest: Option<CellId>,
     table: Table,
+    buyer: Buyer,
+    /// What items bid for moves in the last report.
+    move_bids: Vec<(Gain, u32)>,
     /// Whether any item was ready to move when last looked at, or has become so since.
     has_bids: bool,
     /// Whether any router has taken a copy from this leader. Routers may have them switched off.
@@ -134,10 +138,6 @@ pub struct Ledger {
     rng: Rng,
 }
 
-fn millis(now: Time) -> u32 {
-    (now.micros / 1000) as u32
-}
-
 impl Ledger {
     /// An empty ledger for the cell `me`.
     pub fn new(me: CellId, settings: &Settings, now: Time) -> Self {
@@ -151,6 +151,8 @@ impl Ledger {
             threshold: MoveThreshold::of(&ClusterPrices::default()),
             cheapest: None,
             table: Table::new(0),
+            buyer: Buyer::new(me, now),
+            move_bids: Vec::new(),
             has_bids: false,
             has_granted_copies: false,
             recency: RecencyFilter::new(0, now),
@@ -180,9 +182,12 @@ impl Ledger {
             if self.is_adaptive { settings.evidence_bytes.min(EVIDENCE_BYTES_MAX) } else { 0 };
         if evidence_bytes != self.evidence_bytes {
             self.evidence_bytes = evidence_bytes;
-            self.survival = SurvivalSample::new(evidence_bytes as usize / SURVIVAL_SAMPLE_PART);
+            let (for_copies, for_moves) =
+                (evidence_bytes as usize / 2, evidence_bytes as usize / 2);
+            self.buyer.resize(for_copies);
+            self.survival = SurvivalSample::new(for_moves / SURVIVAL_SAMPLE_PART);
             let samples_bytes = self.survival.bytes() + size_of::<Holdout>();
-            let bytes = (evidence_bytes as usize).saturating_sub(samples_bytes);
+            let bytes = for_moves.saturating_sub(samples_bytes);
             self.recency.resize(bytes / RECENCY_FILTER_PART);
             self.table = Table::new(bytes - bytes / RECENCY_FILTER_PART);
         }
@@ -216,6 +221,7 @@ impl Ledger {
     /// An item was written or deleted.
     pub fn written(&mut self, hash: KeyHash) {
         self.load.uncounted.writes += 1;
+        self.buyer.written(hash);
         self.recency.touch(hash);
         if let Some(entry) = self.table.get_mut(hash) {
             entry.written();
@@ -295,7 +301,30 @@ impl Ledger {
 
     /// Whether there may be anything to spend permits on. It is cheap enough to ask on every turn.
     pub fn wants_permits(&self) -> bool {
+        self.wants_moves() || self.is_adaptive && self.buyer.wants_permits()
+    }
+
+    fn wants_moves(&self) -> bool {
         self.is_adaptive && (self.has_bids || self.evictions.permits_wanted() > 0)
+    }
+
+    /// Sets some of the cell's permits aside for copies, and says how many. They are then spent. Call
+    /// it before [`Self::plan`]. It leaves those that moves have bid more for.
+    pub fn prepay(&mut self, permits: u32) -> u32 {
+        let bid = self.buyer.bid(&self.prices);
+        let higher = self.move_bids.iter().filter(|it| it.0 >= bid && self.wants_moves());
+        let left = permits.saturating_sub(higher.map(|it| it.1).sum());
+        if self.is_adaptive { self.buyer.prepay(left) } else { 0 }
+    }
+
+    /// Whether [`Self::purchases`] has any.
+    pub fn has_purchases(&self) -> bool {
+        self.buyer.has_purchases()
+    }
+
+    /// The copies that have been bought since the last call, which are to be sent at once.
+    pub fn purchases(&mut self) -> Vec<Purchase> {
+        self.buyer.take_purchases()
     }
 
     /// Whether to report before the next second is up. While permits are short, that wins none.
@@ -329,6 +358,11 @@ impl Ledger {
             demand.bids.push((GAIN_OF_EVICTION, wanted as u32));
         }
         self.demand_gathering(now, holdings, &mut demand);
+        self.move_bids.clone_from(&demand.bids);
+        let cells = self.prices.cells.len().max(1);
+        let share_per_second = self.move_budget.items(cells) as f32 / cells as f32 / 60.0;
+        self.buyer.demand(now, share_per_second, &self.prices, &mut demand);
+        demand.bids.sort_by_key(|bid| std::cmp::Reverse(bid.0));
         Demand {
             permits: demand.bids.iter().map(|&(_, count)| count).sum(),
             room_items: self.room_items(holdings).clamp(0, u16::MAX.into()) as u16,
@@ -343,7 +377,7 @@ impl Ledger {
     /// Decides on moves of at most `permits` items in all. Call it when permits arrive, and every
     /// 100 ms or so while the cell holds any. Each item must end as departed or failed.
     pub fn plan(&mut self, now: Time, permits: u32, holdings: &impl Holdings) -> Vec<Plan> {
-        if !self.wants_permits() {
+        if !self.wants_moves() {
             return Vec::new();
         }
         let mut plans = self.evictions.plan(self.prices.seconds, permits as usize, holdings);

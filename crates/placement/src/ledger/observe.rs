@@ -4,12 +4,13 @@
 use std::hint::black_box;
 
 use huddle_base::Time;
-use huddle_wire::policy::Summary;
+use huddle_wire::policy::{Bundling, Summary};
 use huddle_wire::{KeyHash, ReadLimit};
 
 use super::entry::Stage;
 use super::visit::{self, Visit};
 use super::{Ledger, gather, millis, survival};
+use crate::bundles::Verdict;
 use crate::forecast::QueryKind;
 
 /// While space here has a price, the odds that a visit nominates the cell where space is cheapest
@@ -66,12 +67,20 @@ impl Ledger {
         let admission_odds = if is_settled { 0.0 } else { self.table.admission_odds() };
         let items_away = summary.items.saturating_sub(summary.items_at_anchor());
         let watch_odds = survival::ITEMS_PER_SET / f32::from(items_away.max(1));
+        let charge = self.buyer.visit(visit.millis, summary, items, &self.prices);
 
         for &hash in items {
             let factor = if self.recency.touch(hash) { RECENT_ITEM_ADMISSION_FACTOR } else { 1.0 };
             self.survival.read(hash, &visit);
             self.holdout.read(hash, &visit);
+            let verdict = charge.as_ref().map(|charge| self.buyer.read(hash, charge));
             let index = match self.table.find(hash) {
+                Some(index) if self.table.at(index).stage == Stage::Leaving => index,
+                // Its rent has bought a copy, and mustn't buy a move too.
+                _ if verdict == Some(Verdict::Bought) => {
+                    self.table.remove(hash);
+                    continue;
+                }
                 Some(index) => index,
                 None if admission_draw < factor * admission_odds => {
                     self.table.insert(hash, visit.millis)
@@ -147,6 +156,9 @@ impl Ledger {
     fn count_visit(&mut self, summary: &Summary, items: &[KeyHash]) {
         self.load.visited(items.len());
         self.shedding.visit(summary, items);
+        if summary.bundling == Bundling::Probe {
+            return;
+        }
         // Each cell of the query counts an equal share, so that the shares add up to the whole.
         self.traffic.visits += 1;
         self.traffic.visits_if_hashed +=

@@ -6,11 +6,14 @@ mod balance;
 mod noise;
 mod sampling;
 mod savings;
+mod seats;
 mod space;
 mod survival;
 
 use huddle_base::Time;
-use huddle_wire::policy::{CellPrices, ClusterPrices, Demand};
+use huddle_wire::policy::{
+    BundlePrices, CellPrices, ClusterPrices, Demand, SeatId, ShelfReport, Traffic,
+};
 use huddle_wire::{CellId, Settings};
 
 use self::auction::Auction;
@@ -20,7 +23,9 @@ use self::noise::Noise;
 use self::sampling::Sampling;
 use self::savings::Savings;
 pub use self::savings::{ALLOWANCE_VISITS, EXPLORATION_SHARE};
+use self::seats::Seats;
 use self::survival::Survival;
+use crate::bundles::forecast::Forecaster;
 use crate::price;
 
 /// A longer pause between rounds counts as this long.
@@ -35,6 +40,11 @@ pub struct Supply<'a> {
     pub returned_permits: u64,
     /// What moving one item costs, in visits. It may change from one round to the next.
     pub move_price: f32,
+    /// The share of a permit that one copy on a server takes.
+    pub copy_price: f32,
+    /// Whether a holder's copies can be used without a word from their owners. If not, a bundle would
+    /// save few messages, so only items that many sets share are copied.
+    pub has_panels: bool,
     /// The budget and the read limit.
     pub settings: &'a Settings,
 }
@@ -75,6 +85,8 @@ pub struct Market {
     noise: Noise,
     balance: Balance,
     space_prices: Vec<f32>,
+    seats: Seats,
+    copies: Forecaster,
 }
 
 impl Market {
@@ -84,6 +96,21 @@ impl Market {
         self.sampling.record(demand.traffic);
         self.survival.record(&demand.survival);
         self.noise.record(demand.holdout);
+        self.copies.record(&demand.reached);
+    }
+
+    /// Takes in a server's report on its bundles. Call it once for each report, as it arrives.
+    pub fn record_shelf(&mut self, seat: SeatId, report: &ShelfReport) {
+        // Ledgers count all other visits.
+        let traffic = Traffic {
+            visits: report.probes.saturating_add(report.revocations),
+            visits_if_hashed: report.probed_visits_if_hashed,
+            scattered_items: 0,
+        };
+        self.savings.credit(traffic, self.sampling.share());
+        self.sampling.record(traffic);
+        self.copies.record(&report.reached);
+        self.seats.record(seat, report);
     }
 
     /// Holds a round. Call it every 100 to 250 ms while any cell wants permits, and at least once a
@@ -109,6 +136,12 @@ impl Market {
         self.balance.describe(seconds, supply.settings, bids, &mut cells);
         self.space_prices.resize(cells.len(), 0.0);
         space::adjust(seconds, move_price, bids, &mut self.space_prices, &mut cells);
+        let bundles = BundlePrices {
+            copy_price: supply.copy_price,
+            copies_sets: supply.has_panels,
+            forecast: self.copies.forecast(),
+            seats: self.seats.advance(seconds, supply.settings.read_limit, &cells),
+        };
         let prices = ClusterPrices {
             seconds: (now.micros / 1_000_000) as u32,
             move_price,
@@ -118,7 +151,7 @@ impl Market {
             noise_factor: self.noise.factor(move_price),
             sample: self.sampling.advance(seconds, bids.len()),
             cells,
-            bundles: Default::default(),
+            bundles,
         };
         Round { grants: outcome.grants, prices }
     }

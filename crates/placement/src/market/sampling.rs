@@ -6,7 +6,7 @@
 //! is saving, after the price of its moves. If more are read, routers mark some queries as skipped.
 //!
 //! The sample is of sets, not of single reads: a query is chosen by its first key in MinHash order
-//! (`planner.rs`). So a chosen set gathers as fast as ever, its savings pay for a larger sample, and
+//! (`first_keys.rs`). So a chosen set gathers as fast as ever, its savings pay for a larger sample, and
 //! the sample grows until it is everything. It also moves on slowly, so that no set is left out for
 //! good.
 //!

@@ -15,7 +15,14 @@ fn demand(bids: &[(u8, u32)]) -> Demand {
 }
 
 fn supply(free_permits: u64, settings: &Settings) -> Supply<'_> {
-    Supply { free_permits, returned_permits: 0, move_price: MOVE_PRICE_DEFAULT_VISITS, settings }
+    Supply {
+        free_permits,
+        returned_permits: 0,
+        move_price: MOVE_PRICE_DEFAULT_VISITS,
+        copy_price: huddle_placement::COPY_PRICE_DEFAULT,
+        has_panels: true,
+        settings,
+    }
 }
 
 /// Each cell's grant in the round after an idle while. A cell is its demand and its needs.

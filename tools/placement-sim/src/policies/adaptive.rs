@@ -131,6 +131,8 @@ impl Adaptive {
         });
         let bids: Vec<_> = bids.collect();
         let supply = Supply {
+            copy_price: huddle_placement::COPY_PRICE_DEFAULT,
+            has_panels: true,
             free_permits: cluster.budget.free(now),
             returned_permits: cluster.budget.returned,
             move_price: cluster.move_price,

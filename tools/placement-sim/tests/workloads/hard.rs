@@ -146,7 +146,7 @@ fn small_queries_of_unrelated_keys_waste_no_moves_among_few_cells() {
         let keys: Vec<_> = sample(&mut rng, 20_000, 8).iter().map(|key| key as u32).collect();
         trace.push(Operation::Query(&keys));
     }
-    run_trace(&trace, "--servers 18 --rate 1000 --move-budget 60000 --evidence-bytes 1000000")
+    run_trace(&trace, "--servers 18 --rate 1000 --move-budget 60000 --evidence-bytes 2000000")
         .moves_at_most(0.005);
 }
 
@@ -163,7 +163,7 @@ fn by_default_no_server_carries_much_over_three_times_the_mean() {
 fn sets_gather_while_every_server_is_busy() {
     // Hashing would need more CPU than the servers have. In 0.3 the fan-outs were 2.5 and 1.7.
     let busy = "--servers 24 --rate 4000 --visit-micros 500 --item-micros 20 --slack 5 \
-                --move-budget auto --evidence-bytes 1048576";
+                --move-budget auto --evidence-bytes 2097152";
     let run = run("drift", busy);
     let has_recovered = run.outcome.fanout_whole <= 2.0 && run.outcome.wait_p99_ms < Some(20.0);
     run.check(has_recovered, "gathering was slow").touches_at_most(1.55);
@@ -175,7 +175,7 @@ fn merged_pipelines_put_no_more_than_twice_its_share_of_the_keys_on_a_cell() {
     for workload in ["merged,scale=0.0015,hours=8", "unrelated,scale=0.005,hours=4"] {
         let trace = Trace::open(format!("builtin:{workload}")).unwrap();
         let options = "--servers 30 --rate 1000 --slack 20 --read-limit off --move-price 3 \
-                       --move-budget auto --evidence-bytes 1048576";
+                       --move-budget auto --evidence-bytes 2097152";
         let run = run_trace(&trace, options).does_as_well_as_hashing();
         let holds = run.outcome.most_shares <= 2.0;
         run.check(holds, "a cell has too many of the keys");
@@ -187,7 +187,7 @@ fn among_few_cells_nothing_moves_while_strays_keep_every_visit() {
     // In 0.3 each made over 12,000 moves, and saved nothing.
     for workload in ["skewed,hours=1", "unrelated,hours=1"] {
         let options = "--servers 12 --rate 20000 --move-price 4 --move-budget auto \
-                       --evidence-bytes 1048576";
+                       --evidence-bytes 2097152";
         let run = run(workload, options);
         let holds = run.outcome.moves <= 3000;
         run.check(holds, "too many moves");

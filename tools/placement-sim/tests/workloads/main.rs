@@ -11,7 +11,7 @@ use clap::{CommandFactory, FromArgMatches};
 use huddle_placement_sim::{Config, Outcome, replay};
 use huddle_workload::Trace;
 
-const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 16384 \
+const TENTH: &str = "simulate --servers 39 --rate 30 --move-budget 300 --evidence-bytes 32768 \
                      --copies 0";
 const LIMITED: &str = "--read-limit 200";
 

@@ -52,5 +52,5 @@ fn random_queries_move_next_to_nothing() {
 
 #[test]
 fn a_short_budget_goes_to_the_sets_that_will_last() {
-    run("bazaar", "--evidence-bytes 1000000").touches_at_most(6.5);
+    run("bazaar", "--evidence-bytes 2000000").touches_at_most(6.5);
 }

@@ -8,12 +8,17 @@
 //! is none, it is the cell of the query's first key in an order that all routers share (MinHash). A
 //! cell that can take no more load keeps what it has, and the rest of the set gathers elsewhere.
 
+mod cover;
+mod route;
+
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use huddle_wire::policy::{CellPrices, ClusterPrices, Summary};
+use huddle_wire::policy::{CellPrices, ClusterPrices, SeatId, Summary};
 use huddle_wire::{CellId, KeyHash};
 
+pub use self::route::{Route, SignAt};
+use crate::first_keys::rank_of;
 use crate::load_levels::LoadLevels;
 
 /// A summary names at most this many cells, since it is sent to every cell of the query. Measured:
@@ -47,6 +52,9 @@ pub struct Planner {
     counts: Vec<u16>,
     /// The cells of the current query, with those counts.
     touched: Vec<(CellId, u16)>,
+    /// Kept between queries only for their memory.
+    signed_seats: Vec<SeatId>,
+    scratch: cover::Scratch,
 }
 
 impl Planner {
@@ -85,9 +93,7 @@ impl Planner {
         }
         self.count(items);
         let anchor = self.anchor(items);
-        for &(cell, _) in &self.touched {
-            self.counts[usize::from(cell.0)] = 0;
-        }
+        self.forget_counts();
         let cell_count = self.touched.len() as u16;
         if sizes.is_skipped {
             let limit = chance_limit(items.len(), self.cells);
@@ -138,6 +144,12 @@ impl Planner {
         }
         for (cell, count) in &mut self.touched {
             *count = self.counts[usize::from(cell.0)];
+        }
+    }
+
+    fn forget_counts(&mut self) {
+        for &(cell, _) in &self.touched {
+            self.counts[usize::from(cell.0)] = 0;
         }
     }
 
@@ -208,11 +220,6 @@ impl Planner {
         let unheard_of = CellPrices { open: true, room_items: u16::MAX, ..CellPrices::default() };
         self.prices.cells.get(usize::from(cell.0)).copied().unwrap_or(unheard_of)
     }
-}
-
-/// A key's place in MinHash order. The hash's top bits pick the home, so they can't also rank keys.
-pub(crate) fn rank_of(hash: KeyHash) -> u64 {
-    hash.0.rotate_left(32)
 }
 
 fn fullest(cells: impl Iterator<Item = (CellId, usize)>) -> Option<CellId> {

@@ -1,0 +1,261 @@
+//! A holder's part: which of its copies routers hear of, which outlive a write, and which give way.
+//!
+//! A copy earns *credit* with each read, and spends it on each write. This is the counter of online file
+//! allocation (Bartal, Fiat and Rabani, 1992). Its *worth* is the visits a second that it seems to save.
+//! Silence is measured against its own gaps between reads, so the rules hold at any rate of queries.
+//!
+//! Invariant: the copies' bytes are within the room.
+
+use huddle_base::{DecayingAverage, Time};
+use huddle_wire::KeyHash;
+use huddle_wire::policy::{Bundling, ShelfReport, Summary, Terms};
+use huddle_wire::signs::{Sign, SignKind};
+use indexmap::IndexMap;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::FxBuildHasher;
+
+use super::COPY_WRITE_VISITS;
+use super::forecast::Tally;
+use crate::first_keys::{FIRST_KEYS, FirstKeys, rank_of};
+use crate::millis;
+
+/// A new copy has credit for this many writes, and none has for more than the next number.
+const CREDIT_WRITES: (f32, f32) = (2.0, 4.0);
+/// The copy that gives way is the worst of this many, drawn at random.
+const VICTIM_DRAWS: usize = 8;
+/// A newcomer must be worth this many times as much.
+const STICKINESS: f32 = 1.5;
+/// A copy's gap is averaged over at most about this many reads.
+const GAP_WINDOW_READS: u16 = 16;
+/// A shelf asks a price for space once this part of it is taken. Guessed.
+const FULL_PART: f32 = 0.95;
+/// That price is averaged over about this many reports. Guessed.
+const PRICE_WINDOW_REPORTS: f32 = 4.0;
+
+#[derive(Clone, Copy, Debug)]
+struct Kept {
+    bytes: u32,
+    read_at_millis: u32,
+    gap_millis: f32,
+    credit_visits: f32,
+    reads: u16,
+    class: u8,
+    rent: u8,
+    is_shared: bool,
+    is_announced: bool,
+}
+
+impl Kept {
+    /// In visits a second.
+    fn worth(&self, millis: u32) -> f32 {
+        let idle_millis = millis.wrapping_sub(self.read_at_millis) as f32;
+        let weight = if self.is_shared { 0.1 } else { 1.0 };
+        f32::from(self.rent) / 255.0 * 1000.0 / (self.gap_millis + weight * idle_millis + 1.0)
+    }
+
+    fn sign(&self, hash: KeyHash) -> Sign {
+        Sign { hash, kind: if self.is_shared { SignKind::Item } else { SignKind::Set } }
+    }
+}
+
+/// What one server knows of the copies that it holds. It has none of their values.
+#[derive(Debug)]
+pub struct Shelf {
+    copies: IndexMap<KeyHash, Kept, FxBuildHasher>,
+    bytes: u64,
+    room_bytes: u64,
+    news: Vec<Sign>,
+    dropped: Vec<KeyHash>,
+    tally: Tally,
+    report: ShelfReport,
+    space_price: DecayingAverage,
+    random: SmallRng,
+}
+
+impl Default for Shelf {
+    fn default() -> Self {
+        Self {
+            copies: IndexMap::default(),
+            bytes: 0,
+            room_bytes: 0,
+            news: Vec::new(),
+            dropped: Vec::new(),
+            tally: Tally::default(),
+            report: ShelfReport::default(),
+            space_price: DecayingAverage::default(),
+            random: SmallRng::seed_from_u64(0),
+        }
+    }
+}
+
+impl Shelf {
+    /// What its copies count toward the capacity.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Whether it holds a copy of this item.
+    #[inline]
+    pub fn has(&self, hash: KeyHash) -> bool {
+        self.copies.contains_key(&hash)
+    }
+
+    /// Tells how many bytes copies may take, which is none at first. It drops what no longer fits.
+    pub fn set_room(&mut self, now: Time, room_bytes: u64) {
+        self.room_bytes = room_bytes;
+        while self.bytes > room_bytes
+            && let Some((victim, _)) = self.victim(millis(now))
+        {
+            self.evict(victim);
+        }
+    }
+
+    /// Whether to keep a copy that has come. Worse ones are dropped for it. One that is held already
+    /// keeps its record, but takes the new size, and is announced again if the terms say so.
+    pub fn admit(&mut self, now: Time, hash: KeyHash, bytes: u64, terms: Terms) -> bool {
+        let Terms { class, reads, gap_millis, rent, is_shared, is_announced } = terms;
+        let held = self.copies.swap_remove(&hash).inspect(|it| self.bytes -= u64::from(it.bytes));
+        let mut kept = held.unwrap_or(Kept {
+            bytes: 0,
+            read_at_millis: millis(now),
+            gap_millis: gap_millis as f32,
+            credit_visits: CREDIT_WRITES.0 * COPY_WRITE_VISITS,
+            reads,
+            class,
+            rent,
+            is_shared,
+            is_announced: false,
+        });
+        kept.bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+        if !self.make_room(millis(now), &kept) {
+            self.withdraw(hash, &kept);
+            return false;
+        }
+        if is_announced {
+            (kept.is_announced, kept.is_shared) = (true, is_shared);
+            self.news.push(kept.sign(hash));
+        }
+        self.bytes += u64::from(kept.bytes);
+        self.copies.insert(hash, kept);
+        true
+    }
+
+    /// A large newcomer must be worth more than all that it displaces together.
+    fn make_room(&mut self, millis: u32, newcomer: &Kept) -> bool {
+        let Some(others_max) = self.room_bytes.checked_sub(newcomer.bytes.into()) else {
+            return false;
+        };
+        let worth_of_byte = newcomer.worth(millis) / newcomer.bytes.max(1) as f32;
+        while self.bytes > others_max {
+            match self.victim(millis) {
+                Some((victim, worth)) if worth <= 4.0 * worth_of_byte => self.evict(victim),
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// A copy that is worth little for its size, and its worth for each byte.
+    fn victim(&mut self, millis: u32) -> Option<(KeyHash, f32)> {
+        let count = self.copies.len().max(1);
+        let draws = (0..VICTIM_DRAWS).map(|_| self.random.random_range(0..count));
+        let drawn = draws.filter_map(|index| self.copies.get_index(index));
+        let worths = drawn.map(|(&hash, it)| (hash, it.worth(millis) / it.bytes.max(1) as f32));
+        worths.min_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    fn evict(&mut self, hash: KeyHash) {
+        self.remove(hash);
+        self.dropped.push(hash);
+    }
+
+    /// Records a read that the server answered with `owned` items of its cell, and with these copies.
+    pub fn read(&mut self, now: Time, summary: Option<&Summary>, owned: usize, lent: &[KeyHash]) {
+        let (millis, served) = (millis(now), owned + lent.len());
+        self.report.visits = self.report.visits.saturating_add(1);
+        self.report.items = self.report.items.saturating_add(served as u32);
+        let probe = summary.filter(|summary| summary.bundling == Bundling::Probe);
+        if let Some(summary) = probe {
+            self.report.probes = self.report.probes.saturating_add(1);
+            self.report.probed_visits_if_hashed +=
+                summary.cells_if_hashed * served as f32 / f32::from(summary.items.max(1));
+        }
+        if lent.is_empty() {
+            return;
+        }
+        // A copy that is read alone saves nothing.
+        let earned = 1.0 - 1.0 / served as f32;
+        let mut first_keys = FirstKeys::default();
+        for &hash in lent {
+            let Some((index, _, kept)) = self.copies.get_full_mut(&hash) else { continue };
+            let gap_millis = millis.wrapping_sub(kept.read_at_millis) as f32;
+            let window = kept.reads.clamp(1, GAP_WINDOW_READS);
+            kept.gap_millis += (gap_millis - kept.gap_millis) / f32::from(window);
+            (kept.read_at_millis, kept.reads) = (millis, kept.reads.saturating_add(1));
+            kept.credit_visits =
+                (kept.credit_visits + earned).min(CREDIT_WRITES.1 * COPY_WRITE_VISITS);
+            self.tally.count(kept.class, kept.reads);
+            if !kept.is_shared {
+                first_keys.offer(rank_of(hash), index);
+            }
+        }
+        if probe.is_some() && lent.len() > FIRST_KEYS {
+            first_keys.iter().for_each(|(_, index)| self.announce(index));
+        }
+    }
+
+    /// Each reading of a set has other first keys, and announced ones are dropped now and then.
+    fn announce(&mut self, index: usize) {
+        if let Some((&hash, kept)) = self.copies.get_index_mut(index)
+            && !std::mem::replace(&mut kept.is_announced, true)
+        {
+            self.news.push(kept.sign(hash));
+        }
+    }
+
+    /// A write has revoked a copy. Says whether to fetch the new value. If not, the copy is forgotten.
+    pub fn written(&mut self, hash: KeyHash) -> bool {
+        let Some(kept) = self.copies.get_mut(&hash) else { return false };
+        self.report.revocations = self.report.revocations.saturating_add(1);
+        kept.credit_visits -= COPY_WRITE_VISITS;
+        let has_credit = kept.credit_visits >= 0.0;
+        if !has_credit {
+            self.remove(hash);
+        }
+        has_credit
+    }
+
+    /// Forgets a copy that the server no longer has.
+    pub fn remove(&mut self, hash: KeyHash) {
+        if let Some(kept) = self.copies.swap_remove(&hash) {
+            self.bytes -= u64::from(kept.bytes);
+            self.withdraw(hash, &kept);
+        }
+    }
+
+    fn withdraw(&mut self, hash: KeyHash, kept: &Kept) {
+        self.news.extend(kept.is_announced.then_some(Sign { hash, kind: SignKind::Gone }));
+    }
+
+    /// What routers are to hear, in order. Take it after any change.
+    pub fn take_news(&mut self) -> Vec<Sign> {
+        std::mem::take(&mut self.news)
+    }
+
+    /// The copies that have given way, which the server must drop. Take them after any change.
+    pub fn take_dropped(&mut self) -> Vec<KeyHash> {
+        std::mem::take(&mut self.dropped)
+    }
+
+    /// What to tell the market, about once a second.
+    pub fn report(&mut self, now: Time) -> ShelfReport {
+        let mean_bytes = self.bytes as f32 / self.copies.len().max(1) as f32;
+        let is_full = self.bytes as f32 + mean_bytes >= FULL_PART * self.room_bytes as f32;
+        let victim = if is_full { self.victim(millis(now)) } else { None };
+        let latest = victim.map_or(0.0, |(_, worth)| STICKINESS * worth * mean_bytes);
+        self.space_price.add_one(latest, PRICE_WINDOW_REPORTS);
+        let space_price = if self.room_bytes == 0 { f32::MAX } else { self.space_price.get() };
+        ShelfReport { space_price, reached: self.tally.take(), ..std::mem::take(&mut self.report) }
+    }
+}
