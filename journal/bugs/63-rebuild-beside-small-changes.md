@@ -1,6 +1,6 @@
 # 63. Small changes to large items keep a rebuild from ending
 
-**Open again** (see the end). Found by the reviews and tests of 0.4.
+**Fixed,** twice. Found by the reviews and tests of 0.4.
 
 **How it showed.** With 200 `HINCRBY`s a second on hashes of 1 MB, an emptied server wasn't ready after 5.7 GB had been sent for a table of 200 MB.
 
@@ -24,4 +24,10 @@ Three of those 21 runs had an election, so we guessed that the source had lost t
 But without it, three forced elections in mid-copy did no harm, so the trial wasn't kept.
 
 That copy, which waits 24 s, then failed 3 times in 8 beside `62-huge_writes_and_faults`, and 0 in 6 a minute later. The logs of the failures show no election, and the link was full throughout.
-Next, record which server is the source, and whether the leader throttles at all.
+
+**The second cause.** Printing the source showed it at once: both runs of eight that stuck copied from the *follower*, whose wish for a throttle nobody heard. There was no election.
+The leader's lease had lapsed for a moment as the emptied server asked, so its answer said that it didn't lead. The first guess was right about the throttle, and wrong about the election.
+We should have printed that fact before reading logs for signs of it.
+
+**The second fix.** A follower tells the leader with each pong what its rebuilds need, so writes are slowed whichever replica is the source. Preferring the leader more firmly would not cover a change of leader in mid-copy.
+In 24 more runs, six copied from the follower, and all 24 ended after 241 to 272 MB. The test is `such_a_rebuild_ends_too_if_it_began_while_nobody_led`, which fails without the fix.

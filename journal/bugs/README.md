@@ -68,7 +68,7 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [60](60-death-while-a-seat-moves.md) | One death while a seat moves leaves the cell down | fixed |
 | [61](61-replace-beside-an-unsound-server.md) | `REPLACE` is accepted beside a server that isn't sound | fixed |
 | [62](62-refused-writes-go-to-followers.md) | Refused writes are sent to followers again and again | **fixed in part** |
-| [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | **open** |
+| [63](63-rebuild-beside-small-changes.md) | Small changes to large items keep a rebuild from ending | fixed |
 | [64](64-failed-watch-spoils-its-connection.md) | One failed `WATCH` spoils its connection for good | fixed |
 | [65](65-one-gateway-cut-from-a-leader.md) | A gateway that can't reach a leader never writes there again, if a copied key is written | fixed |
 | [66](66-pipeline-to-a-dead-cell.md) | A pipeline to a dead cell takes over a minute to fail, and holds up healthy keys | fixed |

@@ -260,6 +260,17 @@ pub enum Body {
     /// With a pong, from a follower whose checkpoint of many changes is slow: how long that has
     /// taken, and whether its table is half full.
     SlowCheckpoint { delay: Duration, is_crowded: bool },
+    /// With a pong, from a follower that a peer is rebuilt from. Only the leader can slow writes.
+    Rebuilding(RebuildNeeds),
+}
+
+/// What the peers that are rebuilt from one replica ask of the group's writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RebuildNeeds {
+    /// One is pulling pages of the table, which heavy writes must leave time for.
+    pub breaks: bool,
+    /// Writes come faster than one can take them.
+    pub throttle: bool,
 }
 
 /// Raft's messages.

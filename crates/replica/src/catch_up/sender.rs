@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use huddle_base::{Time, probe};
 use huddle_store::Table;
-use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled};
+use huddle_wire::replica::{EntryRange, Page, Position, Pull, Pulled, RebuildNeeds};
 
 use super::transfer::{Transfer, VIEW_AGE_MAX};
 use crate::log::memory_log::MemoryLog;
@@ -144,19 +144,17 @@ impl Sender {
         ends.fold(Time::NEVER, Time::min)
     }
 
-    /// Whether writes come faster than a peer can take them. One that makes no progress at all
-    /// doesn't count: it may be dead, or its disk may hang.
-    pub fn needs_throttle(&self, now: Time, config: &Config, log: &MemoryLog) -> bool {
-        self.active_rebuilds(now, config).any(|rebuild| {
+    /// A peer that makes no progress at all needs nothing: it may be dead, or its disk may hang.
+    pub fn needs(&self, now: Time, config: &Config, log: &MemoryLog) -> RebuildNeeds {
+        let is_falling_behind = |rebuild: &Rebuild| {
             let allowed_bytes = rebuild.allowed_log_bytes.max(config.log_bytes_max / 2);
             log.bytes_after(rebuild.needed_after()) > allowed_bytes
                 || rebuild.transfer.is_falling_behind(config)
-        })
-    }
-
-    /// Whether a peer is pulling pages of the table.
-    pub fn is_sending_table(&self, now: Time, config: &Config) -> bool {
-        self.active_rebuilds(now, config).any(|rebuild| !rebuild.transfer.is_complete())
+        };
+        RebuildNeeds {
+            breaks: self.active_rebuilds(now, config).any(|it| !it.transfer.is_complete()),
+            throttle: self.active_rebuilds(now, config).any(is_falling_behind),
+        }
     }
 
     /// Entries after this index must stay in the log.

@@ -125,6 +125,7 @@ impl Replica {
         self.send(peer, Body::Pong { sent: ping.sent, last: self.log().last(), asked });
         self.report_lag(peer, ping.applied.index);
         self.report_slow_checkpoint(peer);
+        self.report_rebuilds(peer);
         // With a hung disk it would only make the leader begin a transfer that can't go on.
         if self.receiver.is_idle() && self.lacks(ping.trimmed) && self.writer.is_synced() {
             self.receiver.request_table(self.now, peer);

@@ -31,7 +31,7 @@ use std::time::Duration;
 use huddle_base::{Time, WallClock, probe};
 use huddle_store::{Disk, LogEntry, Table};
 use huddle_wire::ServerId;
-use huddle_wire::replica::{Body, Position, RaftMessage, ReplicaMessage};
+use huddle_wire::replica::{Body, Position, RaftMessage, RebuildNeeds, ReplicaMessage};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -134,6 +134,8 @@ pub struct Replica {
     laggards: [Option<Laggard>; 3],
     leaseless: [Leaseless; 3],
     slow_tables: SlowTables,
+    /// What each follower last reported, and until when that holds.
+    followers_rebuilds: [(RebuildNeeds, Time); 3],
 }
 
 impl Replica {
@@ -188,6 +190,7 @@ impl Replica {
             laggards: [None; 3],
             leaseless: Default::default(),
             slow_tables: SlowTables::default(),
+            followers_rebuilds: Default::default(),
             random,
             config,
         };
@@ -249,6 +252,7 @@ impl Replica {
             Body::SlowCheckpoint { delay, is_crowded } => {
                 self.handle_slow_checkpoint(peer, term, delay, is_crowded)
             }
+            Body::Rebuilding(needs) => self.handle_rebuilding(peer, needs),
             Body::Applied(position) => self.handle_applied(term, position),
             Body::Resigned { successor } => self.handle_resigned(term, successor),
             Body::AskLogEnd { check } => self.answer_read_check(peer, check),

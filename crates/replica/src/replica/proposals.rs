@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, probe};
-use huddle_wire::replica::{Body, Position};
+use huddle_wire::replica::{Body, Position, RebuildNeeds};
 use rand::Rng;
 
 use super::{Replica, SLOW_DISK_PINGS};
@@ -90,8 +90,27 @@ impl Replica {
 
     /// Says whether heavy entries are queued in this leader's log. A transfer then gets breaks.
     pub fn set_backed_up(&mut self, now: Time, is_backed_up: bool) {
-        let starves_transfer = is_backed_up && self.sender.is_sending_table(now, &self.config);
+        let starves_transfer = is_backed_up && self.rebuild_needs(now).any(|it| it.breaks);
         self.throttle.note_backed_up(now, starves_transfer);
+    }
+
+    /// A follower has been pinged by `leader`.
+    pub(super) fn report_rebuilds(&mut self, leader: Seat) {
+        let needs = self.sender.needs(self.now, &self.config, self.log());
+        if needs != RebuildNeeds::default() {
+            self.send(leader, Body::Rebuilding(needs));
+        }
+    }
+
+    pub(super) fn handle_rebuilding(&mut self, peer: Seat, needs: RebuildNeeds) {
+        // The next report comes with the next pong, which may be a little late.
+        self.followers_rebuilds[peer] = (needs, self.now + self.config.timing.renew * 2);
+    }
+
+    /// What rebuilds need, whichever replica they copy from.
+    fn rebuild_needs(&self, now: Time) -> impl Iterator<Item = RebuildNeeds> {
+        let reported = self.followers_rebuilds.into_iter().filter(move |&(_, until)| now < until);
+        reported.map(|(needs, _)| needs).chain([self.sender.needs(now, &self.config, self.log())])
     }
 
     /// A follower has been pinged by `leader`, which has applied `leaders_index`.
@@ -164,7 +183,7 @@ impl Replica {
             || self.table_is_crowded()
             || self.slow_tables.is_any_crowded(now);
         (slows_large && is_large(work_bytes, config.log_bytes_max))
-            || self.sender.needs_throttle(now, config, self.log())
+            || self.rebuild_needs(now).any(|it| it.throttle)
             || self.leaseless.iter().any(|it| it.needs_throttle(now))
             || self.laggards.iter().flatten().any(|it| it.needs_throttle(now, config.timing))
     }

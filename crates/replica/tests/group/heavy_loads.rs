@@ -126,6 +126,36 @@ fn a_rebuild_ends_beside_short_commands_that_change_large_values() {
 }
 
 #[test]
+fn such_a_rebuild_ends_too_if_it_began_while_nobody_led() {
+    for seed in 0..4 {
+        let mut group = Group::unstarted(seed);
+        (0..3).for_each(|server| group.start(server));
+        group.settle();
+        let change_for = |group: &mut Group, millis| {
+            for _ in 0..millis / 10 {
+                if let Some(leader) = group.leader() {
+                    let replica = group.replica_mut(leader);
+                    let _ = replica.propose_work(LARGE_VALUE_BYTES, LARGE_CHANGE.into());
+                }
+                group.run(10);
+            }
+        };
+        change_for(&mut group, 10_000);
+        group.settle();
+        group.wipe(2);
+        group.delay_millis = 40..=40;
+        group.cut(0, 1);
+        group.run(2000);
+        group.start(2);
+        group.run(1000);
+        group.heal();
+        change_for(&mut group, 60_000);
+        assert!(group.joined(2), "seed {seed}");
+        group.settle();
+    }
+}
+
+#[test]
 fn a_leader_that_heavy_writes_keep_busy_takes_breaks_from_them_during_a_transfer() {
     let mut group = Group::started();
     group.write(500);
