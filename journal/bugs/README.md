@@ -206,4 +206,4 @@ The cases that the files name are in [checks/faults](../../checks/faults/README.
 | [198](198-times-to-live-of-different-times.md) | A query's times to live are of different times | fixed |
 | [199](199-move-takes-an-expiry-back.md) | A key that has just expired moves to a cell whose clock is behind, and a query is torn | fixed |
 | [201](201-one-item-more-than-keys.md) | A cell at rest counts one item more than it has keys | fixed |
-| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | **fixed in part** |
+| [202](202-doubt-splits-a-pipeline.md) | After `UNKNOWN`, a pipeline of `GET`s can see a part of a transaction | fixed |

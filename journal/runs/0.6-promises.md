@@ -103,7 +103,7 @@ Another model ran all 63 scenarios once, after the fixes of bugs 197 to 199. The
 
 | promises | what happened |
 |---|---|
-| X2, X6 and X12, which share the check `rules` | In `atomic_tangle`, one pipeline of `GET`s saw half of a transfer. This is [bug 202](../bugs/202-doubt-splits-a-pipeline.md), which is open. The promise that it really breaks is X4, whose row doesn't name that check, and which so counts among the kept. |
+| X2, X6 and X12, which share the check `rules` | In `atomic_tangle`, one pipeline of `GET`s saw half of a transfer. This is [bug 202](../bugs/202-doubt-splits-a-pipeline.md), since fixed. The promise that it really breaks is X4, whose row doesn't name that check, and which so counts among the kept. |
 | B6 | After `tangled_orders`, a cell at rest counted 468 items, and had 465 keys. This is [bug 201](../bugs/201-one-item-more-than-keys.md) again. |
 
 We started the second cluster again from copies of its disks. The difference stayed while moves were paused, and was gone 2 s after `RESUME`. Every gateway found the same 1,474 keys before and after.

@@ -84,6 +84,8 @@ struct Inner {
     task: Task,
     admin: Arc<AdminConnections>,
     deadline: Duration,
+    /// The router's limit on all queries' values.
+    value_bytes_max: usize,
     /// A sibling keeps the task that works for it from ending.
     _first: Option<Arc<Inner>>,
 }
@@ -101,14 +103,14 @@ impl Client {
         options.router.hint_bytes_max = options.router.hint_bytes_max.min(HINT_BYTES_MAX);
         let seeds: Vec<String> = seeds.iter().map(|seed| seed.as_ref().to_owned()).collect();
         let (dialer, map) = Dialer::discover(&seeds, &options).await?;
-        let deadline = options.router.deadline;
+        let huddle_router::Options { deadline, value_bytes_max, .. } = options.router;
         let id = RouterId(RandomState::new().hash_one(SystemTime::now()));
         let router = Router::new(id, options.router, map, clock::now());
 
         let admin = Arc::new(AdminConnections::new(dialer));
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, deadline, _first: None });
+        let inner = Arc::new(Inner { task, admin, deadline, value_bytes_max, _first: None });
         Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
@@ -121,12 +123,12 @@ impl Client {
     /// Outside a Tokio runtime.
     #[must_use]
     pub fn sibling(&self) -> Self {
-        let Inner { task, admin, deadline, .. } = &*self.inner;
+        let Inner { task, admin, deadline, value_bytes_max, .. } = &*self.inner;
         let (task, _) =
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, first) = (admin.clone(), Arc::clone(&self.inner));
-        let deadline = *deadline;
-        let inner = Inner { task, admin, deadline, _first: Some(first) };
+        let (deadline, value_bytes_max) = (*deadline, *value_bytes_max);
+        let inner = Inner { task, admin, deadline, value_bytes_max, _first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 

@@ -80,6 +80,7 @@ impl Client {
         let Answered {
             found, servers, mut too_large, mut value_bytes, held_at_start, waits, ..
         } = answered;
+        let value_bytes_max = value_bytes_max.min(self.inner.value_bytes_max);
         let (mut values, mut misses) = (Vec::with_capacity(found.len()), 0);
         for found in found.into_iter().take(if too_large { 0 } else { usize::MAX }) {
             misses += usize::from(found.is_absent());

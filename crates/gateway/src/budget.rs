@@ -138,6 +138,12 @@ impl Holding<'_> {
         self.replace(buffer_bytes, self.reserved_bytes.load(Relaxed))
     }
 
+    /// The same, where they have grown into what was reserved.
+    pub fn grow(&self, buffer_bytes: usize) -> bool {
+        let grown_bytes = buffer_bytes.saturating_sub(self.buffer_bytes.load(Relaxed));
+        self.replace(buffer_bytes, self.reserved_bytes.load(Relaxed).saturating_sub(grown_bytes))
+    }
+
     /// The same, once its batch has ended and the replies are in those buffers.
     pub fn end_batch(&self, buffer_bytes: usize) -> bool {
         self.replace(buffer_bytes, 0)
@@ -148,8 +154,12 @@ impl Holding<'_> {
         bytes.min(self.budget.holding_bytes_max().saturating_sub(self.buffer_bytes.load(Relaxed)))
     }
 
-    /// Reserves `bytes` for a batch that is to start, if there is room and it would pass nobody.
+    /// Reserves `bytes` for a batch that is to start, if there is room and it would pass nobody. Any more that was
+    /// reserved for its commands is given back.
     pub fn try_reserve(&self, bytes: usize) -> bool {
+        if bytes < self.reserved_bytes.load(Relaxed) {
+            return self.replace(self.buffer_bytes.load(Relaxed), bytes);
+        }
         (bytes <= GUARANTEED_BYTES || self.line(bytes).length.load(SeqCst) == 0)
             && self.try_raise(bytes)
     }

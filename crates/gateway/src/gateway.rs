@@ -130,7 +130,11 @@ impl Gateway {
         };
         Connection::new(
             host,
-            Bounds { deadline: self.deadline(), reply_bytes_max: self.reply_bytes_max() },
+            Bounds {
+                deadline: self.deadline(),
+                reply_bytes_max: self.reply_bytes_max(),
+                run_bytes_max: self.args.buffer_bytes / 4,
+            },
         )
     }
 

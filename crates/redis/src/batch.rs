@@ -23,6 +23,8 @@ pub struct Batch {
     pub is_hasty: bool,
     /// How many commands it is for. A transaction counts as one.
     pub commands: usize,
+    /// Whether a smaller batch could be tried. Reads that must be one snapshot can't be cut.
+    pub can_be_cut: bool,
     /// About the memory that it takes while it runs, beside its commands and their replies.
     pub work_bytes: usize,
     /// The room to reserve for its replies. A write whose replies need more does nothing.
@@ -92,7 +94,7 @@ pub enum Outcome {
     Postponed,
 }
 
-/// Why some work did nothing. If it was for several commands, a smaller batch is tried.
+/// Why some work did nothing. If it can be cut, a smaller batch is tried.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
     /// For this reason, which may pass.
@@ -101,7 +103,7 @@ pub enum Refusal {
     Invalid(String),
     /// A query's values took at least so many bytes, for which there was no room.
     Overflow(usize),
-    /// There is no room for a batch of several commands.
+    /// There is no room for a batch that can be cut.
     TooMany,
 }
 

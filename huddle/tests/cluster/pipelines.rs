@@ -32,6 +32,20 @@ fn a_pipeline_of_different_reads_is_counted_as_one_query() {
 }
 
 #[test]
+fn a_gateway_with_little_memory_makes_one_query_of_reads_that_follow_large_values() {
+    let cluster = TestCluster::start_with(3, |options, _| {
+        options.gateway_args.push("--buffer-bytes=32000000".into());
+    });
+    let (mut redis, mut talk) = (cluster.redis(), Talk::open(cluster.address()));
+    talk.script("SETRANGE large 999999 x -> :1000000");
+    talk.ask("GET large");
+    let before = queries(&mut redis);
+    // It fits in one packet, and so arrives together.
+    read(&mut talk, &["GET a\n".repeat(5000)], 5000);
+    assert_eq!(queries(&mut redis) - before, 1);
+}
+
+#[test]
 fn pipelines_and_transactions_are_gathered_however_they_are_written() {
     let cluster = TestCluster::start_without_copies(9);
     for way in ["whole", "multi", "separately"] {

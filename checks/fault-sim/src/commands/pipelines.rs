@@ -26,7 +26,8 @@ use rand::Rng;
 use super::{Asked, Open, words};
 use crate::world::{Event, MILLISECOND, World};
 
-const BOUNDS: Bounds = Bounds { deadline: Duration::from_secs(3), reply_bytes_max: 1 << 20 };
+const BOUNDS: Bounds =
+    Bounds { deadline: Duration::from_secs(3), reply_bytes_max: 1 << 20, run_bytes_max: 1 << 20 };
 /// Each router keeps so many connections that have no pipeline, with their doubts.
 const IDLE_MAX: usize = 4;
 

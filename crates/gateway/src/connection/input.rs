@@ -32,6 +32,8 @@ pub struct Input {
     pub parser: Parser,
     pub backlog: Backlog,
     pub has_ended: bool,
+    /// Whether the last read stopped for want of room, so that more may have arrived.
+    pub may_have_more: bool,
     /// All that the connection has ever read.
     pub received_bytes: u64,
     /// The size of the allocation that `bytes` is the end of.
@@ -79,6 +81,7 @@ impl Input {
             };
             self.has_ended = count == 0;
         }
+        self.may_have_more = !self.has_ended && self.bytes.len() >= bytes_max;
         let count = self.bytes.len() - bytes_before;
         self.received_bytes += count as u64;
         if count > 0 {
@@ -124,6 +127,11 @@ impl Input {
             self.oversized = Some(oversized);
             Ok(None)
         }
+    }
+
+    /// Whether the next command has a word that needs room of its own.
+    pub fn awaits_long_word(&self) -> bool {
+        self.parser.awaited_argument(&self.bytes).is_some_and(|word| word.len() > READ_BYTES_MAX)
     }
 
     /// Once for each long word that has begun to arrive: the buffer that it needs.

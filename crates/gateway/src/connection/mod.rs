@@ -24,7 +24,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Buf;
-use huddle_net::{Stranger, clock};
+use huddle_net::Stranger;
 use huddle_redis::pacing::Pacing;
 use huddle_redis::{Connection, INCREMENT_BYTES_MAX};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -34,7 +34,6 @@ use crate::budget::Holding;
 use crate::gateway::Worker;
 use crate::records::{Monitor, Record};
 use activity::Activity;
-use input::INPUT_BYTES_USUAL;
 use presence::Presence;
 pub use presence::Probing;
 use running::Doubts;
@@ -198,12 +197,16 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
     /// first case.
     async fn take_turns(&mut self) -> io::Result<bool> {
         while self.may_take_turn() {
-            let is_heavy = self.parse_ahead();
+            let room = self.room();
+            let is_heavy = self.parse_ahead(room);
             if self.connection.queued().commands == 0 {
                 self.note_caught_up();
                 return Ok(true);
             }
-            self.await_rest_of_pipeline().await?;
+            if !self.parse_rest_of_pipeline(room).await? {
+                self.holding.end_batch(self.held_bytes());
+                continue;
+            }
             if self.worker.gateway.is_stopping() {
                 self.connection.end();
             }
@@ -249,21 +252,6 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
                 && !socket.has_room_for_input()
                 && !self.lacks_room
                 && gateway.budget.has_spare_room()
-    }
-
-    async fn await_rest_of_pipeline(&mut self) -> io::Result<()> {
-        while self.ends_with_read
-            && self.takes_input()
-            && !self.is_full(self.room())
-            && self.socket.input.bytes.len() < INPUT_BYTES_USUAL
-            && let Some(until) = self.pacing.wait_until(!self.socket.input.bytes.is_empty())
-            && let Ok(read) =
-                timeout_at(clock::instant(until), poll_fn(|it| self.socket.poll_read(it))).await
-        {
-            read?;
-            self.parse_ahead();
-        }
-        Ok(())
     }
 
     /// Unless a command is still arriving, the client could now have every reply before it sends more.

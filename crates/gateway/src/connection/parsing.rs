@@ -1,20 +1,29 @@
 //! Gives a connection's input to its state machine: one turn's worth, with refusals for reads that are too old.
 //!
 //! A connection runs one batch at a time, and the router admits queries in order. So bounding what
-//! is parsed for one turn makes busy connections take turns.
+//! is parsed for one turn makes busy connections take turns. Reads that must be one snapshot are parsed whole, however: where
+//! they pass a turn's room, they wait for memory as a batch does.
 
+use std::future::poll_fn;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 
 use bytes::{Buf, Bytes};
+use huddle_base::Time;
 use huddle_commands::words::is;
 use huddle_net::clock;
 use huddle_redis::resp::{Command, Words};
 use huddle_redis::table::Spec;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::coop::unconstrained;
+use tokio::time::timeout_at;
 
-use super::input::Parsed;
+use super::input::{INPUT_BYTES_USUAL, Parsed};
+use super::running::NO_ROOM;
 use super::{Login, Shell};
 
-/// The most commands to parse ahead. A query can't be longer. Guessed.
+/// The most commands to parse ahead. Guessed.
 const COMMANDS_MAX: usize = 4096;
 /// The connections that are busy on one thread share this much memory for parsed commands. Guessed.
 const QUEUE_BYTES_ALL: usize = 4 << 20;
@@ -28,12 +37,77 @@ const STRANGER_QUEUE_BYTES: usize = 1 << 10;
 const TURN_KEYS_ALL: usize = 8192;
 /// Each may still go on until it has this many. Guessed: usually one query.
 const TURN_KEYS_MIN: usize = 64;
+/// What one more read of a snapshot takes, parsed and running, beside its words. Derived: those of a `GET`.
+const RUN_KEY_BYTES: usize = 768;
+/// Derived: `GET` of a short key.
+const READ_COMMAND_BYTES_MIN: usize = 20;
 
 /// A turn is full once it has reached either of these.
 #[derive(Clone, Copy)]
 pub(super) struct Room {
     held_bytes: usize,
     read_keys: usize,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
+    /// Parses all that has arrived of the last reads' snapshot, and waits for more if that usually pays. Returns false
+    /// if there is no room for it until the client has read its replies.
+    pub(super) async fn parse_rest_of_pipeline(&mut self, mut room: Room) -> io::Result<bool> {
+        while self.connection.takes_commands() && !self.worker.gateway.is_stopping() {
+            let (input, keys_left) = (&self.socket.input, self.connection.keys_left_in_run());
+            if self.is_full(room) {
+                let has_more = input.may_have_more || !input.is_empty();
+                let Some(keys) = keys_left.filter(|_| has_more) else { break };
+                let Some(bytes) = Box::pin(self.await_room_for_run(keys)).await else {
+                    return Ok(!self.lacks_room);
+                };
+                room.held_bytes = self.connection.queued().held_bytes + bytes;
+            } else if keys_left.is_some() && input.may_have_more && !input.is_dropping() {
+                let before = input.received_bytes;
+                let reading = poll_fn(|it| Poll::Ready(self.socket.poll_read(it)));
+                _ = unconstrained(reading).await?;
+                let input = &self.socket.input;
+                if input.received_bytes == before || input.awaits_long_word() {
+                    break;
+                }
+            } else if self.ends_with_read
+                && !input.has_ended
+                && input.bytes.len() < INPUT_BYTES_USUAL
+                && let Some(until) = self.pacing.wait_until(!input.bytes.is_empty())
+                && let Ok(read) =
+                    timeout_at(clock::instant(until), poll_fn(|it| self.socket.poll_read(it))).await
+            {
+                read?;
+            } else {
+                break;
+            }
+            self.parse_ahead(room);
+            if !self.holding.grow(self.held_bytes()) {
+                return self.close_for_memory().await.map(|()| false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Reserves memory for up to `keys` more keys, all at once, so that connections don't each hold a part and wait for
+    /// the rest. Gives how much.
+    async fn await_room_for_run(&mut self, mut keys: usize) -> Option<usize> {
+        let input = &self.socket.input;
+        if !input.may_have_more {
+            keys = keys.min(input.bytes.len() / READ_COMMAND_BYTES_MIN);
+        }
+        let wanted_bytes =
+            (keys + self.connection.queued().commands) * RUN_KEY_BYTES + input.bytes.len();
+        let bytes = self.holding.at_most(wanted_bytes).max(QUEUE_BYTES_MIN);
+        let has_room = self.holding.try_reserve(bytes);
+        self.lacks_room = !has_room && self.socket.outbox.has_remaining();
+        if has_room || !self.lacks_room && self.reserve(bytes, Time::NEVER).await {
+            return Some(bytes);
+        } else if !self.lacks_room {
+            self.connection.refuse_open_run(NO_ROOM);
+        }
+        None
+    }
 }
 
 impl<S> Shell<'_, S> {
@@ -50,16 +124,20 @@ impl<S> Shell<'_, S> {
         }
     }
 
-    pub(super) fn is_full(&self, room: Room) -> bool {
+    fn is_full(&self, room: Room) -> bool {
         let queued = self.connection.queued();
+        // A short run needs no reservation.
+        if self.connection.keys_left_in_run().is_some() {
+            return queued.held_bytes >= room.held_bytes + QUEUE_BYTES_MIN;
+        }
         queued.commands >= COMMANDS_MAX
             || queued.held_bytes >= room.held_bytes
             || self.read_keys >= room.read_keys
     }
 
     /// Parses the whole commands in the input, for as long as the turn has room. Says whether that was much work.
-    pub(super) fn parse_ahead(&mut self) -> bool {
-        let (room, before) = (self.room(), self.connection.queued());
+    pub(super) fn parse_ahead(&mut self, room: Room) -> bool {
+        let before = self.connection.queued();
         let (mut commands, mut reads) = (0, 0);
         if before.commands == 0 {
             self.read_keys = 0;
@@ -92,6 +170,9 @@ impl<S> Shell<'_, S> {
             };
             (self.read_keys, self.ends_with_read) = (self.read_keys + read_keys, read_keys > 0);
             (commands, reads) = (commands + 1, reads + usize::from(read_keys > 0));
+        }
+        if self.socket.input.is_empty() && !self.socket.input.may_have_more {
+            self.connection.note_drained();
         }
         self.note_rights();
         self.worker.counters().commands.fetch_add(commands, Relaxed);

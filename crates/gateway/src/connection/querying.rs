@@ -17,7 +17,7 @@ use crate::budget::Holding;
 use crate::gateway::Worker;
 use crate::records::slow_log::Cost;
 
-/// A query of several commands is given up once its values pass this. Derived: twice what a batch aims for.
+/// A query that can be cut is given up once its values pass this. Derived: twice what a batch aims for.
 const SHARED_VALUE_BYTES_MAX: usize = 16 << 20;
 
 /// Where a batch's values go.

@@ -26,7 +26,8 @@ use crate::tasks::{self, Done};
 /// A batch waits for memory for one part in this many of its deadline. Guessed: the rest is for the cluster.
 const WAIT_DIVISOR: u32 = 2;
 
-const NO_ROOM: &str = "the gateway has no room for this command just now, and did nothing";
+pub(super) const NO_ROOM: &str =
+    "the gateway has no room for this command just now, and did nothing";
 
 /// A connection's writes that ended as unknown, until it is known that they can no longer take effect.
 #[derive(Default)]
@@ -107,13 +108,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             return outcome;
         }
         let (worker, other_bytes) = (self.worker, self.command_bytes());
-        let Batch { work, ends_by, is_hasty, commands, work_bytes, reply_bytes } = batch;
+        let Batch { work, ends_by, is_hasty, commands, can_be_cut, work_bytes, reply_bytes } =
+            batch;
         let client = async { worker.client(ends_by).await.map(|it| it.hasty(is_hasty)) };
         let Self { socket, holding, .. } = self;
         let ended = match work {
             Work::Queries(queries) => {
                 let asking = async {
-                    let (can_be_cut, are_single) = (commands > 1, commands == queries.len());
+                    let are_single = commands == queries.len();
                     let room = querying::Room { holding, work_bytes, can_be_cut, are_single };
                     querying::ask(worker, client.await, queries, room, cost).await
                 };
@@ -159,18 +161,23 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
 
     /// Gives the batch's outcome, unless it has got its room.
     async fn await_room(&mut self, batch: &Batch, bytes: usize) -> Option<Outcome> {
-        let (gateway, other_bytes) = (&self.worker.gateway, self.command_bytes());
-        if batch.commands > 1 {
+        if batch.can_be_cut {
             return Some(Outcome::Refused(Refusal::TooMany));
-        } else if self.socket.outbox.has_remaining() && !gateway.is_stopping() {
+        } else if self.socket.outbox.has_remaining() && !self.worker.gateway.is_stopping() {
             return Some(Outcome::Postponed);
         }
+        let has_room = self.reserve(bytes, batch.ends_by).await;
+        (!has_room).then(|| Outcome::Refused(Refusal::Unavailable(NO_ROOM.into())))
+    }
+
+    /// Waits in line for memory. Says whether it came in time.
+    pub(super) async fn reserve(&mut self, bytes: usize, ends_by: Time) -> bool {
+        let (gateway, other_bytes) = (&self.worker.gateway, self.command_bytes());
         let make_way =
             || gateway.clients.iter().filter_map(SetOnce::get).for_each(Client::make_way);
-        let deadline = batch.ends_by.min(clock::now() + gateway.deadline() / WAIT_DIVISOR);
+        let deadline = ends_by.min(clock::now() + gateway.deadline() / WAIT_DIVISOR);
         let waiting = self.holding.reserve(bytes, clock::instant(deadline), make_way);
-        let has_room = self.socket.attend(waiting, &self.holding, other_bytes).await;
-        (!has_room).then(|| Outcome::Refused(Refusal::Unavailable(NO_ROOM.into())))
+        self.socket.attend(waiting, &self.holding, other_bytes).await
     }
 
     /// Leaves the rest of a long word unread until there is room for all of it, so that many writers of long strings

@@ -43,10 +43,13 @@ impl Connection {
             queries.into_iter().zip(answers)
         {
             let mut values = values.map(Vec::into_iter);
-            let mut answered = 0;
+            let (mut answered, mut run) = (0, None);
             while goes_on && answered < commands {
                 self.answer_ready(outbox);
-                goes_on = !self.must_ask_again(running, keys, &values);
+                if run.is_none() || run != self.queue[0].run {
+                    run = self.queue[0].run;
+                    goes_on = !self.must_ask_again(running, keys, &values);
+                }
                 if goes_on && answered == 0 {
                     self.fanout.note_answered(number, &servers);
                 }
@@ -65,7 +68,7 @@ impl Connection {
         has_failed
     }
 
-    /// Whether the oldest read would fare better in a smaller batch, or with more room. If so, it sees to that.
+    /// Whether the oldest run would fare better in a smaller batch, or with more room. If so, it sees to that.
     #[inline]
     fn must_ask_again(
         &mut self,
@@ -76,17 +79,23 @@ impl Connection {
         let is_crowded_out = |value: &Option<Reply>| {
             matches!(value, Some(Reply::Error(Error::Limit(Limit::Reply { .. } | Limit::Work))))
         };
+        let bytes_max = self.bounds.reply_bytes_max;
         let is_too_many = match values {
             Ok(values) => {
-                values.as_slice().iter().take(self.queue[0].request.key_count()).any(is_crowded_out)
+                let run = self.queue.range(..self.run_length(0));
+                let count = run.map(|it| it.request.key_count()).sum();
+                values.as_slice().iter().take(count).any(is_crowded_out)
             }
-            Err(refusal) => !matches!(refusal, Refusal::Unavailable(_)),
+            Err(Refusal::Unavailable(_)) => false,
+            Err(refusal) => running.can_be_cut || self.passes_a_limit(refusal),
         };
-        match values {
-            _ if is_too_many && running.commands > 1 => self.sizes.shrink(running, keys),
-            &Err(Refusal::Overflow(bytes))
-                if running.reply_bytes < bytes && bytes <= self.bounds.reply_bytes_max =>
-            {
+        match *values {
+            _ if is_too_many && running.commands > 1 => self.cut_smaller(running, keys),
+            // With ever more room reserved, runs that crowd each other out come to take turns.
+            Err(Refusal::Overflow(bytes)) if running.commands > 1 => {
+                self.sizes.need(bytes.max(2 * running.reply_bytes).min(bytes_max));
+            }
+            Err(Refusal::Overflow(bytes)) if running.reply_bytes < bytes && bytes <= bytes_max => {
                 self.sizes.need(bytes);
             }
             _ => return false,

@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::request::{Data, Form, Member, Request, Task};
 use crate::table::TaskKind;
 
-/// A batch of several commands has at most this many keys. Derived: one request to one server.
+/// A batch that could be cut has at most this many keys. Derived: one request to one server.
 pub(super) const KEYS_MAX: usize = huddle_wire::limits::REQUEST_KEYS_MAX;
 /// And at most this many bytes of commands. Derived: less than a cell takes for one key.
 const BYTES_MAX: usize = 2 << 20;
@@ -39,7 +39,7 @@ const EARLIER_MOVE_FAILED: &str = "an earlier command of this pipeline ran out o
 
 /// How a request may share a batch.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Sharing {
+pub(super) enum Sharing {
     /// It needs no work.
     Ready,
     Read,
@@ -49,8 +49,8 @@ enum Sharing {
 }
 
 impl Connection {
-    /// The oldest request must need work. If it can't have any, this says why.
-    pub(super) fn cut(&mut self, now: Time) -> Result<Batch, &'static str> {
+    /// The oldest request must need work. If it can't have any, it fails.
+    pub(super) fn cut(&mut self, now: Time) -> Option<Batch> {
         let (since, deadline) = (*self.waiting_since.get_or_insert(now), self.bounds.deadline);
         let (due, grace) = (since + deadline, deadline / GRACE_DIVISOR);
         let is_hasty = self.pipeline.is_late;
@@ -59,26 +59,30 @@ impl Connection {
             ends_by: due,
             is_hasty,
             commands: 1,
+            can_be_cut: false,
             work_bytes: 0,
             reply_bytes: 0,
         };
         let doubted = self.doubted_places();
         if !doubted.is_empty() && !is_hasty && now < due {
-            return Ok(batch);
+            return Some(batch);
         }
         for place in doubted.into_iter().filter(|&place| place > 0) {
             self.fail(place, Failure::Unavailable, IN_DOUBT);
         }
         let oldest = &self.queue[0].request;
         if self.doubts.hold_back(oldest) {
-            return Err(IN_DOUBT);
+            self.fail(0, Failure::Unavailable, IN_DOUBT);
+            return None;
         } else if now >= due + grace {
-            return Err(TIME_IS_UP);
+            self.fail_run(0, TIME_IS_UP);
+            return None;
         }
         batch.ends_by = due.max((now + grace).min(due + grace));
         let (kind, span) = match (oldest.next_task(), sharing(oldest), data(oldest)) {
             (Some(task), ..) if is_hasty && task.kind == TaskKind::Move => {
-                return Err(EARLIER_MOVE_FAILED);
+                self.fail(0, Failure::Unavailable, EARLIER_MOVE_FAILED);
+                return None;
             }
             (Some(task), ..) => {
                 self.give_task(task.clone(), &mut batch);
@@ -91,9 +95,11 @@ impl Connection {
         if kind != Kind::Task {
             self.give_data(kind, span, &mut batch);
         }
-        let Batch { commands, reply_bytes, .. } = batch;
-        self.running = Some(Running { span, commands, kind, began_at: now, reply_bytes });
-        Ok(batch)
+        let Batch { commands, can_be_cut, reply_bytes, .. } = batch;
+        self.running =
+            Some(Running { span, commands, can_be_cut, kind, began_at: now, reply_bytes });
+        self.close_run_before(span);
+        Some(batch)
     }
 
     /// The places of the requests that the oldest must wait with, and that a doubt holds back. Consecutive reads
@@ -129,7 +135,8 @@ impl Connection {
             Sharing::Ready | Sharing::Alone => return 1,
         };
         let (mut span, mut commands, mut keys, mut bytes, mut joined_keys) = (1, 0, 0, 0, 0);
-        for (place, Entry { request, held_bytes, .. }) in self.queue.iter().enumerate() {
+        let (mut run_start, mut span_before_run) = (0, 1);
+        for (place, entry @ Entry { request, held_bytes, .. }) in self.queue.iter().enumerate() {
             let (own, count) = (sharing(request), request.key_count());
             if own == Sharing::Ready
                 && (first == Sharing::Read || !matches!(request, Request::Last))
@@ -144,9 +151,13 @@ impl Connection {
                 (Sharing::Beside, Sharing::Write, _) => joined_keys <= JOINED_WRITE_KEYS_MAX,
                 _ => false,
             };
-            let fits = commands <= commands_max && keys <= keys_max && bytes <= BYTES_MAX;
+            if !entry.is_in_run_of(&self.queue[run_start]) {
+                (run_start, span_before_run) = (place, span);
+            }
+            let fits = run_start == 0
+                || commands <= commands_max && keys <= keys_max && bytes <= BYTES_MAX;
             if !(fits && (own == first || may_join)) || self.doubts.hold_back(request) {
-                break;
+                return span_before_run;
             } else if own == first || own == Sharing::Write {
                 span = place + 1;
             }
@@ -162,6 +173,7 @@ impl Connection {
             _ => Vec::new(),
         };
         batch.commands = entries().count();
+        batch.can_be_cut = span > 1 && !self.queue[span - 1].is_in_run_of(&self.queue[0]);
         batch.work_bytes =
             keys * if kind == Kind::Queries { READ_KEY_BYTES } else { WRITTEN_KEY_BYTES };
         batch.reply_bytes = self.sizes.reply_bytes(kind, keys).min(self.bounds.reply_bytes_max);
@@ -190,7 +202,7 @@ impl Connection {
 }
 
 #[inline]
-fn sharing(request: &Request) -> Sharing {
+pub(super) fn sharing(request: &Request) -> Sharing {
     match request {
         Request::Plain(..) => Sharing::Read,
         _ if request.is_ready() => Sharing::Ready,

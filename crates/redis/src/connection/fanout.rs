@@ -33,6 +33,11 @@ impl Fanout {
         self.open - u64::from(is_own_query)
     }
 
+    /// Whether later reads may join this query.
+    pub fn is_open(&self, number: u64) -> bool {
+        number == self.open
+    }
+
     pub fn end_query(&mut self) {
         self.open += 1;
         self.dropped.clear();

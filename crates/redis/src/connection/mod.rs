@@ -3,6 +3,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `cutting` | takes the next batch from the front of the queue |
+//! | `runs` | knows which reads must be one snapshot |
 //! | `sizes` | learns how large batches and their replies should be |
 //! | `answering`, `committing` | turn the outcomes of queries and of commits into replies |
 //! | `doubts` | keeps commands from overtaking a write whose outcome is unknown |
@@ -20,6 +21,7 @@ mod cutting;
 mod doubts;
 mod fanout;
 mod quirks;
+mod runs;
 mod sizes;
 #[cfg(test)]
 mod tests;
@@ -42,6 +44,7 @@ use doubts::Doubts;
 use fanout::Fanout;
 pub use quirks::INCREMENT_BYTES_MAX;
 use quirks::{Quirk, Telling};
+use runs::OpenRun;
 use sizes::Sizes;
 
 /// An empty queue keeps room for this many requests. Guessed.
@@ -55,8 +58,10 @@ const LATE_DIVISOR: u32 = 3;
 pub struct Bounds {
     /// How long a command may take, once its turn has come.
     pub deadline: Duration,
-    /// The most that one command's reply may take.
+    /// The most that one command's reply may take, or the replies of one snapshot.
     pub reply_bytes_max: usize,
+    /// The most memory that the commands of one snapshot may keep.
+    pub run_bytes_max: usize,
 }
 
 /// One client's connection.
@@ -68,6 +73,7 @@ pub struct Connection {
     bounds: Bounds,
     queue: VecDeque<Entry>,
     queued: Queued,
+    open_run: OpenRun,
     /// Whether the meaning of the next command depends on how the last one ends.
     awaits_outcome: bool,
     running: Option<Running>,
@@ -111,6 +117,8 @@ struct Entry {
     protocol: Protocol,
     /// Reads with the same number are one query.
     query: u64,
+    /// Those with the same number here must be in one batch.
+    run: Option<u64>,
     held_bytes: usize,
 }
 
@@ -120,6 +128,7 @@ struct Running {
     /// How many of the oldest requests it spans, and how many of those it works for.
     span: usize,
     commands: usize,
+    can_be_cut: bool,
     kind: Kind,
     began_at: Time,
     reply_bytes: usize,
@@ -152,6 +161,7 @@ impl Connection {
             bounds,
             queue: VecDeque::new(),
             queued: Queued::default(),
+            open_run: OpenRun::default(),
             awaits_outcome: false,
             running: None,
             waiting_since: None,
@@ -250,6 +260,7 @@ impl Connection {
             let keys = Vec::from_iter(request.keys().map(unqualified));
             *request = Request::Shed(failure::overloaded(keys.iter().map(|key| &key[..])));
         }
+        self.close_run_of_one();
     }
 
     /// Nothing more can be read of its input.
@@ -269,7 +280,9 @@ impl Connection {
         let query = self.fanout.number(&request, self.pipeline.is_backlog);
         let (protocol, held_bytes) =
             (self.session.settings.protocol, word_bytes + request.reply_bytes());
-        self.queue.push_back(Entry { request, name, protocol, query, held_bytes });
+        let mut entry = Entry { request, name, protocol, query, run: None, held_bytes };
+        self.join_run(&mut entry);
+        self.queue.push_back(entry);
         self.queued =
             Queued { commands: self.queue.len(), held_bytes: self.queued.held_bytes + held_bytes };
         (self.pipeline.has_commands, self.quirk) = (true, Quirk::None);
@@ -280,9 +293,8 @@ impl Connection {
         loop {
             self.answer_ready(outbox);
             self.queue.front()?;
-            match self.cut(now) {
-                Ok(batch) => return Some(batch),
-                Err(reason) => self.fail(0, Failure::Unavailable, reason),
+            if let Some(batch) = self.cut(now) {
+                return Some(batch);
             }
         }
     }
@@ -338,6 +350,7 @@ impl Connection {
     /// Takes no more commands, and forgets those that haven't begun.
     pub fn end(&mut self) {
         self.session.end();
+        self.close_run_before(self.queue.len());
         while self.queue.len() > self.begun {
             let entry = self.queue.pop_back().expect("it is longer than that");
             self.note_removed(&entry);
@@ -351,16 +364,31 @@ impl Connection {
 
     /// The running batch did nothing, and no one command is to blame.
     fn refuse(&mut self, running: Running, refusal: Refusal) -> bool {
-        if running.commands > 1 {
-            self.sizes.shrink(
-                running,
-                self.queue.range(..running.span).map(|it| it.request.key_count()).sum(),
-            );
+        if running.can_be_cut || running.commands > 1 && self.passes_a_limit(&refusal) {
+            let keys = self.queue.range(..running.span).map(|it| it.request.key_count()).sum();
+            self.cut_smaller(running, keys);
             return matches!(refusal, Refusal::Unavailable(_));
         }
-        let error = self.error_for(&self.queue[0].request, refusal);
-        self.set_error(0, error);
+        for place in 0..running.span {
+            if !self.queue[place].request.is_ready() {
+                self.set_error(place, self.error_for(&self.queue[place].request, refusal.clone()));
+            }
+        }
         true
+    }
+
+    /// Whether the same work would always be refused.
+    fn passes_a_limit(&self, refusal: &Refusal) -> bool {
+        matches!(*refusal, Refusal::Overflow(bytes) if bytes > self.bounds.reply_bytes_max)
+            || matches!(refusal, Refusal::Invalid(_))
+    }
+
+    /// A batch of `keys` keys was too much. If it was a single run, it must have passed a fixed limit.
+    fn cut_smaller(&mut self, running: Running, keys: usize) {
+        if !running.can_be_cut {
+            self.dissolve_oldest_run();
+        }
+        self.sizes.shrink(running, keys);
     }
 
     fn error_for(&self, request: &Request, refusal: Refusal) -> Error {

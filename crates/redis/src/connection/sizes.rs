@@ -1,7 +1,7 @@
 //! How large a connection's batches should be, and how much room their replies need.
 //!
 //! The size of a reply is unknown until it arrives, so each batch is sized by the ones before it. A wrong guess
-//! costs a round trip and no more, since a batch that doesn't fit does nothing.
+//! costs a round trip and no more, since a batch that doesn't fit does nothing. No guess cuts a run of reads.
 
 use std::time::Duration;
 

@@ -31,14 +31,18 @@ struct Bench {
     longest_silence: Duration,
     /// A commit of more steps runs out of time.
     steps_in_time_max: usize,
+    /// A query whose values take more than this, and more than its batch has reserved, overflows.
+    spare_bytes: usize,
 }
 
 impl Bench {
     fn new() -> Self {
         let logins = Arc::new(Right::Operator);
         let host = Host { connection_id: 1, logins, cluster_node: None, has_tls: false };
-        let connection =
-            Connection::new(host, Bounds { deadline: DEADLINE, reply_bytes_max: 4 << 20 });
+        let connection = Connection::new(
+            host,
+            Bounds { deadline: DEADLINE, reply_bytes_max: 4 << 20, run_bytes_max: 64 << 20 },
+        );
         let (outbox, items, batches, longest_silence) = Default::default();
         Self {
             connection,
@@ -48,6 +52,7 @@ impl Bench {
             batches,
             longest_silence,
             steps_in_time_max: usize::MAX,
+            spare_bytes: 4 << 20,
         }
     }
 
@@ -83,7 +88,13 @@ impl Bench {
             if batch.is_hasty { self.now } else { batch.ends_by.min(self.now + DEADLINE) };
         let (letter, outcome) = match batch.work {
             Work::Queries(all) => {
-                ('Q', Outcome::Answered(all.iter().map(|it| self.answer(it, ends_by)).collect()))
+                let room_bytes = batch.reply_bytes.max(self.spare_bytes);
+                (
+                    'Q',
+                    Outcome::Answered(
+                        all.iter().map(|it| self.answer(it, ends_by, room_bytes)).collect(),
+                    ),
+                )
             }
             Work::Commit(commit) => {
                 let keys =
@@ -134,7 +145,7 @@ impl Bench {
         keys.load(key.clone(), self.items.get(key).and_then(|it| it.0.clone()));
     }
 
-    fn answer(&mut self, asked: &Asked, ends_by: Time) -> Answered {
+    fn answer(&mut self, asked: &Asked, ends_by: Time, room_bytes: usize) -> Answered {
         let steps = match asked {
             Asked::Steps(steps) => steps.clone(),
             _ => asked.keys().map(cutting::get).collect(),
@@ -151,7 +162,7 @@ impl Bench {
         let value_bytes = values.iter().flatten().map(reply_bytes).sum();
         let servers = asked.keys().map(|key| ServerId(key[0].into())).collect();
         let values =
-            if value_bytes > 4 << 20 { Err(Refusal::Overflow(value_bytes)) } else { Ok(values) };
+            if value_bytes > room_bytes { Err(Refusal::Overflow(value_bytes)) } else { Ok(values) };
         let held_at_start = !asked.keys().any(|key| key.starts_with(b"busy"));
         Answered { values, value_bytes, held_at_start, servers }
     }
@@ -342,13 +353,40 @@ fn consecutive_reads_stay_one_query_around_a_key_in_doubt() {
     assert_eq!(bench.batches[1..], whole);
 }
 
-// Expected to fail: bug 202.
 #[test]
-#[should_panic(expected = "each part is a snapshot of its own")]
 fn a_long_pipeline_of_reads_is_one_snapshot() {
     let mut bench = Bench::new();
-    bench.ask(&["GET a"; 5000].join(", "));
-    assert_eq!(bench.batches.len(), 1, "each part is a snapshot of its own");
+    for count in [5000, 65_536] {
+        bench.ask(&format!("SET a 1, {}, SET a 2", repeated(count, |_| "GET a".into())));
+        assert_eq!(bench.batches, ["C1", &format!("Q{count}"), "C1"]);
+    }
+    assert_eq!(bench.ask(&repeated(70_000, |_| "GET a".into())), vec!["$1 2"; 70_000].join(" "));
+    assert_eq!(bench.batches[0], "Q4096", "it has more keys than any query may");
+}
+
+#[test]
+fn neither_earlier_values_nor_a_shortage_of_memory_cut_a_snapshot() {
+    let (mut bench, small) = (Bench::new(), repeated(100, |_| "GET b, PING".into()));
+    bench.ask("SETRANGE a 999999 x, GET a");
+    bench.ask(&small);
+    assert_eq!(bench.batches, ["Q100"]);
+    bench.ask(&repeated(9, |_| "GET a".into()));
+    bench.ask(&small);
+    assert_eq!(bench.batches, ["Q100"], "the pipeline before it went in parts");
+    bench.spare_bytes = 0;
+    assert_eq!(bench.ask("GET a, GET b, GET a").matches("$1000000").count(), 2);
+    assert_eq!(bench.batches, ["Q3", "Q3"]);
+}
+
+#[test]
+fn a_snapshot_that_gets_no_room_is_refused_whole() {
+    let Bench { mut connection, mut outbox, now, .. } = Bench::new();
+    for key in ["a", "b"] {
+        connection.push(Spec::find(b"GET"), "GET".into(), [Bytes::from(key)].into(), false);
+    }
+    assert!(!connection.next_batch(now, &mut outbox).unwrap().can_be_cut);
+    connection.finish(now, Outcome::Refused(Refusal::Unavailable("no room".into())), &mut outbox);
+    assert_eq!(outbox.chunk(), b"-UNAVAILABLE a (no room)\r\n-UNAVAILABLE b (no room)\r\n");
 }
 
 #[test]
@@ -396,6 +434,8 @@ fn queries_side_by_side_go_again_if_one_before_them_may_have_seen_a_later_state(
     assert_eq!(bench.batches, ["Q2"]);
     assert_eq!(bench.ask("HUDDLE.FETCH busy, HUDDLE.FETCH a"), "-MISSING busy -MISSING a");
     assert_eq!(bench.batches, ["Q2", "Q1"]);
+    bench.ask("HUDDLE.FETCH busy, GET a, GET b");
+    assert_eq!(bench.batches, ["Q3", "Q2"], "a snapshot goes again whole");
 }
 
 #[test]
