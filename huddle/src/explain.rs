@@ -32,7 +32,7 @@ struct Explanation {
     #[serde(default)]
     routers_with_copies: u32,
     #[serde(default)]
-    mirrors: Vec<u32>,
+    holders: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -58,7 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         price,
         move_price,
         routers_with_copies,
-        mirrors,
+        holders,
     } = serde_json::from_str(&report)?;
     if !exists {
         return Ok(writeln!(output, "\"{key}\" doesn't exist; its home is cell {home}")?);
@@ -69,9 +69,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if routers_with_copies > 0 {
         writeln!(output, "gateways or clients with a copy of it: {routers_with_copies}")?;
     }
-    if !mirrors.is_empty() {
-        let servers: Vec<_> = mirrors.iter().map(u32::to_string).collect();
-        writeln!(output, "servers that mirror it: {}", servers.join(", "))?;
+    if !holders.is_empty() {
+        let servers: Vec<_> = holders.iter().map(u32::to_string).collect();
+        writeln!(output, "servers that may hold a copy: {}", servers.join(", "))?;
     }
     writeln!(output, "price of a move: {move_price:.2} visits")?;
     writeln!(output, "moving it is expected to save {expected_gain:.2}, and must save {price:.2}")?;

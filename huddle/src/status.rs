@@ -42,6 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     write_summary(&mut output, &status)?;
     write_price(&mut output, &status)?;
     write_savings(&mut output, &status)?;
+    write_bundles(&mut output, &status)?;
     write_keyless(&mut output, &status)?;
     write_held_back(&mut output, &status)?;
     write_cells(&mut output, &status)?;
@@ -126,6 +127,17 @@ fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
     writeln!(
         output,
         "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves"
+    )
+}
+
+fn write_bundles(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let sum = |count: fn(&Server) -> u64| status.servers.iter().map(count).sum::<u64>();
+    let (copies, bytes) = (sum(|it| it.bundles.copies), sum(|it| it.bundles.bytes));
+    let (made, revoked) = (sum(|it| it.bundles.pushed), sum(|it| it.bundles.revoked));
+    let permits = status.copy_permits_last_minute.map_or("?".to_owned(), |it| it.to_string());
+    writeln!(
+        output,
+        "copies       {copies} in bundles, of {bytes} bytes; {made} made and {revoked} revoked so far; {permits} of the budget this minute"
     )
 }
 

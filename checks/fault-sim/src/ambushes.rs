@@ -60,7 +60,9 @@ impl World {
         // A leader's first grants follow a session's entry.
         let grant_odds = if message.place.position <= 2 { 0.2 } else { 0.01 };
         match message.body {
-            GrantorSays::Grant(_, Some(_)) if self.should_inject(grant_odds) => {
+            GrantorSays::Grant(_, Some(_)) | GrantorSays::Push(..)
+                if self.should_inject(grant_odds) =>
+            {
                 probe::hit("sim: a leader was deposed as it granted");
                 let others =
                     (0..self.servers.len()).map(Process::Server).filter(|&it| it != holder);

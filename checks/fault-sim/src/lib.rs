@@ -19,6 +19,7 @@
 //! It leaves out sockets, the storage engines and the Redis protocol: the audit covers those.
 
 mod ambushes;
+mod bundles;
 mod checks;
 mod clients;
 mod commands;
@@ -119,6 +120,8 @@ pub struct Options {
     pub siblings: bool,
     /// Whether routers read at mirrors.
     pub mirrors: bool,
+    /// Whether an operator keeps ordering bundles.
+    pub bundles: bool,
     /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
     pub freezes: bool,
     /// Whether more of them are aimed at holders of copies, and at those who grant them. Only with `freezes`.

@@ -33,6 +33,9 @@ struct Args {
     /// Let routers read at mirrors.
     #[arg(long)]
     mirrors: bool,
+    /// Keep ordering bundles, beside the few that ledgers buy.
+    #[arg(long)]
+    bundles: bool,
     /// Pause servers, mirrors and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
@@ -90,6 +93,7 @@ fn main() -> ExitCode {
         reading_threads: args.reading_threads,
         siblings: args.siblings,
         mirrors: args.mirrors,
+        bundles: args.bundles,
         freezes: args.freezes,
         ambushes: args.ambushes,
         panels: args.panels,

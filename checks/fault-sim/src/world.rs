@@ -110,6 +110,7 @@ pub(crate) enum Event {
     /// A router's first query after a freeze.
     ReadAll(usize),
     OperatorMove,
+    OperatorBundle,
     OperatorOrder,
     CancelDrain(CellId),
     Fault,
@@ -141,6 +142,7 @@ pub(crate) struct World {
     pub seems_busy: bool,
     pub has_reading_threads: bool,
     pub has_freezes: bool,
+    has_bundles: bool,
     pub has_siblings: bool,
     pub ambushes: Option<Ambushes>,
     pub stalls: Option<Stalls>,
@@ -177,6 +179,9 @@ impl World {
         if options.siblings {
             crate::siblings::plan(&mut scenario);
         }
+        if options.bundles {
+            crate::bundles::plan(&mut scenario, seed);
+        }
         let mut clients = Clients::new(seed, scenario.keys);
         let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
             Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
@@ -204,6 +209,7 @@ impl World {
                 || (seed.is_multiple_of(SEEDS_PER_SURGE) && !options.wide),
             has_reading_threads: options.reading_threads,
             has_freezes: options.freezes,
+            has_bundles: options.bundles,
             has_siblings: options.siblings,
             ambushes,
             stalls: options.stalls.then(Stalls::default),
@@ -228,6 +234,9 @@ impl World {
         self.begin_founding()?;
         for event in [Event::Operation, Event::OperatorMove, Event::OperatorOrder, Event::Fault] {
             self.schedule_within(2 * SECOND, event);
+        }
+        if self.has_bundles {
+            self.schedule(self.now, Event::OperatorBundle);
         }
         self.aim_death_at_any_instant();
         if self.wide.is_some() {
@@ -351,12 +360,14 @@ impl World {
             }
             Event::Operation => self.operate()?,
             Event::OperatorMove => self.order_move()?,
+            Event::OperatorBundle => self.order_bundle()?,
             Event::OperatorOrder => self.order_change()?,
             Event::Fault => self.inject_fault()?,
         }
         let mean_gap = match event {
             Event::Operation => self.scenario.operation_gap,
             Event::OperatorMove => self.scenario.move_gap,
+            Event::OperatorBundle => crate::bundles::ORDER_GAP,
             Event::Fault => self.scenario.fault_gap,
             _ => self.scenario.fault_phase / 6,
         };

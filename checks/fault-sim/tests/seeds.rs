@@ -379,6 +379,14 @@ fn every_planted_bug_is_caught() {
             | Bug::TrustPartOfPanel
             | Bug::ExpireWithoutRevoking
             | Bug::HideRetirement => continue,
+            // `bundles.rs` catches these.
+            Bug::BundleKeepsRevoked
+            | Bug::ForgetPush
+            | Bug::TakeLatePush
+            | Bug::TakePushOfEndedSession
+            | Bug::TakePageForList
+            | Bug::UseCopyAfterClosing
+            | Bug::LendWithoutExpiry => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],
@@ -392,7 +400,9 @@ fn every_planted_bug_is_caught() {
             }
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
-            Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity => &[Promise::Capacity],
+            Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity | Bug::BundleBeyondCapacity => {
+                &[Promise::Capacity]
+            }
             Bug::AnswerAnyHistory => &[Promise::Latest],
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
             // and `frozen_clocks::` in the node's the last.
@@ -437,6 +447,7 @@ fn every_planted_bug_is_caught() {
                     | Bug::MirrorUsesUnconfirmedCopy
             ),
             freezes,
+            bundles: bug == Bug::BundleBeyondCapacity,
             siblings: false,
             ambushes: false,
             panels: false,

@@ -10,7 +10,7 @@ mod recovering;
 mod status;
 
 pub use huddle_wire::coordination::{Effect, Order};
-pub use moves::{Explanation, explain, move_to};
+pub use moves::{Explanation, copy_to, explain, move_to};
 pub use orders::order;
 pub use recovering::Recoverer;
 pub use status::{ClusterStatus, MoveCounts, ServerState, overview, status};

@@ -1,15 +1,15 @@
-//! Where an item is and why, and moves that an operator asks for.
+//! Where an item is and why, and the moves and copies that an operator asks for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use huddle_client::peer_calls::{ANSWER_TIMEOUT, Located, REQUEST_ID};
 use huddle_client::{Client, Error};
+use huddle_wire::bundles::CopyHolders;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::keyspace::unqualified;
 use huddle_wire::limits::REQUEST_KEYS_MAX;
-use huddle_wire::mirror::CopyHolders;
-use huddle_wire::{CellId, CellStage, Group, KeyHash, Map};
+use huddle_wire::{CellId, CellStage, Group, KeyHash, Map, ServerId};
 use tokio::task::JoinSet;
 
 use crate::orders::{CHANGE_TIMEOUT, unanswered};
@@ -66,6 +66,24 @@ pub async fn move_to(client: &Client, target: CellId, keys: Vec<Bytes>) -> Resul
     if !may_take_items(client, target).await {
         return Err(Error::Refused(format!("there is no cell {target} that takes items")));
     }
+    order(client, target, keys, move |keys| Control::Move { id: REQUEST_ID, target, keys }).await
+}
+
+/// Has copies of the keys sent to the server `holder`, and says how many the budget paid for. Absent keys, and those
+/// of that server's own cell, are left out. The server then keeps or drops them like any other copy.
+pub async fn copy_to(client: &Client, holder: ServerId, keys: Vec<Bytes>) -> Result<u64, Error> {
+    let refusal = || Error::Refused(format!("server {holder} has no seat in a cell"));
+    let cell = client.map().cell_of(holder).ok_or_else(refusal)?;
+    order(client, cell, keys, move |keys| Control::Copy { id: REQUEST_ID, holder, keys }).await
+}
+
+/// Gives each owner but `target` the order for its keys, and adds up their answers.
+async fn order(
+    client: &Client,
+    target: CellId,
+    keys: Vec<Bytes>,
+    order_for: impl Fn(Vec<Bytes>) -> Control + Copy + Send + 'static,
+) -> Result<u64, Error> {
     let mut keys: Vec<Bytes> = BTreeSet::from_iter(keys).into_iter().collect();
     let mut moved = 0;
     for _ in 0..MOVE_ATTEMPTS_MAX {
@@ -73,7 +91,7 @@ pub async fn move_to(client: &Client, target: CellId, keys: Vec<Bytes>) -> Resul
         let owners = by_owner(client, std::mem::take(&mut keys)).await;
         for (source, keys) in owners.map_err(|error| after_moving(moved, error))? {
             if source != target {
-                moving.spawn(move_from(client.clone(), source, target, keys));
+                moving.spawn(move_from(client.clone(), source, keys, order_for));
             }
         }
         let mut errors = Vec::new();
@@ -120,12 +138,12 @@ async fn by_owner(
 async fn move_from(
     client: Client,
     source: CellId,
-    target: CellId,
     keys: Vec<Bytes>,
+    order_for: impl Fn(Vec<Bytes>) -> Control,
 ) -> Result<(u64, Vec<Bytes>), Error> {
     let (mut moved, mut elsewhere) = (0, Vec::new());
     for keys in keys.chunks(REQUEST_KEYS_MAX) {
-        let order = Control::Move { id: REQUEST_ID, target, keys: keys.to_vec() };
+        let order = order_for(keys.to_vec());
         match client.ask_leader(Group::Cell(source), &order, CHANGE_TIMEOUT).await {
             Ok(Notice::Moved { count, not_owned, .. }) => {
                 moved += u64::from(count);

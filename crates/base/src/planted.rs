@@ -111,6 +111,22 @@ pub enum Bug {
     MirrorKeepsRevoked,
     /// A mirror keeps its copies when the server's own items need the room.
     MirrorBeyondCapacity,
+    /// A server confirms a revocation, and keeps the copy in its bundle.
+    BundleKeepsRevoked,
+    /// A server keeps its bundles when its own items need the room.
+    BundleBeyondCapacity,
+    /// A leader doesn't record a copy that it has pushed.
+    ForgetPush,
+    /// A server takes a pushed copy that a revocation has overtaken.
+    TakeLatePush,
+    /// A server takes a copy that was pushed to an earlier session.
+    TakePushOfEndedSession,
+    /// A leader takes the first page of a holder's list for all of it.
+    TakePageForList,
+    /// A holder says that it has closed its session, and goes on using it.
+    UseCopyAfterClosing,
+    /// A server doesn't say when the copies in its reply expire.
+    LendWithoutExpiry,
     /// A replica that is catching up forgets both peers' answers when its source falls silent.
     ForgetAnswers,
     /// A cell runs a commit although an item hasn't the version that it expects.
@@ -195,7 +211,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 91] = [
+    pub const ALL: [Self; 99] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -258,6 +274,14 @@ impl Bug {
         Self::CountExcludedReplica,
         Self::MirrorKeepsRevoked,
         Self::MirrorBeyondCapacity,
+        Self::BundleKeepsRevoked,
+        Self::BundleBeyondCapacity,
+        Self::ForgetPush,
+        Self::TakeLatePush,
+        Self::TakePushOfEndedSession,
+        Self::TakePageForList,
+        Self::UseCopyAfterClosing,
+        Self::LendWithoutExpiry,
         Self::ForgetAnswers,
         Self::SwapChangedItem,
         Self::SwapOvertakenItem,

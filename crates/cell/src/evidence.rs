@@ -2,14 +2,17 @@
 //!
 //! If each replica kept its own ledger, each would see a third of the rent, and moves would come
 //! three times later. A follower's batch is sent along with its next Raft message, at the latest
-//! its answer to a heartbeat, so it causes no extra wake-up.
+//! its answer to a heartbeat, so it causes no extra wake-up. Only a query that wants a bundle
+//! can't wait for that: its set may have ended by then.
 //!
 //! Delivery is best effort: what doesn't fit or arrive is dropped, which only delays a move.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::policy::Summary;
+use huddle_wire::policy::{Bundling, Summary};
 use huddle_wire::{KeyHash, Placement};
 
 use crate::context::Context;
@@ -17,12 +20,17 @@ use crate::leader::Leader;
 
 /// Queries beyond this many items in one batch are only counted. Guessed.
 const BATCH_ITEMS_MAX: usize = 65_536;
+/// A query that wants a bundle waits this long for others. Guessed: 200 messages a second cost under 1% of a core.
+const URGENT_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Evidence {
     /// Encoded at once: thousands of small allocations, kept and then freed together, cost more.
     queries: Vec<u8>,
     items_unsent: u64,
+    /// When they must leave, with or without a Raft message.
+    due: Option<Time>,
+    is_timer_set: bool,
     /// Items that this process has served.
     pub items_served: u64,
 }
@@ -44,6 +52,9 @@ impl Evidence {
             self.items_unsent += count;
             if let Some(summary) = summary.filter(|_| self.items_unsent <= BATCH_ITEMS_MAX as u64) {
                 encode(summary, &served, &mut self.queries);
+                if matches!(summary.bundling, Bundling::Toward(_)) && !summary.is_skipped {
+                    self.due.get_or_insert(now + URGENT_WAIT);
+                }
             }
         }
     }
@@ -57,7 +68,24 @@ impl Evidence {
         }
     }
 
+    pub fn poll_timeout(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+
+    pub fn send_if_due(&mut self, now: Time, context: &mut Context) {
+        if now >= self.poll_timeout() {
+            self.send(context);
+        }
+        self.is_timer_set = self.due.is_some();
+    }
+
+    /// Whether it has a timeout that the cell's caller hasn't seen.
+    pub fn needs_timer(&self) -> bool {
+        self.due.is_some() && !self.is_timer_set
+    }
+
     pub fn send(&mut self, context: &mut Context) {
+        (self.due, self.is_timer_set) = (None, false);
         let items_served = std::mem::take(&mut self.items_unsent);
         if items_served > 0 && context.map.settings.placement == Placement::Adaptive {
             let queries = Bytes::copy_from_slice(&self.queries);

@@ -48,10 +48,10 @@ impl Fetching {
         self.start(|| missing_records(table, keys, FETCHED_BYTES_MAX))
     }
 
-    /// The same for one key, when nobody is to wait. Says whether its record isn't in memory.
-    pub fn warm_up(&mut self, table: &dyn Table, key: &[u8]) -> bool {
+    /// The same for one key. It fails if the record isn't in memory, with the fetch if there was room for one.
+    pub fn warm_up(&mut self, table: &dyn Table, key: &[u8]) -> Result<(), Option<Awaited>> {
         let missing = missing_records(table, [key].into_iter(), FETCHED_BYTES_MAX);
-        missing.map(|fetch| self.start(|| Some(fetch))).is_some()
+        missing.map_or(Ok(()), |fetch| Err(self.start(|| Some(fetch))))
     }
 
     /// The same, for records of any item sections.

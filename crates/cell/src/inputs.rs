@@ -38,9 +38,9 @@ impl Cell {
                         (MoveMessage::Fence(message), _) => {
                             let (grantor, fences) =
                                 (&mut self.copies.grantor, &context.state.roster.fences);
-                            grantor
-                                .iter_mut()
-                                .for_each(|it| it.handle_fence(now, cell, message, fences));
+                            grantor.iter_mut().for_each(|it| {
+                                it.handle_fence(now, (cell, message), &context.map, fences)
+                            });
                         }
                         (message, _) => leader.handle_move(now, context, cell, message),
                     }
@@ -152,6 +152,9 @@ impl Cell {
             (Control::Move { id, target, keys }, Some(leader)) => {
                 leader.order(now, context, Requester::new(connection, id), target, keys);
             }
+            (Control::Copy { id, holder, keys }, Some(leader)) => {
+                leader.order_copies(now, context, Requester::new(connection, id), (holder, keys));
+            }
             (Control::Explain { id, key }, Some(leader)) => {
                 context.notify(connection, leader.explain(id, &key));
             }
@@ -166,6 +169,7 @@ impl Cell {
             }
             (
                 Control::Move { id, .. }
+                | Control::Copy { id, .. }
                 | Control::Explain { id, .. }
                 | Control::CountKeys { id }
                 | Control::Backup { id, .. },

@@ -65,9 +65,10 @@ impl Cell {
             capacity_bytes: totals.capacity_bytes,
             capacity_serial: totals.capacity_serial,
             items: totals.keys(),
-            moved: totals.permits.moved_total,
+            moved: self.context.state.items_moved(),
+            bundles: self.bundles.counts(),
             open_moves: open_moves as u32,
-            items_served: self.traffic.evidence.items_served,
+            items_served: self.traffic.evidence.items_served + self.bundles.counts().hits,
             pings: self.traffic.pings,
             check_messages: replica.check_messages(),
         }

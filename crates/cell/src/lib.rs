@@ -91,6 +91,7 @@
 mod applying;
 mod backing_up;
 mod backlog;
+mod bundles;
 mod committing;
 mod context;
 mod copies;
@@ -123,11 +124,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::{Time, WallClock};
+pub use huddle_copies::BundleConfig;
+use huddle_copies::Bundles;
 use huddle_replica::Replica;
 use huddle_store::Fetch;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::Output;
-use huddle_wire::{CellId, Map, ServerId};
+use huddle_wire::{CellId, Map, RouterId, ServerId};
 
 use backing_up::BackingUp;
 use backlog::Backlog;
@@ -144,7 +147,7 @@ use losses::Losses;
 use pending::Pending;
 use reachability::Reachability;
 pub use reading::{Arrival, Attempt, Reader, Served, WaitCounts};
-use reading::{LockedOut, Reading, Traffic, Unchecked, WaitingReads};
+use reading::{Borrowers, LockedOut, Reading, Traffic, Unchecked, WaitingReads};
 use signs::OwnSigns;
 use starvation::Starvation;
 use writing::Writing;
@@ -156,10 +159,12 @@ pub struct CellConfig {
     pub id: CellId,
     /// This server.
     pub me: ServerId,
-    /// For choices that only need to be spread out.
+    /// Random, and different each time: it names the holder of this server's bundles.
     pub seed: u64,
     /// A leader that sends revocations more often than this sends them in batches.
     pub revocation_interval: Duration,
+    /// How this server keeps copies of other cells' items.
+    pub bundles: BundleConfig,
 }
 
 /// One replica of a cell. Hand it a batch of inputs, call [`Cell::advance`], and drain
@@ -168,6 +173,8 @@ pub struct Cell {
     context: Context,
     pending: Pending,
     copies: Copies,
+    bundles: Bundles,
+    borrowers: Borrowers,
     backlog: Backlog,
     feed: Feed,
     signs: OwnSigns,
@@ -204,6 +211,8 @@ impl Cell {
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
             copies: Copies::new(config.revocation_interval),
+            bundles: Bundles::new(RouterId(config.seed), config.bundles),
+            borrowers: Borrowers::default(),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
             reachability: Reachability::default(),
@@ -255,6 +264,7 @@ impl Cell {
         if let Some(backing_up) = &mut self.backing_up {
             backing_up.advance(now, &mut self.context, wall_clock.at(now));
         }
+        self.advance_bundles(now);
         self.reading().advance(now);
         self.copies.advance(now, &mut self.context, wall_clock);
         if let Some(leader) = &mut self.leader {
@@ -278,6 +288,7 @@ impl Cell {
             self.reachability.note_waiting_write(now);
         }
         self.signs.advance(now, &mut self.context, &mut self.feed.signs);
+        self.traffic.evidence.send_if_due(now, &mut self.context);
         self.feed.advance(now, &mut self.context);
     }
 
@@ -310,6 +321,9 @@ impl Cell {
             .min(self.locked_out.poll_timeout())
             .min(self.context.read_holds.poll_timeout())
             .min(self.copies.poll_timeout(self.context.wall_clock))
+            .min(self.bundles.poll_timeout())
+            .min(self.borrowers.poll_timeout())
+            .min(self.traffic.evidence.poll_timeout())
             .min(self.unchecked.poll_timeout())
             .min(self.waiting_reads.poll_timeout())
             .min(self.signs.poll_timeout())
@@ -352,6 +366,8 @@ impl Cell {
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),
             traffic: &mut self.traffic,
+            bundles: &mut self.bundles,
+            borrowers: &mut self.borrowers,
         }
     }
 

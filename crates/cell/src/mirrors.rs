@@ -1,11 +1,9 @@
 //! What a cell does for mirrors, its own server's and others'.
 
 use huddle_base::Time;
-use huddle_copies::Address;
-use huddle_wire::copies::ToGrantor;
 use huddle_wire::data::ReplyBody;
-use huddle_wire::mirror::{CopyHolders, MirrorAnswer};
-use huddle_wire::{ConnectionId, KeyHash, RequestId, ServerId};
+use huddle_wire::mirror::MirrorAnswer;
+use huddle_wire::{ConnectionId, RequestId};
 
 use crate::Cell;
 use crate::proposal::Requester;
@@ -23,30 +21,13 @@ impl Cell {
         self.context.reply(Requester::new(connection, id), body);
     }
 
-    /// Takes a message from a server that holds copies.
-    pub fn handle_holder(&mut self, now: Time, from: ServerId, message: ToGrantor) {
-        self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
-    }
-
-    /// Those that may hold a copy of the item; none if this replica doesn't lead.
-    pub fn copy_holders(&self, item: KeyHash) -> Option<CopyHolders> {
-        let mut holders = CopyHolders::default();
-        for address in self.copies.grantor.as_ref()?.holders(item) {
-            match address {
-                Some(Address::Server(server)) => holders.mirrors.push(server),
-                Some(Address::Router(_)) | None => holders.routers += 1,
-            }
-        }
-        holders.mirrors.sort_unstable();
-        Some(holders)
-    }
-
     /// The capacity that the cell's own items leave on this server. A lower one that an operator has
     /// asked for counts at once. Without a lease it may not have heard of one, so it leaves none.
     pub fn free_bytes(&self, now: Time) -> u64 {
         let asked = self.context.map.settings.capacity_bytes.min(self.pending.capacity_bytes());
         let capacity_bytes = self.context.capacity_bytes().min(asked);
-        let free_bytes = capacity_bytes.saturating_sub(self.context.state.totals.bytes);
+        let free_bytes = capacity_bytes
+            .saturating_sub(self.context.state.totals.bytes + self.bundles.counts().bytes);
         if self.context.replica.may_read(now) { free_bytes } else { 0 }
     }
 }

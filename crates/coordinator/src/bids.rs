@@ -10,7 +10,7 @@ use huddle_base::Time;
 use huddle_placement::{Bid, COPY_PRICE_DEFAULT, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
-use huddle_wire::policy::ClusterPrices;
+use huddle_wire::policy::{ClusterPrices, SeatId, ShelfReport};
 use huddle_wire::usage::Accounts;
 use huddle_wire::{CellId, CellStage, Map, ServerId};
 
@@ -116,6 +116,23 @@ impl Bids {
         update
     }
 
+    /// Records what the cells have reported of the permits that copies took.
+    pub fn payments(&self, clock: Time, for_copies: &Permits) -> PermitUpdate {
+        let change = |&Report { cell, paid_for_copies: paid, .. }: &Report| {
+            let before = for_copies.account(cell);
+            let after = before.with_earlier_grants(paid).reported(paid, 0);
+            (after != before).then_some((cell, after))
+        };
+        PermitUpdate { clock, accounts: self.reports().filter_map(change).collect() }
+    }
+
+    pub fn record_shelf(&mut self, map: &Map, server: ServerId, shelf: &ShelfReport) {
+        let seat = |cell| Some(SeatId::new(cell, map.cell(cell)?.seats.seat_of(server)?));
+        if let Some(seat) = map.cell_of(server).and_then(seat) {
+            self.market.record_shelf(seat, shelf);
+        }
+    }
+
     fn changed_accounts(&self, map: &Map, permits: &Permits) -> BTreeMap<CellId, Account> {
         let change = |LatestReport { report, .. }: &LatestReport| {
             // A removed cell can spend nothing more, and will never give anything back.
@@ -124,9 +141,9 @@ impl Bids {
             let before = permits.account(report.cell);
             // A new generation's coordinator learns each account from the cell's first report.
             let is_opening = map.is_rebuilt() && !permits.has_account(report.cell);
-            let accounted = report.moved_total.saturating_add(report.returned_total);
+            let accounted = report.spent_total().saturating_add(report.returned_total);
             let granted = before.with_earlier_grants(report.granted_total.max(accounted));
-            let after = granted.reported(report.moved_total, returned);
+            let after = granted.reported(report.spent_total(), returned);
             (after != before || is_opening).then_some((report.cell, after))
         };
         // A lost cell may have spent all that it held.

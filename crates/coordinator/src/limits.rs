@@ -5,15 +5,15 @@
 //! at once, and a lower one only when nothing can pass it any more:
 //!
 //! - A **capacity**, once every cell has logged it, and none has ever held more. No old disk and no
-//!   replay of a log can hold more than the cell's peak, so no server has to be heard from, or to
-//!   catch up. If its order fails, the setting goes back.
+//!   replay of a log can hold more than the cell's peak, so no server has to catch up. But where
+//!   servers may hold bundles, each must have heard the new figure. If its order fails, the setting goes back.
 //! - A **budget**, once the permits that are outstanding or cooling fit in it. Every move of the
 //!   last minute, and every move that may yet happen without a new grant, holds one of those. An
 //!   automatic budget changes in the same way when a cell is added or removed.
 
 use huddle_base::probe;
 use huddle_wire::coordination::{Effect, Order};
-use huddle_wire::{CellId, Group, Map, MoveBudget, ServerId};
+use huddle_wire::{CellId, Group, Map, MoveBudget, Placement, ServerId};
 
 use crate::layout::{Draft, Layout};
 use crate::orders::Observations;
@@ -30,6 +30,7 @@ impl Observations<'_> {
             }
             ask_capacity(draft, bytes);
             self.check_logged(draft)?;
+            self.check_holders(&draft.map)?;
             probe::hit("coordinator: promised a lower capacity");
         }
         ask_capacity(draft, bytes);
@@ -66,13 +67,28 @@ impl Observations<'_> {
 
     /// A server that hasn't heard of a pause may lead, now or later, and spend its cell's permits.
     fn may_move_unaware(self, committed: &Map) -> bool {
+        self.has_permits_out && self.unaware_of(committed).is_some()
+    }
+
+    /// A server with a seat in a cell that isn't known to have the map.
+    fn unaware_of(self, map: &Map) -> Option<ServerId> {
         let has_heard = |server| {
-            self.liveness
-                .alive(self.now, server)
-                .is_some_and(|it| it.map_version >= committed.version)
+            self.liveness.alive(self.now, server).is_some_and(|it| it.map_version >= map.version)
         };
-        let mut seated = committed.live_cells().flat_map(|(_, entry)| entry.seats.servers);
-        self.has_permits_out && !seated.all(has_heard)
+        map.live_cells().flat_map(|(_, entry)| entry.seats.servers).find(|&it| !has_heard(it))
+    }
+
+    /// A server keeps its bundles while it is paused or cut off, since they would take long to fill again.
+    fn check_holders(self, map: &Map) -> Result<(), Refusal> {
+        let has_copied = self.reports(map)?.iter().any(|report| report.paid_for_copies > 0);
+        match self.unaware_of(map) {
+            Some(server) if has_copied || map.settings.placement == Placement::Adaptive => {
+                Err(NotYet(format!(
+                    "server {server} hasn't heard of the capacity, and may hold copies: start it or replace it"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Promises the budget that was asked for, as soon as that is safe.

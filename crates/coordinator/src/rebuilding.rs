@@ -22,7 +22,8 @@ use crate::state::State;
 /// Writes the new coordinator's state into an empty table. The same map gives the same state.
 pub fn write_rebuilt_state(map: Arc<Map>, table: &mut dyn Table) {
     let permits = Permits::all_spent(map.promised.move_budget);
-    State { layout: Some(Layout::rebuild(map)), permits }.save(table);
+    State { layout: Some(Layout::rebuild(map)), permits, for_copies: Permits::default() }
+        .save(table);
 }
 
 impl Layout {

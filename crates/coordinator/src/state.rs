@@ -1,7 +1,7 @@
 //! The replicated state, and the one kind of log entry that changes it.
 //!
 //! An entry holds the leader's decisions, not the inputs that led to them, so applying it takes no
-//! judgement. The table mirrors the state under two keys.
+//! judgement. The table mirrors the state under three keys.
 
 use std::sync::Arc;
 
@@ -16,25 +16,33 @@ use crate::permits::{PermitUpdate, Permits};
 
 const LAYOUT_KEY: &[u8] = b"layout";
 const PERMITS_KEY: &[u8] = b"permits";
+const COPIES_KEY: &[u8] = b"permits for copies";
 
 /// Everything that outlives a leader.
 pub(crate) struct State {
     /// None until the cluster is founded.
     pub layout: Option<Layout>,
     pub permits: Permits,
+    /// Those of them that were spent on copies. They only tell moves from copies in what is shown.
+    pub for_copies: Permits,
 }
 
 /// One log entry: all that one cycle decided.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Decisions<M = Map> {
+pub(crate) struct Decisions {
     pub update: PermitUpdate,
     /// The new layout, if it changed.
-    pub layout: Option<Layout<M>>,
+    pub layout: Option<Layout>,
+    /// The same as `update`, for [`State::for_copies`].
+    pub for_copies: PermitUpdate,
 }
 
-impl From<Decisions<EarlierMap>> for Decisions {
-    fn from(Decisions { update, layout }: Decisions<EarlierMap>) -> Self {
-        Self { update, layout: layout.map(Layout::from) }
+/// An entry of formats 5 to 7.
+type EarlierDecisions = (PermitUpdate, Option<Layout<EarlierMap>>);
+
+impl From<EarlierDecisions> for Decisions {
+    fn from((update, layout): EarlierDecisions) -> Self {
+        Self { update, layout: layout.map(Layout::from), for_copies: PermitUpdate::default() }
     }
 }
 
@@ -46,13 +54,11 @@ impl Decisions {
 
 impl State {
     pub fn load(table: &dyn Table) -> Self {
+        let permits = |key| table.get(key).as_deref().map(decode_own::<Permits, _>);
         Self {
             layout: table.get(LAYOUT_KEY).as_deref().map(decode_own::<Layout<EarlierMap>, _>),
-            permits: table
-                .get(PERMITS_KEY)
-                .as_deref()
-                .map(decode_own::<Permits, _>)
-                .unwrap_or_default(),
+            permits: permits(PERMITS_KEY).unwrap_or_default(),
+            for_copies: permits(COPIES_KEY).unwrap_or_default(),
         }
     }
 
@@ -80,9 +86,13 @@ impl State {
         if command.is_empty() {
             return;
         }
-        let decisions: Decisions = decode_own::<Decisions<EarlierMap>, _>(command);
+        let decisions: Decisions = decode_own::<EarlierDecisions, _>(command);
         self.permits.apply(&decisions.update);
         table.put(PERMITS_KEY, encode_stored(&self.permits));
+        if !decisions.for_copies.accounts.is_empty() {
+            self.for_copies.apply(&decisions.for_copies);
+            table.put(COPIES_KEY, encode_stored(&self.for_copies));
+        }
         if let Some(layout) = decisions.layout {
             table.put(LAYOUT_KEY, encode_stored(&layout));
             self.layout = Some(layout);

@@ -36,14 +36,16 @@
 //!
 //! A [`Mirror`] is a server that holds copies for all routers. `journal/sessions-and-fences.md` has the reasons.
 
+mod bundles;
 mod fences;
 mod grantor;
 mod holder;
 mod mirror;
 mod sharing;
 
+pub use bundles::{BundleConfig, Bundles};
 pub use fences::{Fences, KnownFences};
 pub use grantor::{Action, Address, Counts, Grantor, Member, RosterChange, Wish};
-pub use holder::{Copies, Copy, Held, Uncounted};
+pub use holder::{Copies, Copy, Held, Keeper, Uncounted};
 pub use mirror::{Mirror, MirrorCounters};
 pub use sharing::{Lock, POISONED, Signal};

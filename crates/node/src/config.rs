@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_cell::BundleConfig;
 use huddle_replica::Timing;
 use huddle_store::Disk;
 use huddle_wire::control::survey::{Enrolment, Source};
@@ -37,6 +38,8 @@ pub struct Config {
     pub timing: Timing,
     /// A leader that revokes copies more often than this does so in batches.
     pub revocation_interval: Duration,
+    /// How it keeps copies of other cells' items.
+    pub bundles: BundleConfig,
     /// How many bytes of log one replica keeps.
     pub log_bytes_max: usize,
     /// Random, and different in every incarnation of every server: nonces are drawn from it.
@@ -59,6 +62,7 @@ impl Config {
             calls_data_ports: false,
             timing: Timing::default(),
             revocation_interval: huddle_cell::REVOCATION_INTERVAL_DEFAULT,
+            bundles: BundleConfig::default(),
             log_bytes_max: 16 << 20,
             seed,
         }

@@ -44,7 +44,7 @@ mod stopping;
 mod witnesses;
 
 pub use config::{Config, Storage};
-pub use huddle_cell::{Arrival, Attempt, Reader, Served, WaitCounts};
+pub use huddle_cell::{Arrival, Attempt, BundleConfig, Reader, Served, WaitCounts};
 pub use huddle_replica::{Timing, last_applied};
 pub use huddle_wire::Group;
 pub use huddle_wire::founding::Host;

@@ -99,6 +99,7 @@ pub enum TaskKind {
     Load,
     Monitor,
     Move,
+    Bundle,
     Scan,
     Script,
     SlowLog,
@@ -107,6 +108,11 @@ pub enum TaskKind {
 }
 
 impl TaskKind {
+    /// Whether it moves or copies the keys that follow its first word.
+    pub fn places_keys(self) -> bool {
+        matches!(self, Self::Move | Self::Bundle)
+    }
+
     /// Whether it goes through a whole database, a page at a time.
     pub fn is_walk(self) -> bool {
         matches!(self, Self::Keys | Self::DbSize) || self.is_flush()
@@ -122,7 +128,7 @@ impl TaskKind {
     }
 
     pub(crate) fn needs_database(self) -> bool {
-        self.is_walk() || matches!(self, Self::Scan | Self::Explain | Self::Move)
+        self.is_walk() || self.places_keys() || matches!(self, Self::Scan | Self::Explain)
     }
 }
 
@@ -154,6 +160,7 @@ const OWN: &[Spec] = &[
     task("huddle.backup", -3, "readonly", TaskKind::Backup),
     task("huddle.dump", -4, "readonly", TaskKind::Dump),
     task("huddle.load", -3, "write", TaskKind::Load),
+    for_operators("huddle.bundle", -3, TaskKind::Bundle),
     for_operators("huddle.move", -3, TaskKind::Move),
     for_operators("huddle.admin", -2, TaskKind::Admin),
     for_operators("monitor", 1, TaskKind::Monitor),

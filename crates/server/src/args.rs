@@ -92,6 +92,9 @@ pub struct Args {
     /// Threads that answer reads; with 1, the thread that runs Raft does [default: the cores, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
+    /// Memory for copies of other cells' items; they also count toward the capacity
+    #[arg(long, default_value = "1GiB", value_parser = bytes_from::<u64, 0>, value_name = "BYTES")]
+    pub bundle_memory: u64,
     /// A spare takes the seat of a server that is silent this long; 0 is never
     #[arg(long, default_value_t = Config::REPLACE_AFTER_DEFAULT.as_secs(), value_name = "SECONDS")]
     pub replace_after: u64,
@@ -219,6 +222,7 @@ impl Args {
         };
         let mut config = Config::new(server, coordinators, self.founders as usize, seed);
         config.calls_data_ports = true;
+        config.bundles.memory_bytes = self.bundle_memory;
         config.places_by_tag = !self.ignore_tags;
         config.settings = self.settings.settings();
         config.replace_after =

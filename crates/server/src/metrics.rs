@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use huddle_net::http::{self, Request, Response};
 use huddle_net::{Password, clock};
 use huddle_node::{Node, WaitCounts};
+use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
 use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -152,7 +153,31 @@ impl Figures {
         ]);
     }
 
+    fn add_bundles(&mut self, bundles: BundleCounts) {
+        self.gauges.extend([
+            ("bundle_copies", "Copies of other cells' items that it holds", bundles.copies),
+            (
+                "bundle_bytes",
+                "What those take of the capacity that its own items leave",
+                bundles.bytes,
+            ),
+        ]);
+        self.counters.extend([
+            ("bundle_visits", "Reads that it has answered with any copy", bundles.visits),
+            ("bundle_hits", "Keys that it has answered from copies", bundles.hits),
+            ("bundle_pushed", "New copies that it has been sent", bundles.pushed),
+            (
+                "bundle_revoked",
+                "Copies that a write, a move or an expiry has revoked",
+                bundles.revoked,
+            ),
+            ("bundle_refilled", "New values that it has then been sent", bundles.refilled),
+            ("bundle_fences", "Its sessions that have been fenced", bundles.fences),
+        ]);
+    }
+
     fn add_cell(&mut self, waits: WaitCounts, cell: &CellStatus) {
+        self.add_bundles(cell.bundles);
         self.counters.extend([
             ("reads_vouched", "Reads for which a peer vouched", waits.vouched),
             ("reads_met_write", "Reads of a key with a pending write", waits.met_write),

@@ -6,6 +6,7 @@
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
+use crate::ServerId;
 use crate::copies::{Fence, Session};
 use crate::snapshot::Origin;
 
@@ -31,4 +32,34 @@ pub struct Lent {
     pub expires_at: UnixMillis,
     /// Each one's position in the read, in rising order, with its owner and how new it is.
     pub copies: Vec<(u16, Origin)>,
+}
+
+/// What one server holds as copies, and what it has done with them since it took its seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BundleCounts {
+    /// Copies held now.
+    pub copies: u64,
+    /// What they count toward the server's capacity.
+    pub bytes: u64,
+    /// Reads that it has answered with any copy.
+    pub visits: u64,
+    /// Keys that it has so answered.
+    pub hits: u64,
+    /// New copies that it has been sent.
+    pub pushed: u64,
+    /// Copies that a write, a move or an expiry has revoked.
+    pub revoked: u64,
+    /// New values that it has then been sent.
+    pub refilled: u64,
+    /// Its sessions that have been fenced.
+    pub fences: u64,
+}
+
+/// Who may hold a copy of one item.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopyHolders {
+    /// How many routers.
+    pub routers: u32,
+    /// Which servers.
+    pub servers: Vec<ServerId>,
 }

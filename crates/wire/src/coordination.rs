@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::policy::{ClusterPrices, Demand};
+use crate::policy::{ClusterPrices, Demand, ShelfReport};
 use crate::recovery::Progress;
 use crate::usage::{Accounts, Usage};
 use crate::version::FormatVersion;
 use crate::{CellId, Group, ServerEntry, ServerId, SlotRange};
 
 /// Every server sends this once a second, and sooner when it changes. The first one registers it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The server.
     pub server: ServerEntry,
@@ -39,6 +39,8 @@ pub struct Heartbeat {
     pub usage: Option<Usage>,
     /// The same of its disk, unless the file system doesn't say.
     pub disk: Option<DiskUse>,
+    /// Its reads and its bundles since its last heartbeat, if it has a seat in a cell.
+    pub shelf: Option<ShelfReport>,
 }
 
 /// Bytes of a disk, counting the room that a table needs for checkpoints and for a copy of itself.
@@ -94,8 +96,10 @@ pub struct Report {
     pub drained: bool,
     /// Permits granted, ever, by any coordinator.
     pub granted_total: u64,
-    /// Permits spent, ever: one for each item released.
+    /// Permits spent on moves, ever: one for each item released.
     pub moved_total: u64,
+    /// Permits spent on copies, ever.
+    pub paid_for_copies: u64,
     /// Permits given back unspent, ever.
     pub returned_total: u64,
     /// Permits wanted now for moves that no ledger chose: operators', tombstones', and growth.
@@ -108,6 +112,13 @@ pub struct Report {
     pub recovery: Option<Progress>,
     /// Of its disk with the least room. The coordinator fills this in, from heartbeats.
     pub disk: Option<DiskUse>,
+}
+
+impl Report {
+    /// Permits spent, ever.
+    pub fn spent_total(&self) -> u64 {
+        self.moved_total.saturating_add(self.paid_for_copies)
+    }
 }
 
 /// The coordinator's answer to a report. It describes committed state.
@@ -190,6 +201,8 @@ pub struct Overview {
     pub moved_total: u64,
     /// Items moved whose permits can't be used again yet: those of the last minute.
     pub moved_last_minute: u64,
+    /// The permits that copies have taken in the same time.
+    pub paid_for_copies_last_minute: u64,
     /// Permits granted, and neither spent nor given back.
     pub permits_outstanding: u64,
     /// Prices, and what placement has saved.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
+use crate::policy::Terms;
 use crate::snapshot::Age;
 use crate::{CellId, KeyHash, Map, RouterId, ServerId};
 
@@ -91,8 +92,21 @@ pub enum HolderSays {
     Fill(Vec<Wanted>),
     /// It has carried out the revocation that had this place.
     Dropped(Place),
-    /// These are all its copies from the cell, as of the request that had this place, with their expiries.
-    Listed(Place, Vec<(KeyHash, UnixMillis)>),
+    /// A page of its list, as of the request that had this place.
+    Listed(Place, ListPage),
+    /// It holds this server's bundles, and takes copies that it hasn't asked for.
+    Accept,
+    /// It has dropped all copies of the session, and will take no more.
+    Closed,
+}
+
+/// Some of a holder's copies from one cell: all from the hash that was asked for, up to the `next`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ListPage {
+    /// Each with its expiry.
+    pub copies: Vec<(KeyHash, UnixMillis)>,
+    /// Where the next page begins, unless this is the last.
+    pub next: Option<KeyHash>,
 }
 
 /// A copy that is asked for.
@@ -120,7 +134,7 @@ pub struct ToHolder {
 impl ToHolder {
     /// Whether it grants a copy from a history that an override has left behind.
     pub fn is_left_behind(&self, map: &Map) -> bool {
-        matches!(self.body, GrantorSays::Grant(..))
+        matches!(self.body, GrantorSays::Grant(..) | GrantorSays::Push(..))
             && map.losses.has_left_behind(self.cell, self.place.term)
     }
 }
@@ -132,8 +146,12 @@ pub enum GrantorSays {
     Grant(Bytes, Option<Granted>),
     /// The holder must drop these copies.
     Revoke(Vec<KeyHash>),
-    /// The holder must list its copies.
-    List,
+    /// The holder must list its copies, from this hash upward.
+    List(KeyHash),
+    /// A copy that the cell's ledger has bought for this server.
+    Push(Bytes, Granted, Terms),
+    /// The leader has copies to push, and knows of no session at this server.
+    Invite,
     /// The session has been fenced.
     Ended(Fence),
     /// This server doesn't lead the cell, and that one may.
@@ -151,11 +169,15 @@ pub struct Granted {
     pub expires_at: UnixMillis,
 }
 
-/// Between an owner's leader and that of a cell in a panel.
+/// Between two cells' leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FenceMessage {
     /// Asks it to log the fence.
     Save(Fence),
     /// It has applied the fence.
     Saved(Fence),
+    /// The sender has given up on a session, and asks it to tell every cell.
+    Spread(Fence),
+    /// Some leader has given up on the session, so no other need wait for it.
+    GivenUp(Fence),
 }

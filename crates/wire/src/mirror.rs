@@ -7,9 +7,9 @@ use bytes::Bytes;
 use huddle_base::UnixMillis;
 use serde::{Deserialize, Serialize};
 
+use crate::CellId;
 use crate::copies::{Fence, Session};
 use crate::snapshot::Origin;
-use crate::{CellId, ServerId};
 
 /// The keys of one query that a router hopes to find at a mirror.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,13 +44,4 @@ pub enum MirrorAnswer {
     Missing,
     /// It has no copy, and one wouldn't pay or wouldn't fit.
     Declined,
-}
-
-/// Who may hold a copy of one item.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct CopyHolders {
-    /// How many routers.
-    pub routers: u32,
-    /// Which mirrors.
-    pub mirrors: Vec<ServerId>,
 }

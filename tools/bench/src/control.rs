@@ -30,6 +30,12 @@ pub struct Usage {
     pub items_served: BTreeMap<u32, u64>,
     /// Likewise, pings, their answers, and the messages of checks.
     pub keyless_messages: BTreeMap<u32, u64>,
+    /// Likewise, new copies in its bundles.
+    pub copies: BTreeMap<u32, u64>,
+    /// Likewise, those that were revoked.
+    pub revocations: BTreeMap<u32, u64>,
+    /// What all bundles take now.
+    pub bundle_bytes: u64,
 }
 
 impl Usage {
@@ -44,6 +50,9 @@ impl Usage {
             moves: self.moves.saturating_sub(before.moves),
             items_served: rise(&self.items_served, &before.items_served),
             keyless_messages: rise(&self.keyless_messages, &before.keyless_messages),
+            copies: rise(&self.copies, &before.copies),
+            revocations: rise(&self.revocations, &before.revocations),
+            bundle_bytes: self.bundle_bytes,
         }
     }
 }
@@ -73,6 +82,8 @@ pub struct ServerStatus {
     pub items_served: Option<u64>,
     pub pings: Option<u64>,
     pub check_messages: Option<u64>,
+    #[serde(default)]
+    pub bundles: huddle_wire::bundles::BundleCounts,
 }
 
 impl Endpoint {
@@ -104,8 +115,15 @@ impl Endpoint {
         let Status { moves, servers } = self.status()?;
         let up = servers.iter().filter(|server| server.up && server.cell.is_some());
         let keyless = up.clone().filter_map(|it| Some((it.id, 2 * it.pings? + it.check_messages?)));
-        let served = up.filter_map(|server| Some((server.id, server.items_served?)));
-        Ok(Usage { moves, items_served: served.collect(), keyless_messages: keyless.collect() })
+        let served = up.clone().filter_map(|server| Some((server.id, server.items_served?)));
+        Ok(Usage {
+            moves,
+            items_served: served.collect(),
+            keyless_messages: keyless.collect(),
+            copies: up.clone().map(|it| (it.id, it.bundles.pushed)).collect(),
+            revocations: up.clone().map(|it| (it.id, it.bundles.revoked)).collect(),
+            bundle_bytes: up.map(|it| it.bundles.bytes).sum(),
+        })
     }
 
     pub(crate) fn set_move_budget(&self, items_per_minute: u64) -> anyhow::Result<()> {

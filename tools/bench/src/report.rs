@@ -1,5 +1,6 @@
 //! The figures of one phase, as JSON and as text. Scripts rely on the fields' names.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::SystemTime;
 
@@ -45,6 +46,12 @@ pub struct Report {
     pub keyless_messages_per_query: Option<f64>,
     pub keys_per_query: f64,
     pub moves_per_query: Option<f64>,
+    /// New copies in servers' bundles.
+    pub copies_per_query: Option<f64>,
+    /// Such copies that were revoked.
+    pub revocations_per_query: Option<f64>,
+    /// What all bundles took at the end.
+    pub bundle_bytes: Option<u64>,
     /// Items a second.
     pub busiest_server_reads: Option<f64>,
     pub mean_server_reads: Option<f64>,
@@ -122,6 +129,8 @@ impl Report {
         let usage = usage.map(|(before, after)| after.since(before));
         let served = usage.as_ref().map(|usage| &usage.items_served).filter(|map| !map.is_empty());
         let keyless = usage.as_ref().map(|it| &it.keyless_messages).filter(|map| !map.is_empty());
+        let per_query =
+            |by_server: &BTreeMap<u32, u64>| by_server.values().sum::<u64>() as f64 / answered;
         let started =
             (SystemTime::now() - cue.start.elapsed()).duration_since(SystemTime::UNIX_EPOCH);
         Self {
@@ -134,10 +143,12 @@ impl Report {
             p999_ms: queries.quantile_ms(0.999),
             max_ms: queries.quantile_ms(1.0),
             fanout: tally.measured.mean_fanout(),
-            keyless_messages_per_query: keyless
-                .map(|it| it.values().sum::<u64>() as f64 / answered),
+            keyless_messages_per_query: keyless.map(per_query),
             keys_per_query: *keys as f64 / answered,
             moves_per_query: usage.as_ref().map(|usage| usage.moves as f64 / answered),
+            copies_per_query: usage.as_ref().map(|it| per_query(&it.copies)),
+            revocations_per_query: usage.as_ref().map(|it| per_query(&it.revocations)),
+            bundle_bytes: usage.as_ref().map(|it| it.bundle_bytes),
             busiest_server_reads: served
                 .and_then(|served| served.values().max())
                 .map(|&items| items as f64 / seconds),
@@ -171,6 +182,9 @@ impl fmt::Display for Report {
         }
         if let Some(moves) = self.moves_per_query {
             writeln!(output, "moves     {moves:.3} a query")?;
+        }
+        if let Some((copies, revoked)) = self.copies_per_query.zip(self.revocations_per_query) {
+            writeln!(output, "copies    {copies:.3} a query, and {revoked:.3} revoked")?;
         }
         if let Some((busiest, mean)) = self.busiest_server_reads.zip(self.mean_server_reads) {
             writeln!(

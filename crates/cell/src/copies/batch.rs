@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use huddle_base::{Time, TokenBucket, probe};
+use huddle_copies::Address;
 use huddle_wire::KeyHash;
 
 use super::Copies;
@@ -22,6 +23,8 @@ pub const REVOCATION_INTERVAL_DEFAULT: Duration = Duration::from_millis(1);
 const BURST: Duration = Duration::from_millis(200);
 /// The longest time between two batches. Guessed.
 const INTERVAL_MAX: Duration = Duration::from_millis(50);
+/// The same while only servers hold the copies. Derived: a write must take under 10 ms, with its disks.
+const INTERVAL_FOR_SERVERS_MAX: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Batch {
@@ -38,9 +41,13 @@ impl Batch {
     }
 
     /// One holder has been sent a revocation.
-    pub fn count_notice(&mut self, now: Time) {
+    pub fn count_notice(&mut self, now: Time, holder: Option<Address>) {
+        let debt_max = match holder {
+            Some(Address::Server(_)) => self.pace.debt(now).max(BURST + INTERVAL_FOR_SERVERS_MAX),
+            Some(Address::Router(_)) | None => BURST + INTERVAL_MAX,
+        };
         self.pace.spend(now, self.revocation_interval);
-        self.pace.limit_debt(now, BURST + INTERVAL_MAX);
+        self.pace.limit_debt(now, debt_max);
         if self.writes.is_empty() {
             self.due = now + self.pace.debt(now).saturating_sub(BURST);
         }

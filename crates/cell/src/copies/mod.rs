@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
-use huddle_copies::{Action, Address, Grantor};
+use huddle_copies::{Action, Address, Grantor, Wish};
 use huddle_wire::control::Notice;
 use huddle_wire::copies::{GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder};
 use huddle_wire::moves::MoveMessage;
@@ -26,12 +26,15 @@ pub use self::batch::REVOCATION_INTERVAL_DEFAULT;
 pub(crate) use self::waiting_changes::Change;
 use self::waiting_changes::Waiting;
 use crate::context::Context;
+use crate::fetching::Awaited;
 use crate::state::Command;
 
 #[derive(Debug, Default)]
 pub(crate) struct Copies {
     /// There is one while this replica leads.
     pub grantor: Option<Grantor>,
+    /// The wishes whose items are being read from the disk.
+    pub fetching: Vec<(Awaited, Wish)>,
     /// The routers that hold copies and are connected here, whoever leads.
     callers: BTreeMap<ConnectionId, Session>,
     /// The last leader that they were told of.
@@ -101,8 +104,9 @@ impl Copies {
 
     /// Revokes every copy of the items.
     fn revoke(&mut self, now: Time, context: &mut Context, items: &[KeyHash]) {
-        let holders = self.grantor.as_mut().map_or(0, |grantor| grantor.revoke(now, items));
-        (0..holders).for_each(|_| self.batch.count_notice(now));
+        if let Some(grantor) = &mut self.grantor {
+            grantor.revoke(now, items, |holder| self.batch.count_notice(now, holder));
+        }
         self.send(context);
     }
 
@@ -111,7 +115,7 @@ impl Copies {
     }
 
     fn is_held(&self, item: KeyHash) -> bool {
-        self.grantor.as_ref().is_some_and(|grantor| grantor.holders(item).next().is_some())
+        self.grantor.as_ref().is_some_and(|grantor| grantor.is_held(item))
     }
 
     /// Whether an expired item may be deleted now. If not, its copies are revoked, for the next try.

@@ -129,6 +129,7 @@ impl Copies {
     /// This replica's time as leader has ended. A Release is asked for again, of the next leader.
     pub fn stop_leading(&mut self, context: &mut Context) {
         self.grantor = None;
+        self.fetching.clear();
         for (_, change) in self.waiting.take().into_iter().chain(self.batch.writes.take()) {
             if let Change::Writes(requester, _) = change {
                 context.refuse(requester, Refusal::NotLeader);

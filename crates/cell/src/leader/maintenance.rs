@@ -1,6 +1,6 @@
 //! Keeps the cell's log in step with the map, and the coordinator in step with the cell.
 //!
-//! It proposes the entries that found the cell, change its capacity, return unused permits and seal
+//! It proposes the entries that found the cell, change its capacity, pay for copies, return unused permits and seal
 //! it, one at a time. It also makes the leader's reports, which may be lost: each repeats the whole
 //! state.
 
@@ -95,7 +95,7 @@ impl Leader {
         }
     }
 
-    fn maintenance_command(&self, now: Time, context: &Context) -> Option<Command> {
+    fn maintenance_command(&mut self, now: Time, context: &Context) -> Option<Command> {
         let (totals, entry) = (&context.state.totals, context.map.cell(context.state.id)?);
         let capacity = Capacity {
             serial: context.map.capacity_serial,
@@ -109,9 +109,11 @@ impl Leader {
             (entry.stage != CellStage::New).then_some(found)
         } else if totals.capacity_serial < capacity.serial {
             Some(Command::SetCapacity(capacity))
+        } else if let Some(payment) = self.payment(now, &context.state) {
+            Some(payment)
         } else if self.maintenance.permits_idle_since.is_some_and(|at| now - at >= PERMITS_IDLE_MAX)
         {
-            let kept = self.in_flight.count() as u64;
+            let kept = self.in_flight.count() as u64 + self.copying.unrecorded(&context.state);
             Some(Command::ReturnPermits { granted_total: self.granted_total, kept })
         } else {
             // Sealing can't be undone, so it waits until the drain can no longer be cancelled, and
@@ -143,7 +145,8 @@ impl Leader {
             items: totals.items,
             drained: totals.phase == Phase::Sealed,
             granted_total: self.granted_total.max(totals.permits.granted_total),
-            moved_total: totals.permits.moved_total,
+            moved_total: context.state.items_moved(),
+            paid_for_copies: context.state.paid_for_copies,
             returned_total: totals.permits.returned_total,
             permits_needed: u32::try_from(lacking).unwrap_or(u32::MAX),
             demand,

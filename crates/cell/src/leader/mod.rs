@@ -1,10 +1,11 @@
 //! What only a cell's leader does: it starts moves, drives them, takes others' moves in, and deals
 //! with the coordinator.
 //!
-//! Permits go first to operators' `orders`, then to items that are `homing`, then to the ledger.
+//! Permits go first to operators' `orders`, then to items that are `homing`, then to `copying` and the ledger's moves.
 //! Nothing here is durable or trusted: every entry proposed is judged again when it is applied.
 
 mod backpressure;
+mod copying;
 mod homing;
 mod incoming;
 mod maintenance;
@@ -29,6 +30,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, SlotRange};
 use crate::context::Context;
 use crate::state::Applied;
 use backpressure::Backpressure;
+use copying::Copying;
 use homing::Homing;
 use incoming::{Admission, Arrivals};
 use maintenance::Maintenance;
@@ -61,6 +63,7 @@ pub(crate) struct Leader {
     admission: Admission,
     arrivals: Arrivals,
     orders: Orders,
+    copying: Copying,
     homing: Homing,
     maintenance: Maintenance,
     recovering: Recovering,
@@ -85,6 +88,7 @@ impl Leader {
             admission: Admission::default(),
             arrivals: Arrivals::resume(now, &context.state),
             orders: Orders::default(),
+            copying: Copying::new(&context.state),
             homing: Homing::new(context.config.seed),
             maintenance: Maintenance::new(now),
             recovering: Recovering::default(),
@@ -225,9 +229,11 @@ impl Leader {
             self.spend_at = now + if is_paced { SPEND_INTERVAL } else { LEDGER_SPEND_INTERVAL };
             self.spend_on_orders(now, context);
             self.spend_on_homing(now, context);
+            self.spend_on_copies(now, context);
             self.spend_on_ledger(now, context);
         }
         self.orders.answer(now, context);
+        self.copying.answer_orders(now, context);
         self.hand_over(now, context);
         self.recovering.advance(now, context);
         self.maintain(now, context, needs_permits || self.ledger.is_urgent());
@@ -241,6 +247,7 @@ impl Leader {
             self.offers.poll_timeout(),
             self.closing.poll_timeout(),
             self.orders.poll_timeout(),
+            if self.has_copies_to_push() { Time::ZERO } else { self.copying.poll_timeout() },
             self.recovering.poll_timeout(),
             spend_at,
         ];
@@ -250,6 +257,7 @@ impl Leader {
     /// Permits wanted for moves that the ledger didn't choose.
     fn permits_needed(&self, now: Time, context: &Context) -> u64 {
         self.orders.items_waiting()
+            + self.copying.permits_needed()
             + self.homing.items_waiting(now, context, self.in_flight.count())
     }
 
@@ -262,6 +270,6 @@ impl Leader {
             .totals
             .permits
             .free(self.granted_total)
-            .saturating_sub(self.in_flight.count() as u64)
+            .saturating_sub(self.in_flight.count() as u64 + self.copying.unrecorded(&context.state))
     }
 }

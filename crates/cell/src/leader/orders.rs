@@ -23,7 +23,7 @@ use crate::state::{Header, ItemKey, State};
 
 /// How long an order waits for permits. Items whose move hasn't begun by then stay. Guessed: long
 /// enough for a few reports to the coordinator and its grants.
-const PERMIT_WAIT: Duration = Duration::from_millis(1200);
+pub(super) const PERMIT_WAIT: Duration = Duration::from_millis(1200);
 /// How much longer an order waits if this server's map doesn't show its target as active. The
 /// operator may have seen a later map. Derived: a server gets that at its next heartbeat.
 const MAP_WAIT: Duration = Duration::from_millis(1500);
@@ -31,7 +31,7 @@ const MAP_WAIT: Duration = Duration::from_millis(1500);
 /// [`PERMIT_WAIT`].
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(500);
 /// Any further order is answered at once, with nothing moved. Guessed.
-const ORDERS_MAX: usize = 256;
+pub(super) const ORDERS_MAX: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Orders {
@@ -60,8 +60,7 @@ impl Leader {
         target: CellId,
         keys: Vec<Bytes>,
     ) {
-        let (mut waiting, not_owned): (Vec<_>, _) =
-            BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(context, key));
+        let (mut waiting, not_owned) = sort_out(context, keys);
         let stage = context.stage_of(target);
         let is_open = target != context.state.id && stage != Some(CellStage::Removed);
         if !is_open || context.map.settings.moves_paused || self.orders.queue.len() >= ORDERS_MAX {
@@ -172,6 +171,11 @@ impl Orders {
         let waiting = self.queue.iter().filter(|order| !order.waiting.is_empty());
         waiting.map(|order| order.until).min().unwrap_or(Time::NEVER)
     }
+}
+
+/// The distinct keys whose items this cell owns, and the others.
+pub(super) fn sort_out(context: &Context, keys: Vec<Bytes>) -> (Vec<Bytes>, Vec<Bytes>) {
+    BTreeSet::from_iter(keys).into_iter().partition(|key| is_live(context, key))
 }
 
 fn is_live(context: &Context, key: &[u8]) -> bool {

@@ -7,6 +7,7 @@ use huddle_commands::{self as commands, Stored};
 use huddle_replica::Replica;
 use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
+use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
 use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
@@ -60,6 +61,11 @@ pub(super) struct ReadResults {
     /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
     pub due: Vec<usize>,
     pub dates: Dates,
+    /// The answers that are from copies, and their hashes.
+    pub lent: Option<Box<Lent>>,
+    pub lent_items: Vec<KeyHash>,
+    /// Whether a key without a copy may be about to get one.
+    pub may_await: bool,
 }
 
 /// The time of day by which a read sees its items.
@@ -224,6 +230,9 @@ pub(super) fn look_up(
         served,
         due,
         dates: Dates { applied, age, times: Times { from, until } },
+        lent: None,
+        lent_items: Vec::new(),
+        may_await: false,
     }
 }
 
@@ -276,7 +285,7 @@ fn not_owned(location: Location) -> Result<Option<Bytes>, Redirect> {
     }
 }
 
-fn is_within_limits(read: &Read) -> bool {
+pub(super) fn is_within_limits(read: &Read) -> bool {
     let fits = |lookup: &Lookup| keyspace::is_within_limit(&lookup.key);
     let ask_bytes: usize = read.asks.iter().flatten().map(Ask::size_bytes).sum();
     read.lookups.len() <= REQUEST_KEYS_MAX
@@ -285,7 +294,7 @@ fn is_within_limits(read: &Read) -> bool {
 }
 
 /// At least one byte, so that the first key is answered.
-fn reply_bytes_max(read: &Read) -> usize {
+pub(super) fn reply_bytes_max(read: &Read) -> usize {
     (read.reply_bytes_max as usize).clamp(1, REPLY_BYTES_MAX)
 }
 

@@ -7,11 +7,12 @@
 //! server never forwards a read. One also waits while its expired items are deleted (`expiry`).
 //!
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
-//! `answers`, which changes nothing.
+//! `answers`, which changes nothing. Both may add copies of other cells' items (`lending`).
 
 mod answers;
 mod checks;
 mod fence_news;
+mod lending;
 mod locked;
 mod reader;
 mod refilling;
@@ -19,6 +20,7 @@ mod waiting_reads;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock};
+use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::KeyHash;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
@@ -27,6 +29,7 @@ use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub use self::checks::Arrival;
 pub(crate) use self::checks::{Question, Unchecked};
 use self::fence_news::LoggedFences;
+pub(crate) use self::lending::Borrowers;
 pub(crate) use self::locked::LockedOut;
 use self::reader::Advised;
 pub use self::reader::{Attempt, Reader, Served};
@@ -73,6 +76,8 @@ pub(crate) struct Reading<'a> {
     pub copies: &'a mut Copies,
     pub leader: Option<&'a mut Leader>,
     pub traffic: &'a mut Traffic,
+    pub bundles: &'a mut Bundles,
+    pub borrowers: &'a mut Borrowers,
     pub wall_clock: WallClock,
 }
 
@@ -111,12 +116,15 @@ impl Cell {
     /// Whether the reads since the last [`Cell::advance`] have left it anything that shouldn't wait
     /// for its next timeout. Most leave nothing, and advancing costs as much as a small read.
     pub fn have_reads_left_work(&self) -> bool {
-        let has_bids = |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.is_urgent();
+        let has_bids =
+            |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.has_purchases();
         self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed()
             || !self.unchecked.is_empty()
             || !self.waiting_reads.is_empty()
             || !self.locked_out.is_empty()
+            || !self.borrowers.is_empty()
+            || self.traffic.evidence.needs_timer()
             || self.leader.as_ref().is_some_and(has_bids)
     }
 
@@ -136,6 +144,7 @@ impl Reading<'_> {
             committing.yield_to_queries(now, self.context, has_any_ended);
         }
         self.advance_locked_out(now);
+        self.advance_borrowers(now);
         self.advance_checks(now);
         self.advance_waiting_reads(now);
         let term = self.leader.as_ref().map(|leader| leader.term);
@@ -153,6 +162,12 @@ impl Reading<'_> {
     }
 
     pub fn read(&mut self, now: Time, requester: Requester, read: Read) {
+        if let Some(read) = self.await_new_values(now, requester, read) {
+            self.admit(now, requester, read);
+        }
+    }
+
+    fn admit(&mut self, now: Time, requester: Requester, read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
         if let Some(hold) = read.repeat.as_ref().and_then(|repeat| repeat.hold)
@@ -197,7 +212,7 @@ impl Reading<'_> {
             leader.backpressure.note_read(now);
         }
         let wall_time = self.wall_clock.at(now);
-        let mut results = self.look_up(read, ReadTime::at(wall_time), pending_keys);
+        let mut results = self.look_up(now, read, ReadTime::at(wall_time), pending_keys);
         for position in self.positions_in_doubt(read) {
             results.answers[position] = Answer::InDoubt;
         }
@@ -225,12 +240,20 @@ impl Reading<'_> {
         let pending_keys =
             if authority.leads { PendingKeys::Answer } else { PendingKeys::AskLeader };
         match authority.admit(now, read) {
-            Ok(()) => self.answer(now, requester, read, self.look_up(read, time, pending_keys)),
+            Ok(()) => {
+                self.answer(now, requester, read, self.look_up(now, read, time, pending_keys))
+            }
             Err(refusal) => self.context.refuse(requester, refusal),
         }
     }
 
-    fn look_up(&self, read: &Read, time: ReadTime, pending_keys: PendingKeys) -> ReadResults {
+    fn look_up(
+        &self,
+        now: Time,
+        read: &Read,
+        time: ReadTime,
+        pending_keys: PendingKeys,
+    ) -> ReadResults {
         let Context { replica, state, .. } = &*self.context;
         let is_latest = self.pending.is_empty() || pending_keys == PendingKeys::Answer;
         let is_pending = |key: ItemKey<'_>| {
@@ -249,23 +272,25 @@ impl Reading<'_> {
             staged,
             changes: &state.changes,
         };
-        answers::look_up(holdings, is_pending, read, time)
+        let own = |read: &Read| answers::look_up(holdings, is_pending, read, time);
+        lending::look_up(now, self.bundles.held(), read, own)
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults { mut answers, served, dates, .. } = results;
+        let ReadResults { mut answers, served, dates, lent, lent_items, .. } = results;
         self.advise(read, &mut answers);
         let news = LoggedFences::of(&self.context.state, self.pending)
             .news(read.fences_after, self.wall_clock.at(now));
         self.traffic.meter.count_reads(
             1,
-            served.len() as u64,
+            (served.len() + lent_items.len()) as u64,
             value_bytes(&answers),
             self.leader.is_some(),
         );
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
-        self.context.reply(requester, ReplyBody::Read { answers, news, dates, lent: None });
+        self.context.reply(requester, ReplyBody::Read { answers, news, dates, lent });
+        self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(
             now,

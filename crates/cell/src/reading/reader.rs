@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, WallClock, probe};
+use huddle_copies::{Held, Lock};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{
     Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
@@ -32,6 +33,7 @@ use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
 use super::checks::{Arrival, Arrivals, Question};
 use super::fence_news::LoggedFences;
+use super::lending;
 use super::locked::meets_lock;
 use crate::Cell;
 use crate::leader::Leader;
@@ -61,6 +63,8 @@ pub struct Reader {
     pending: Option<PendingItems>,
     fences: LoggedFences,
     locks: Arc<Locks>,
+    /// These aren't frozen: a copy leaves them before its revocation is answered.
+    copies: Arc<Lock<Held>>,
     advised: Arc<SeededSet<KeyHash>>,
     wall_clock: WallClock,
     term: u64,
@@ -84,6 +88,7 @@ pub enum Attempt {
 pub struct Served {
     summary: Option<Summary>,
     items: Vec<KeyHash>,
+    lent_items: Vec<KeyHash>,
     /// Items of other reads, which count as load but aren't shown to the ledger.
     more_items: u64,
     /// These include those other reads.
@@ -129,6 +134,7 @@ impl Cell {
             },
             fences: LoggedFences::of(state, &self.pending),
             locks: state.shares.locks().clone(),
+            copies: Arc::clone(self.bundles.held()),
             advised: self.traffic.advised.items.clone(),
             wall_clock: self.context.wall_clock,
             term: replica.term(),
@@ -139,10 +145,11 @@ impl Cell {
 
     /// Takes note of a read that a reader has answered.
     pub fn handle_served(&mut self, now: Time, served: Served) {
-        let Served { summary, items, more_items, visits, pings, value_bytes } = served;
+        let Served { summary, items, lent_items, more_items, visits, pings, value_bytes } = served;
         self.traffic.pings += pings;
         self.waiting_reads.count_vouched(visits);
-        let items_served = items.len() as u64 + more_items;
+        self.bundles.count_read(now, summary.as_ref(), items.len(), &lent_items);
+        let items_served = (items.len() + lent_items.len()) as u64 + more_items;
         self.traffic.meter.count_reads(visits, items_served, value_bytes, self.leader.is_some());
         self.reachability.note_request(now);
         let is_skipped = summary.as_ref().is_some_and(|summary| summary.is_skipped);
@@ -210,6 +217,7 @@ impl Reader {
         self.authority.leads && wants_hold
             || !pending.is_empty() && read.lookups.iter().any(is_pending)
             || meets_lock(&self.locks, read)
+            || lending::ends_session(&self.copies, read)
     }
 
     fn look_up(&self, now: Time, id: RequestId, read: &Read) -> Attempt {
@@ -229,22 +237,28 @@ impl Reader {
             staged,
             changes: &self.changes,
         };
-        let ReadResults { mut answers, served, due, dates } =
-            answers::look_up(holdings, |_| false, read, ReadTime::at(self.wall_clock.at(now)));
-        if needs_staged.get() || leads && !due.is_empty() {
+        let time = ReadTime::at(self.wall_clock.at(now));
+        let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
+        let ReadResults { mut answers, served, due, dates, lent, lent_items, may_await } =
+            lending::look_up(now, &self.copies, read, own);
+        if may_await || needs_staged.get() || leads && !due.is_empty() {
             return Attempt::ForCell;
         }
         self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
         let pings = answers.is_empty().into();
-        let served =
-            Served { summary, items: served, more_items: 0, visits: 1, pings, value_bytes };
+        let served = Served {
+            summary,
+            items: served,
+            lent_items,
+            more_items: 0,
+            visits: 1,
+            pings,
+            value_bytes,
+        };
         let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
-        Attempt::Answered(
-            self.reply(id, ReplyBody::Read { answers, news, dates, lent: None }),
-            served,
-        )
+        Attempt::Answered(self.reply(id, ReplyBody::Read { answers, news, dates, lent }), served)
     }
 
     /// Says that nothing was done.
@@ -274,7 +288,7 @@ impl Reader {
 impl Served {
     /// Adds another read's items to this one's count, for when there is no room to keep it.
     pub fn count_also(&mut self, other: &Self) {
-        self.more_items += other.items.len() as u64 + other.more_items;
+        self.more_items += (other.items.len() + other.lent_items.len()) as u64 + other.more_items;
         self.visits += other.visits;
         self.pings += other.pings;
         self.value_bytes += other.value_bytes;

@@ -1,4 +1,4 @@
-//! Sends holders the copies that they have asked for, each as soon as its item has stopped changing.
+//! Sends holders the copies that they have asked for or been bought, each as soon as its item has stopped changing.
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
@@ -12,8 +12,18 @@ use super::answers::{ReadResults, ReadTime};
 use super::{PendingKeys, Reading};
 use crate::state::{ItemKey, State};
 
+/// The most items that wait for the disk. Further ones aren't copied. Guessed.
+const FETCHING_MAX: usize = 256;
+
 impl Reading<'_> {
     pub fn advance_refills(&mut self, now: Time) {
+        if let Some((leader, grantor)) =
+            self.leader.as_deref_mut().zip(self.copies.grantor.as_mut())
+        {
+            leader.push_copies(now, self.context, grantor);
+            let fetched = self.copies.fetching.extract_if(.., |(fetch, _)| fetch.has_ended());
+            fetched.for_each(|(_, wish)| grantor.postpone(wish));
+        }
         let replica = &self.context.replica;
         // An entry that was proposed in this turn isn't pending yet.
         if self.pending.tracked_through().max(replica.applied()) < replica.last_index() {
@@ -25,7 +35,16 @@ impl Reading<'_> {
                 grantor.postpone(wish);
                 continue;
             }
-            let (item, found) = (wish.item, self.find_for_copy(now, &wish.key));
+            let found = match self.context.fetching.warm_up(self.context.replica.table(), &wish.key)
+            {
+                Ok(()) => self.find_for_copy(now, &wish.key),
+                Err(Some(fetch)) if self.copies.fetching.len() < FETCHING_MAX => {
+                    self.copies.fetching.push((fetch, wish));
+                    continue;
+                }
+                Err(_) => None,
+            };
+            let item = wish.item;
             let count = grantor.grant(now, wish, found);
             self.leader.iter_mut().for_each(|it| (0..count).for_each(|_| it.ledger.copied(item)));
         }
@@ -44,12 +63,8 @@ impl Reading<'_> {
 
     /// The item's value, age and expiry, if it may be copied. One that is still staged may not: the loss
     /// of its source would drop it without a revocation.
-    fn find_for_copy(&mut self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
+    fn find_for_copy(&self, now: Time, key: &Bytes) -> Option<(Bytes, Age, UnixMillis)> {
         let (table, wall_time) = (self.context.replica.table(), self.wall_clock.at(now));
-        // It will be in memory when the holder asks again.
-        if self.context.fetching.warm_up(table, key) {
-            return None;
-        }
         let header = State::header(table, ItemKey::new(key))?.owned()?;
         let expires_at = header.expires_at.unwrap_or(UnixMillis::NEVER);
         if !Grantor::may_copy(
@@ -63,7 +78,7 @@ impl Reading<'_> {
         let read =
             Read { mode: ReadMode::Checked, wants_values: true, lookups, ..Read::sign_of_life() };
         let ReadResults { mut answers, dates, .. } =
-            self.look_up(&read, ReadTime::at(wall_time), PendingKeys::Answer);
+            self.look_up(now, &read, ReadTime::at(wall_time), PendingKeys::Answer);
         let Answer::Value { value, .. } = answers.pop()? else { return None };
         Some((value, dates.age, expires_at))
     }

@@ -38,6 +38,8 @@ pub(crate) enum Command {
     Backup(BackupId, BackupCommand),
     /// A session joins the roster or leaves it, or is fenced.
     Roster(RosterChange),
+    /// Counts permits as spent on copies, until they come to `paid_total`.
+    PayForCopies { granted_total: u64, paid_total: u64 },
 }
 
 /// One step of a move.

@@ -58,6 +58,8 @@ pub(crate) enum Section {
     /// The sessions that may hold copies, and the counters of those that have ended.
     Roster = 48,
     Fences = 49,
+    /// The permits that copies have taken.
+    PaidForCopies = 50,
 }
 
 /// A key with its hash.

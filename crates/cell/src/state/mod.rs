@@ -81,6 +81,8 @@ pub(crate) struct State {
     pub outcomes: Outcomes,
     pub shares: Shares,
     pub roster: Roster,
+    /// The part of [`Permits::moved_total`] that was spent on copies, and moved nothing.
+    pub paid_for_copies: u64,
     pub backup: Option<Backup>,
     /// Those of the outgoing and incoming moves that are among the parts of a directory.
     leaving: BTreeMap<MoveId, Border>,
@@ -164,6 +166,7 @@ impl State {
             outcomes: Outcomes::load(table),
             shares: Shares::load(table),
             roster: Roster::load(table),
+            paid_for_copies: layout::load(table, Section::PaidForCopies, ()).unwrap_or(0),
             backup: layout::load(table, Section::Backup, ()),
             leaving: layout::load_all(table, Section::Leaving),
             arriving: layout::load_all(table, Section::Arriving),
@@ -205,6 +208,10 @@ impl State {
             && self.incoming.is_empty()
             && self.shares.prepared().is_empty()
             && self.outcomes.unsettled(u64::MAX).next().is_none()
+    }
+
+    pub fn items_moved(&self) -> u64 {
+        self.totals.permits.moved_total.saturating_sub(self.paid_for_copies)
     }
 
     pub fn versions(&self) -> Versions {
@@ -251,6 +258,9 @@ impl Applier<'_> {
             }
             Command::ReturnPermits { granted_total, kept } => {
                 self.return_permits(granted_total, kept)
+            }
+            Command::PayForCopies { granted_total, paid_total } => {
+                self.pay_for_copies(granted_total, paid_total)
             }
             Command::Found { slots, capacity } => self.found(slots, capacity),
             Command::SetCapacity(capacity) => self.set_capacity(capacity),
@@ -311,6 +321,15 @@ impl Applier<'_> {
         let permits = &mut self.state.totals.permits;
         permits.granted_total = permits.granted_total.max(granted_total);
         permits.returned_total += permits.free(granted_total).saturating_sub(kept);
+    }
+
+    fn pay_for_copies(&mut self, granted_total: u64, paid_total: u64) {
+        let State { totals: Totals { permits, .. }, paid_for_copies, .. } = self.state;
+        permits.granted_total = permits.granted_total.max(granted_total);
+        let count = paid_total.saturating_sub(*paid_for_copies).min(permits.free(0));
+        permits.moved_total += count;
+        *paid_for_copies += count;
+        layout::save(self.table, Section::PaidForCopies, (), paid_for_copies);
     }
 
     fn seal(&mut self) {

@@ -21,7 +21,6 @@ use crate::bids::{self, Bids};
 use crate::data_ports::DataPorts;
 use crate::liveness::Liveness;
 use crate::pending_orders::PendingOrders;
-use crate::permits::PermitUpdate;
 use crate::spread::Spread;
 use crate::state::{Decisions, State};
 use crate::successions::Vacating;
@@ -136,9 +135,12 @@ impl Leader {
 
     pub fn overview(&self, now: Time, state: &State) -> Overview {
         let silent = state.map().map(|map| self.liveness.silent(now, map, SILENCE));
+        let [spent, paid] =
+            [&state.permits, &state.for_copies].map(|it| it.moved_lately(self.clock(now)));
         Overview {
-            moved_total: state.permits.moved_total(),
-            moved_last_minute: state.permits.moved_lately(self.clock(now)),
+            moved_total: state.permits.moved_total().saturating_sub(state.for_copies.moved_total()),
+            moved_last_minute: spent.saturating_sub(paid),
+            paid_for_copies_last_minute: paid,
             permits_outstanding: state.permits.outstanding(),
             accounts: state.map().map(|map| self.bids.accounts(map)).unwrap_or_default(),
             reports: self.bids.reports().cloned().collect(),
@@ -154,7 +156,7 @@ impl Leader {
         (now - *since >= DRAIN_WAIT_UNTOLD).then_some(reason)
     }
 
-    pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, context: &mut Context<'_>, mut heartbeat: Heartbeat) {
         if heartbeat.map_version > context.state.map_version() {
             probe::hit("coordinator: a server has a later map");
             self.later_map = Some((heartbeat.server.id, heartbeat.map_version));
@@ -166,6 +168,9 @@ impl Leader {
                 context.state.map().and_then(|map| map.server(heartbeat.server.id))
         {
             self.bids.accounting.record_usage(context.now, server.id, heartbeat.incarnation, usage);
+        }
+        if let Some((map, shelf)) = context.state.map().zip(heartbeat.shelf.take()) {
+            self.bids.record_shelf(map, heartbeat.server.id, &shelf);
         }
         let is_successor =
             |map: &Arc<Map>| map.seating.cell_copied_by(heartbeat.server.id).is_some();
@@ -207,7 +212,7 @@ impl Leader {
         let last = self.bids.recent(context.now, cell);
         if bids::wants_permits(&report)
             || entry.stage != CellStage::Active
-            || account.reported(report.moved_total, report.returned_total) != account
+            || account.reported(report.spent_total(), report.returned_total) != account
             || last
                 .is_none_or(|last| last.slots != report.slots || last.recovery != report.recovery)
         {
@@ -259,7 +264,8 @@ impl Leader {
         }
         let Some(committed) = &state.layout else {
             let layout = self.found(context)?;
-            return Some(Decisions { update: PermitUpdate::default(), layout: Some(layout) });
+            let (update, for_copies) = Default::default();
+            return Some(Decisions { update, layout: Some(layout), for_copies });
         };
         self.cycle_gap = CYCLE_GAP_MIN.max(CYCLE_GAP_PER_CELL * self.bids.reports().count() as u32);
         self.greet_silent(context, &committed.map);
@@ -278,7 +284,7 @@ impl Leader {
             self.finish_cycle(context);
             return None;
         }
-        Some(Decisions { update, layout })
+        Some(Decisions { update, layout, for_copies: self.bids.payments(clock, &state.for_copies) })
     }
 
     /// Notes where the cycle went in the log, if it did.

@@ -257,6 +257,7 @@ impl World {
         let address = self.addresses.get(&server).cloned().unwrap_or(address);
         let domain = self.domains.chars().skip(server as usize).take(1).collect();
         let heartbeat = Heartbeat {
+            shelf: None,
             usage: None,
             disk: self.disk_uses.get(&server).copied(),
             newest_version: FormatVersion(
@@ -303,6 +304,7 @@ impl World {
                 items: 0,
                 drained: fake_cell.drained,
                 moved_total: fake_cell.moved,
+                paid_for_copies: 0,
                 returned_total: 0,
                 permits_needed: fake_cell.wants,
                 demand: Demand::default(),

@@ -2,6 +2,9 @@
 //!
 //! The owner first has one cell of each of the session's panels save the fence, and then logs it itself. No
 //! fence waits for any copy. Timers only decide when to begin.
+//!
+//! The first leader to give up tells two *heralds*: cells that the fence picks. They tell every cell, once. So
+//! writes wait for a dead holder once, and not once in each cell.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::copies::{Fence, FenceMessage};
 use huddle_wire::panels::{PANEL_CELLS, panel_cells};
-use huddle_wire::{CellId, Map};
+use huddle_wire::{CellId, Map, RouterId};
 
 use super::actions::Outbox;
 use super::link::{Link, Question, Stage};
@@ -26,8 +29,13 @@ const LIST_TICKS_MAX: u32 = 120;
 const REPEAT_TICKS: u32 = 10;
 /// Each session is asked for its list this often, which also finds the dead. Guessed.
 const LIST_INTERVAL: Duration = Duration::from_secs(120);
-/// The time between ticks while nothing is unanswered. Guessed.
-const IDLE_TICK: Duration = Duration::from_secs(5);
+/// A long list is asked for less often, by this much for each copy. Derived: a leader with 400 such holders then
+/// takes in 4,000 entries a second at most.
+const LIST_INTERVAL_PER_COPY: Duration = Duration::from_millis(100);
+/// Derived: the silent holder may have led one of them.
+const HERALDS: usize = 2;
+/// Every link is looked at this often. Guessed.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 /// The most fences that wait to be saved for other cells. Derived: one for every session.
 const SAVING_MAX: usize = 4096;
 
@@ -48,40 +56,83 @@ impl Grantor {
         if now < self.tick_at {
             return;
         }
-        let holders = self.links.len();
-        for link in self.links.values_mut() {
-            link.repeat(&mut self.outbox, |question: &mut Question| {
-                question.ticks += 1;
-                is_time_to_repeat(question.ticks)
-            });
-            if link.listed.is_some_and(|(_, at)| now - at >= LIST_INTERVAL) {
-                link.ask_for_list(now, &mut self.outbox);
-            }
-            let is_over = is_silent(link)
-                || fences.covering(link.session.fence()).is_some()
-                || self.lateness.is_barred(now, link.session.holder, holders);
-            if is_over && link.stage == Stage::Member {
-                // This cell's own entry will do for its panel.
-                let own = self.outbox.cell.0 / PANEL_CELLS;
-                let panels = (0..link.session.panels).filter(|&it| it != own).collect();
-                link.enter(Stage::Ending { panels, ticks: 0 });
-            }
-            ask_panels(link, map, &mut self.outbox);
+        if now >= self.review_at {
+            self.review_at = now + REVIEW_INTERVAL;
+            self.busy.extend(self.links.keys());
         }
-        self.has_changes = self.links.values().any(Link::is_busy) || !self.saving.is_empty();
-        self.tick_at = match (self.has_changes, holders) {
+        for holder in std::mem::take(&mut self.busy) {
+            self.tick(now, holder, map, fences);
+        }
+        self.repeat_invitations();
+        if self.records.needs_sweep() {
+            self.records.sweep_some();
+        }
+        self.has_changes = !self.busy.is_empty() || !self.saving.is_empty();
+        let has_work =
+            self.has_changes || !self.invitations.is_empty() || self.records.needs_sweep();
+        self.tick_at = match (has_work, self.links.len()) {
             (true, _) => now + TICK,
             (false, 0) => Time::NEVER,
-            (false, _) => now + IDLE_TICK,
+            (false, _) => self.review_at,
         };
+    }
+
+    fn tick(&mut self, now: Time, holder: RouterId, map: &Map, fences: &Fences) {
+        let is_barred = self.lateness.is_barred(now, holder, self.links.len());
+        let link = self.links.get_mut(&holder).expect("only links are busy");
+        link.repeat(&mut self.outbox, |question: &mut Question| {
+            question.ticks += 1;
+            is_time_to_repeat(question.ticks)
+        });
+        if is_list_due(now, link) {
+            link.ask_for_list(now, &mut self.records, &mut self.outbox);
+        }
+        let fence = link.session.fence();
+        let is_known = fences.covering(fence).or(self.given_up.covering(fence)).is_some();
+        let gives_up = link.stage == Stage::Member && (is_known || is_barred || is_silent(link));
+        if gives_up {
+            // This cell's own entry will do for its panel.
+            let own = self.outbox.cell.0 / PANEL_CELLS;
+            let panels = (0..link.session.panels).filter(|&it| it != own).collect();
+            link.enter(Stage::Ending { panels, ticks: 0 });
+        }
+        ask_panels(link, map, &mut self.outbox);
+        self.busy.extend(link.is_busy().then_some(holder));
+        if gives_up && !is_known {
+            self.tell_heralds(fence, map);
+        }
+    }
+
+    fn tell_heralds(&mut self, fence: Fence, map: &Map) {
+        let cells = Vec::from_iter(map.live_cells().map(|(cell, _)| cell));
+        let first = usize::from(fence.counter).checked_rem(cells.len()).unwrap_or(0);
+        for &herald in cells.iter().cycle().skip(first).take(HERALDS.min(cells.len())) {
+            if herald != self.outbox.cell {
+                self.outbox.send(herald, 0, FenceMessage::Spread(fence));
+            } else if self.given_up.add(0, fence) {
+                self.tell_every_cell(fence, map);
+            }
+        }
+    }
+
+    fn tell_every_cell(&mut self, fence: Fence, map: &Map) {
+        let me = self.outbox.cell;
+        for (cell, _) in map.live_cells().filter(|&(cell, _)| cell != me) {
+            self.outbox.send(cell, 0, FenceMessage::GivenUp(fence));
+        }
+    }
+
+    pub(super) fn review_soon(&mut self, now: Time) {
+        self.review_at = now;
+        self.tick_soon(now);
     }
 
     /// Takes a message from the leader of `cell`. `fences` are those that this cell has applied.
     pub fn handle_fence(
         &mut self,
         now: Time,
-        cell: CellId,
-        message: FenceMessage,
+        (cell, message): (CellId, FenceMessage),
+        map: &Map,
         fences: &Fences,
     ) {
         match message {
@@ -92,9 +143,19 @@ impl Grantor {
             FenceMessage::Save(fence) => {
                 _ = self.saving.entry(fence).or_default().askers.insert(cell)
             }
+            FenceMessage::Spread(fence) | FenceMessage::GivenUp(fence) => {
+                if !self.given_up.add(0, fence) {
+                    return;
+                }
+                if message == FenceMessage::Spread(fence) {
+                    self.tell_every_cell(fence, map);
+                }
+                self.review_soon(now);
+            }
             FenceMessage::Saved(fence) => {
-                for link in self.links.values_mut() {
-                    if let Stage::Ending { panels, .. } = &mut link.stage
+                for holder in &self.busy {
+                    if let Some(link) = self.links.get_mut(holder)
+                        && let Stage::Ending { panels, .. } = &mut link.stage
                         && fence.covers(link.session.fence())
                     {
                         panels.retain(|&panel| panel != cell.0 / PANEL_CELLS);
@@ -116,7 +177,12 @@ impl Grantor {
 
 fn is_silent(link: &Link) -> bool {
     link.revocations.front().is_some_and(|it| it.0.ticks >= REVOCATION_TICKS_MAX)
-        || link.listing.is_some_and(|it| it.ticks >= LIST_TICKS_MAX)
+        || link.listing.is_some_and(|it| it.question.ticks >= LIST_TICKS_MAX)
+}
+
+fn is_list_due(now: Time, link: &Link) -> bool {
+    let interval = |copies: usize| LIST_INTERVAL + LIST_INTERVAL_PER_COPY * copies as u32;
+    link.listed.is_some_and(|(copies, at)| now - at >= interval(copies))
 }
 
 /// All owners first ask the same cell of a panel, so that it logs one entry. After that they ask every one.

@@ -1,16 +1,17 @@
 //! What a leader knows of one session: what it may hold, and which questions it has yet to answer.
 //!
-//! Invariant: once the session has been listed, each of its copies is in `items` or in `revocations`.
+//! Invariant: once the session has been listed, each of its copies has a record with one of its tags, or is in `revocations`.
 
 use std::collections::VecDeque;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededMap, Time, UnixMillis};
-use huddle_wire::KeyHash;
-use huddle_wire::copies::{GrantorSays, Place, Session};
+use huddle_base::{Time, probe};
+use huddle_wire::copies::{GrantorSays, ListPage, Place, Session};
+use huddle_wire::{KeyHash, ServerId};
 
 use super::actions::{Address, Outbox};
 use super::counts::Counts;
+use super::records::{Records, Tag};
 
 /// A session is asked for its list once it seems to have this many more copies than twice its last list had,
 /// since it doesn't say which it drops. Guessed.
@@ -39,15 +40,22 @@ pub(super) struct Link {
     pub stage: Stage,
     /// Whether the log has the entry that ends that stage.
     pub is_proposed: bool,
-    /// Each with the position of its grant, and its expiry.
-    items: SeededMap<KeyHash, (u64, UnixMillis)>,
-    /// None of them expires before this.
-    pub expiry_floor: UnixMillis,
+    /// That of its latest list, and of all that it was granted since that was asked for.
+    pub tag: Tag,
     /// The length of its last list, and when that came. None if this leader has had none.
     pub listed: Option<(usize, Time)>,
-    pub listing: Option<Question>,
+    pub listing: Option<Listing>,
     /// Oldest first. The changes that wait for them bound these.
     pub revocations: VecDeque<(Question, Vec<KeyHash>)>,
+}
+
+/// A list that is coming, page by page.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Listing {
+    pub question: Question,
+    from: KeyHash,
+    /// That of the records which it will replace.
+    earlier: Tag,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,17 +73,16 @@ impl Question {
 }
 
 impl Link {
-    pub fn new(session: Session, address: Option<Address>, stage: Stage) -> Self {
-        let (items, revocations) = Default::default();
-        let (is_proposed, expiry_floor, listed, listing) = (false, UnixMillis::NEVER, None, None);
+    /// For a session that holds nothing.
+    pub fn new(now: Time, session: Session, stage: Stage, tag: Tag) -> Self {
+        let (address, is_proposed, listing, revocations) = Default::default();
         Self {
             session,
             address,
             stage,
             is_proposed,
-            items,
-            expiry_floor,
-            listed,
+            tag,
+            listed: Some((0, now)),
             listing,
             revocations,
         }
@@ -85,8 +92,11 @@ impl Link {
         (self.stage, self.is_proposed) = (stage, false);
     }
 
-    pub fn len(&self) -> usize {
-        self.items.len()
+    pub fn server(&self) -> Option<ServerId> {
+        match self.address? {
+            Address::Server(server) => Some(server),
+            Address::Router(_) => None,
+        }
     }
 
     /// Whether it waits for the holder, the log or other cells.
@@ -94,69 +104,69 @@ impl Link {
         self.stage != Stage::Member || self.listing.is_some() || !self.revocations.is_empty()
     }
 
-    pub fn may_hold(&self, item: KeyHash) -> bool {
-        self.listed.is_none() || self.items.contains_key(&item)
+    pub fn tags(&self) -> impl Iterator<Item = Tag> {
+        self.listing.map(|it| it.earlier).into_iter().chain([self.tag])
     }
 
-    pub fn note_grant(&mut self, position: u64, item: KeyHash, expires_at: UnixMillis) {
-        self.items.insert(item, (position, expires_at));
-        self.expiry_floor = self.expiry_floor.min(expires_at);
-    }
-
-    /// Revokes those of the items that it may hold, and says whether there were any.
     pub fn revoke(
         &mut self,
         now: Time,
-        items: &[KeyHash],
+        items: Vec<KeyHash>,
         revoking: &mut Counts,
         outbox: &mut Outbox,
-    ) -> bool {
-        let is_held = |item: &KeyHash| self.items.remove(item).is_some() || self.listed.is_none();
-        let items = Vec::from_iter(items.iter().copied().filter(is_held));
-        if items.is_empty() {
-            return false;
-        }
+    ) {
         let question = Question::new(now, outbox);
         outbox.tell(self.address, self.session, question.place, GrantorSays::Revoke(items.clone()));
         if !planted::is_on(Bug::SkipRevocation) {
             revoking.add(&items);
             self.revocations.push_back((question, items));
         }
-        true
     }
 
-    /// Those that expire before `limit`. The caller revokes them.
-    pub fn expiring(&mut self, limit: UnixMillis) -> Vec<KeyHash> {
-        let (mut items, mut floor) = (Vec::new(), UnixMillis::NEVER);
-        for (&item, &(_, expires_at)) in &self.items {
-            if expires_at < limit { items.push(item) } else { floor = floor.min(expires_at) }
-        }
-        self.expiry_floor = floor;
-        items.sort_unstable();
-        items
+    pub fn has_outgrown_list(&self, records: &Records) -> bool {
+        let copies = records.count(self.tag);
+        self.listed.is_some_and(|(count, _)| copies >= 2 * count + UNLISTED_COPIES_MAX)
     }
 
-    pub fn has_outgrown_list(&self) -> bool {
-        self.listed.is_some_and(|(count, _)| self.len() >= 2 * count + UNLISTED_COPIES_MAX)
-    }
-
-    pub fn ask_for_list(&mut self, now: Time, outbox: &mut Outbox) {
+    pub fn ask_for_list(&mut self, now: Time, records: &mut Records, outbox: &mut Outbox) {
         if self.listing.is_none() {
-            let place = self.listing.insert(Question::new(now, outbox)).place;
-            outbox.tell(self.address, self.session, place, GrantorSays::List);
+            let earlier = std::mem::replace(&mut self.tag, records.new_tag(self.session.holder));
+            self.ask_for_page(now, (KeyHash(0), earlier), outbox);
         }
+    }
+
+    fn ask_for_page(&mut self, now: Time, (from, earlier): (KeyHash, Tag), outbox: &mut Outbox) {
+        let question = Question::new(now, outbox);
+        self.listing = Some(Listing { question, from, earlier });
+        outbox.tell(self.address, self.session, question.place, GrantorSays::List(from));
     }
 
     /// The holder ignores any earlier grant that isn't in its list, but a later one may be on its way.
-    pub fn take_list(&mut self, now: Time, asked: Place, list: Vec<(KeyHash, UnixMillis)>) {
-        let undoes_grants = planted::is_on(Bug::ListUndoesGrant);
-        self.items.retain(|_, &mut (position, _)| position > asked.position && !undoes_grants);
-        self.listed = Some((list.len(), now));
-        for (item, expires_at) in list {
-            if !self.items.contains_key(&item) {
-                self.note_grant(0, item, expires_at);
-            }
+    pub fn tag_for_grant(&self) -> Tag {
+        let listing = self.listing.filter(|_| planted::is_on(Bug::ListUndoesGrant));
+        listing.map_or(self.tag, |it| it.earlier)
+    }
+
+    /// Takes the answer to the request that had the place `asked`, and says whether it completes the list.
+    pub fn take_page(
+        &mut self,
+        now: Time,
+        (asked, page): (Place, ListPage),
+        records: &mut Records,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Some(listing) = self.listing.take_if(|it| it.question.place == asked) else {
+            return false;
+        };
+        page.copies.into_iter().for_each(|(item, expiry)| records.add(item, self.tag, expiry));
+        if let Some(next) = page.next.filter(|_| !planted::is_on(Bug::TakePageForList)) {
+            probe::hit("cell: a list had another page");
+            self.ask_for_page(now, (next, listing.earlier), outbox);
+            return false;
         }
+        records.retire(listing.earlier);
+        self.listed = Some((records.count(self.tag), now));
+        true
     }
 
     /// Sends the questions again that `is_due` picks.
@@ -167,10 +177,10 @@ impl Link {
                 outbox.tell(self.address, self.session, question.place, body);
             }
         }
-        if let Some(question) = &mut self.listing
+        if let Some(Listing { question, from, .. }) = &mut self.listing
             && is_due(question)
         {
-            outbox.tell(self.address, self.session, question.place, GrantorSays::List);
+            outbox.tell(self.address, self.session, question.place, GrantorSays::List(*from));
         }
     }
 }

@@ -1,7 +1,8 @@
 //! A leader's side of copies: who may hold which items, and which revocations are unanswered.
 //!
 //! The roster and the fences are in the cell's log. All else is here, and lasts for one term. `link` has
-//! one session, `roster` its way onto the roster and off it, and `fencing` the end of a silent one.
+//! one session, `roster` its way onto the roster and off it, and `fencing` the end of a silent one. `records` has
+//! who holds what, and `pushes` the copies that servers get unasked.
 //!
 //! The cell must keep two rules. It logs a change only once it has called [`Grantor::revoke`], and the items
 //! aren't [being revoked](Grantor::is_revoking). From that call until the change is applied, it grants none of them.
@@ -11,10 +12,12 @@ mod counts;
 mod fencing;
 mod lateness;
 mod link;
+mod pushes;
+mod records;
 mod roster;
 mod wishes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +26,7 @@ use huddle_base::{Time, UnixMillis, WallClock, probe};
 use huddle_wire::copies::{Fence, Granted, GrantorSays, HolderSays, Place, ToGrantor};
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
 use huddle_wire::snapshot::Age;
-use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, keyspace};
+use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
 
 use self::actions::Outbox;
 pub use self::actions::{Action, Address, Member, RosterChange};
@@ -31,19 +34,23 @@ pub use self::counts::Counts;
 use self::fencing::Saving;
 use self::lateness::Lateness;
 use self::link::{Link, Stage};
+use self::pushes::Invitation;
+use self::records::Records;
 pub use self::wishes::Wish;
-use self::wishes::Wishes;
+use self::wishes::{Occasion, Wishes};
 use crate::Fences;
 
 /// While anything is unanswered, it is looked at this often. Guessed.
 const TICK: Duration = Duration::from_millis(25);
-/// The most copies that one session has from one cell. Guessed: its list is then about a megabyte.
-const COPIES_PER_SESSION_MAX: usize = 1 << 16;
+/// The most copies that one session has from one cell. Derived: 8 GB of items of 2 KB.
+const COPIES_PER_SESSION_MAX: usize = 1 << 22;
 /// An item isn't copied once it has less than this left, so that its delete need wait for nobody. Derived:
 /// longer than a fence takes.
 const EXPIRES_SOON_MILLIS: i64 = 1000;
-/// Those that expire this much later are revoked with it, since finding them takes a look at all. Guessed.
+/// Those that expire this much later are revoked with it, to share its messages. Guessed.
 const EXPIRY_BATCH_MILLIS: i64 = 100;
+/// The most that are so revoked in one turn. Guessed.
+const EXPIRY_BATCH_ITEMS_MAX: usize = 4096;
 
 /// One leader's grants. Hand it inputs, call [`Grantor::advance`] and [`Grantor::propose`], and drain
 /// [`Grantor::poll_action`].
@@ -52,17 +59,27 @@ pub struct Grantor {
     history: u32,
     /// Every holder that is on the roster, or about to be.
     links: BTreeMap<RouterId, Link>,
+    /// Those of them that may wait for something. A tick looks only at these.
+    busy: BTreeSet<RouterId>,
+    /// Those that have yet to send this leader a list, and so may hold anything.
+    unlisted: BTreeSet<RouterId>,
+    /// Those that hold servers' bundles.
+    servers: BTreeMap<ServerId, RouterId>,
+    invitations: BTreeMap<ServerId, Invitation>,
+    records: Records,
     /// How many unanswered revocations name each item.
     revoking: Counts,
-    /// No copy expires before this.
-    expiry_floor: UnixMillis,
     wishes: Wishes,
     /// The fences that other cells have asked for.
     saving: BTreeMap<Fence, Saving>,
+    /// The sessions that this leader, or another, has given up on.
+    given_up: Fences,
     lateness: Lateness,
     /// Whether there may be something to propose.
     has_changes: bool,
     tick_at: Time,
+    /// When a tick next looks at every link.
+    review_at: Time,
     outbox: Outbox,
 }
 
@@ -73,17 +90,24 @@ impl Grantor {
         (cell, term, history): (CellId, u64, u32),
         roster: impl Iterator<Item = Member>,
     ) -> Self {
-        let (links, revoking, wishes, saving, lateness, actions) = Default::default();
+        let (links, busy, unlisted, servers, invitations, records) = Default::default();
+        let (revoking, wishes, saving, given_up, lateness, actions) = Default::default();
         let mut grantor = Self {
             history,
             links,
+            busy,
+            unlisted,
+            servers,
+            invitations,
+            records,
             revoking,
-            expiry_floor: UnixMillis::NEVER,
             wishes,
             saving,
+            given_up,
             lateness,
             has_changes: true,
             tick_at: now + TICK,
+            review_at: now,
             outbox: Outbox { cell, last: Place { term, position: 0 }, actions },
         };
         roster.for_each(|member| grantor.inherit(now, member));
@@ -102,7 +126,7 @@ impl Grantor {
         if let Some(fence) = fences.covering(session.fence()) {
             self.outbox.tell(Some(from), session, self.outbox.last, GrantorSays::Ended(fence));
         } else {
-            self.meet(now, session, matches!(body, HolderSays::Fill(_)));
+            self.meet(now, session, matches!(body, HolderSays::Fill(_) | HolderSays::Accept));
         }
         let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
         else {
@@ -111,12 +135,17 @@ impl Grantor {
         if link.address.replace(from) != Some(from) {
             link.repeat(&mut self.outbox, |_| true);
         }
+        self.busy.insert(session.holder);
         match body {
-            HolderSays::Hello => link.ask_for_list(now, &mut self.outbox),
+            HolderSays::Hello => link.ask_for_list(now, &mut self.records, &mut self.outbox),
             HolderSays::Fill(wanted) => {
                 let wanted = wanted.iter().take(REFILL_KEYS_MAX);
                 for it in wanted.filter(|it| keyspace::is_within_limit(&it.key)) {
-                    self.wishes.add(KeyHash::of(&it.key), &it.key, (session, it.version));
+                    self.wishes.add(
+                        KeyHash::of(&it.key),
+                        &it.key,
+                        (session, Occasion::Asked(it.version)),
+                    );
                 }
             }
             HolderSays::Dropped(place) => {
@@ -126,13 +155,16 @@ impl Grantor {
                     self.lateness.note(now, session.holder, now - question.asked_at);
                 }
             }
-            HolderSays::Listed(place, list) => {
-                if link.listing.take_if(|it| it.place == place).is_some() {
-                    link.take_list(now, place, list);
-                    self.expiry_floor = self.expiry_floor.min(link.expiry_floor);
+            HolderSays::Listed(place, page) => {
+                if link.take_page(now, (place, page), &mut self.records, &mut self.outbox) {
+                    self.unlisted.remove(&session.holder);
                     self.dismiss_if_idle(session);
                 }
             }
+            HolderSays::Accept => {
+                link.server().into_iter().for_each(|server| self.accept(now, server, session))
+            }
+            HolderSays::Closed => self.close(now, session),
         }
         self.tick_soon(now);
     }
@@ -142,21 +174,30 @@ impl Grantor {
         let address = Some(Address::Router(connection));
         for link in self.links.values_mut().filter(|link| link.address == address) {
             link.address = None;
-            link.ask_for_list(now, &mut self.outbox);
+            link.ask_for_list(now, &mut self.records, &mut self.outbox);
+            self.busy.insert(link.session.holder);
             self.tick_at = self.tick_at.min(now + TICK);
         }
     }
 
-    /// Revokes every copy of the items. Says how many sessions may have had any.
-    pub fn revoke(&mut self, now: Time, items: &[KeyHash]) -> usize {
-        let revoke =
-            |link: &mut Link| link.revoke(now, items, &mut self.revoking, &mut self.outbox);
-        let count = self.links.values_mut().map(revoke).filter(|&has_any| has_any).count();
-        if count > 0 {
+    /// Revokes every copy of the items, and tells `count` of each session that may have had any.
+    pub fn revoke(&mut self, now: Time, items: &[KeyHash], mut count: impl FnMut(Option<Address>)) {
+        let mut held = BTreeMap::<_, Vec<_>>::new();
+        for &item in items {
+            for holder in self.records.holders(item).chain(self.unlisted.iter().copied()) {
+                held.entry(holder).or_default().push(item);
+            }
+            self.records.remove(item);
+        }
+        for (holder, mut items) in held {
             probe::hit("cell: a copy was revoked");
+            items.dedup();
+            let link = self.links.get_mut(&holder).expect("a link's records end with it");
+            link.revoke(now, items, &mut self.revoking, &mut self.outbox);
+            count(link.address);
+            self.busy.insert(holder);
             self.tick_soon(now);
         }
-        count
     }
 
     /// Whether a revocation of any of the items is unanswered.
@@ -171,7 +212,13 @@ impl Grantor {
 
     /// Those that may hold the item, and haven't been told to drop it. Some may have no address yet.
     pub fn holders(&self, item: KeyHash) -> impl Iterator<Item = Option<Address>> {
-        self.links.values().filter(move |link| link.may_hold(item)).map(|link| link.address)
+        let holders = self.records.holders(item).chain(self.unlisted.iter().copied());
+        BTreeSet::from_iter(holders).into_iter().map(|holder| self.links[&holder].address)
+    }
+
+    /// Whether there are any.
+    pub fn is_held(&self, item: KeyHash) -> bool {
+        !self.unlisted.is_empty() || self.records.holders(item).next().is_some()
     }
 
     /// Whether somebody waits for a copy of the item.
@@ -192,44 +239,58 @@ impl Grantor {
         askers.into_iter().for_each(|asker| self.wishes.add(item, &key, asker));
     }
 
-    /// Answers a wish with the item's value, age and expiry, if it has them. Says how many copies it made.
+    /// Answers a wish with the item's value, age and expiry, if it has them. Says how many routers got a copy.
     pub fn grant(
         &mut self,
         now: Time,
         wish: Wish,
         found: Option<(Bytes, Age, UnixMillis)>,
     ) -> usize {
-        let (Wish { item, key, askers }, mut count) = (wish, 0);
-        for (session, version) in askers {
+        let (Wish { item, key, askers }, mut routers) = (wish, 0);
+        for (session, occasion) in askers {
             let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
             else {
                 continue;
             };
             let has_room = match link.stage {
                 Stage::Joining if !planted::is_on(Bug::GrantBeforeRoster) => {
-                    self.wishes.add(item, &key, (session, version));
+                    self.wishes.add(item, &key, (session, occasion));
                     continue;
                 }
-                Stage::Joining | Stage::Member => link.len() < COPIES_PER_SESSION_MAX,
+                Stage::Joining | Stage::Member => {
+                    self.records.count(link.tag) < COPIES_PER_SESSION_MAX
+                }
                 Stage::Leaving | Stage::Ending { .. } => false,
             };
-            let place = self.outbox.next_place();
             let copy = found.clone().filter(|_| has_room).map(|(value, age, expires_at)| {
-                probe::hit("cell: a copy was refilled");
-                if !planted::is_on(Bug::ForgetRefill) {
-                    link.note_grant(place.position, item, expires_at);
+                let (event, bug) = match occasion {
+                    Occasion::Asked(_) => ("cell: a copy was refilled", Bug::ForgetRefill),
+                    Occasion::Bought(_) => ("cell: a copy was pushed", Bug::ForgetPush),
+                };
+                probe::hit(event);
+                if !planted::is_on(bug) {
+                    self.records.add(item, link.tag_for_grant(), expires_at);
                 }
-                Granted { value: (version != Some(age.changed)).then_some(value), age, expires_at }
+                let is_unchanged = occasion == Occasion::Asked(Some(age.changed));
+                Granted { value: (!is_unchanged).then_some(value), age, expires_at }
             });
-            count += usize::from(copy.is_some());
-            self.outbox.tell(link.address, session, place, GrantorSays::Grant(key.clone(), copy));
-            self.expiry_floor = self.expiry_floor.min(link.expiry_floor);
-            if link.has_outgrown_list() {
-                link.ask_for_list(now, &mut self.outbox);
+            routers += usize::from(copy.is_some() && link.server().is_none());
+            let body = match (occasion, copy) {
+                (Occasion::Asked(_), copy) => GrantorSays::Grant(key.clone(), copy),
+                (Occasion::Bought(terms), Some(copy)) => {
+                    GrantorSays::Push(key.clone(), copy, terms)
+                }
+                (Occasion::Bought(_), None) => continue,
+            };
+            let place = self.outbox.next_place();
+            self.outbox.tell(link.address, session, place, body);
+            if link.has_outgrown_list(&self.records) {
+                link.ask_for_list(now, &mut self.records, &mut self.outbox);
+                self.busy.insert(session.holder);
                 self.tick_soon(now);
             }
         }
-        count
+        routers
     }
 
     /// Whether an item is small enough to be copied, and has long enough to live.
@@ -239,21 +300,20 @@ impl Grantor {
 
     /// Revokes the copies that expire soon.
     pub fn revoke_expiring(&mut self, now: Time, wall_time: UnixMillis) {
-        if self.expiry_floor >= wall_time.plus(EXPIRES_SOON_MILLIS) {
+        if self.first_expiry() >= wall_time.plus(EXPIRES_SOON_MILLIS) {
             return;
         }
+        probe::hit("cell: a copy was revoked before its expiry");
         let limit = wall_time.plus(EXPIRES_SOON_MILLIS + EXPIRY_BATCH_MILLIS);
-        for link in self.links.values_mut().filter(|link| link.expiry_floor < limit) {
-            let items = link.expiring(limit);
-            if !planted::is_on(Bug::ExpireWithoutRevoking)
-                && link.revoke(now, &items, &mut self.revoking, &mut self.outbox)
-            {
-                probe::hit("cell: a copy was revoked before its expiry");
-            }
-        }
-        let floors = self.links.values().map(|link| link.expiry_floor);
-        self.expiry_floor = floors.min().unwrap_or(UnixMillis::NEVER);
-        self.tick_soon(now);
+        let expiring = self.records.expiring().take_while(|&(expires_at, _)| expires_at < limit);
+        let items = Vec::from_iter(expiring.take(EXPIRY_BATCH_ITEMS_MAX).map(|(_, item)| item));
+        self.revoke(now, &items, drop);
+    }
+
+    fn first_expiry(&self) -> UnixMillis {
+        let first = self.records.expiring().next();
+        let first = first.filter(|_| !planted::is_on(Bug::ExpireWithoutRevoking));
+        first.map_or(UnixMillis::NEVER, |(expires_at, _)| expires_at)
     }
 
     fn tick_soon(&mut self, now: Time) {
@@ -267,7 +327,7 @@ impl Grantor {
 
     /// When it next has work.
     pub fn poll_timeout(&self, wall_clock: WallClock) -> Time {
-        let expiry_at = wall_clock.when(self.expiry_floor.plus(1 - EXPIRES_SOON_MILLIS));
+        let expiry_at = wall_clock.when(self.first_expiry().plus(1 - EXPIRES_SOON_MILLIS));
         if self.revoking.has_shrunk { Time::ZERO } else { self.tick_at.min(expiry_at) }
     }
 }

@@ -1,7 +1,7 @@
 //! A session's way onto the roster and off it.
 //!
-//! It joins when it first asks for a copy. It leaves without a fence only if it is known to hold nothing:
-//! because its list was empty, or because its holder has opened a later session.
+//! It joins when it first asks for a copy, or accepts an invitation. It leaves without a fence only if it is known to hold nothing:
+//! because its list was empty, or because its holder has closed it, or opened a later one.
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
@@ -18,15 +18,24 @@ const SESSIONS_MAX: usize = 4096;
 impl Grantor {
     /// An earlier leader may have granted anything to this session.
     pub(super) fn inherit(&mut self, now: Time, Member { session, server, history }: Member) {
-        let mut link = Link::new(session, server.map(Address::Server), Stage::Member);
-        if history != self.history {
-            (link.stage, link.listed) = (Stage::Leaving, Some((0, now)));
-        } else if planted::is_on(Bug::ForgetHolders) {
-            link.listed = Some((0, now));
-        } else {
-            link.ask_for_list(now, &mut self.outbox);
+        let is_former = history != self.history;
+        let stage = if is_former { Stage::Leaving } else { Stage::Member };
+        let mut link = self.empty_link(now, session, stage);
+        link.address = server.map(Address::Server);
+        if !is_former && !planted::is_on(Bug::ForgetHolders) {
+            link.listed = None;
+            link.ask_for_list(now, &mut self.records, &mut self.outbox);
+            self.unlisted.insert(session.holder);
         }
+        self.servers.extend(server.map(|server| (server, session.holder)));
         self.links.insert(session.holder, link);
+    }
+
+    /// The caller inserts it.
+    fn empty_link(&mut self, now: Time, session: Session, stage: Stage) -> Link {
+        self.busy.insert(session.holder);
+        self.has_changes = true;
+        Link::new(now, session, stage, self.records.new_tag(session.holder))
     }
 
     /// A session without a fence has spoken.
@@ -51,14 +60,22 @@ impl Grantor {
             }
             None => {}
         }
-        let mut link = Link::new(session, None, Stage::Joining);
-        (link.listed, self.has_changes) = (Some((0, now)), true);
+        let link = self.empty_link(now, session, Stage::Joining);
+        self.links.insert(session.holder, link);
+    }
+
+    /// No holder opens a session twice, so it doesn't matter how late this is heard.
+    pub(super) fn close(&mut self, now: Time, session: Session) {
+        probe::hit("cell: a holder closed its session");
+        self.remove(now, session.holder);
+        let link = self.empty_link(now, session, Stage::Leaving);
         self.links.insert(session.holder, link);
     }
 
     /// Its list has just come.
     pub(super) fn dismiss_if_idle(&mut self, session: Session) {
-        let link = self.links.get_mut(&session.holder).filter(|it| it.len() == 0 && !it.is_busy());
+        let is_idle = |link: &&mut Link| self.records.count(link.tag) == 0 && !link.is_busy();
+        let link = self.links.get_mut(&session.holder).filter(is_idle);
         if let Some(link) = link.filter(|_| !self.wishes.has_any_of(session)) {
             link.enter(Stage::Leaving);
             self.has_changes = true;
@@ -70,12 +87,11 @@ impl Grantor {
         if !std::mem::take(&mut self.has_changes) {
             return;
         }
-        for link in self.links.values_mut().filter(|link| !link.is_proposed) {
-            let session = link.session;
-            let server = match link.address {
-                Some(Address::Server(server)) => Some(server),
-                _ => None,
+        for holder in &self.busy {
+            let Some(link) = self.links.get_mut(holder).filter(|link| !link.is_proposed) else {
+                continue;
             };
+            let (session, server) = (link.session, link.server());
             link.is_proposed = propose(match &link.stage {
                 Stage::Joining => {
                     RosterChange::Join(Member { session, server, history: self.history })
@@ -96,6 +112,10 @@ impl Grantor {
 
     /// The cell has applied an entry.
     pub fn handle_applied(&mut self, now: Time, change: RosterChange) {
+        // It may end other sessions too.
+        if change.fence().is_some() {
+            self.review_soon(now);
+        }
         let session = match change {
             RosterChange::Fence(fence) => return self.confirm_fence(fence),
             RosterChange::Join(Member { session, .. })
@@ -121,6 +141,10 @@ impl Grantor {
 
     fn remove(&mut self, now: Time, holder: RouterId) {
         let Some(link) = self.links.remove(&holder) else { return };
+        link.tags().for_each(|tag| self.records.retire(tag));
+        self.busy.remove(&holder);
+        self.unlisted.remove(&holder);
+        self.servers.retain(|_, it| *it != holder);
         for (question, items) in link.revocations {
             probe::hit("cell: a revocation ended with its session");
             self.revoking.remove(&items);

@@ -1,9 +1,10 @@
-//! The holders' requests for copies. They wait here, in bounded number, until the cell can answer them.
+//! Holders' requests for copies, and the ledger's purchases. They wait here, in bounded number, until the cell can answer them.
 
 use bytes::Bytes;
 use huddle_base::SeededMap;
 use huddle_wire::KeyHash;
 use huddle_wire::copies::Session;
+use huddle_wire::policy::Terms;
 
 /// Further requests are dropped while this many wait. Derived: a batch of writes to a whole set of
 /// 250 items, which 64 routers hold.
@@ -16,8 +17,15 @@ pub struct Wish {
     pub item: KeyHash,
     /// The key.
     pub key: Bytes,
-    /// Each with the version that it has.
-    pub(super) askers: Vec<(Session, Option<u64>)>,
+    pub(super) askers: Vec<(Session, Occasion)>,
+}
+
+/// Why a session is to get a copy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Occasion {
+    /// It has asked, and has this version.
+    Asked(Option<u64>),
+    Bought(Terms),
 }
 
 #[derive(Debug, Default)]
@@ -37,7 +45,7 @@ impl Wishes {
         self.all.iter().flat_map(|wish| &wish.askers).any(|asker| asker.0 == session)
     }
 
-    pub fn add(&mut self, item: KeyHash, key: &[u8], asker: (Session, Option<u64>)) {
+    pub fn add(&mut self, item: KeyHash, key: &[u8], asker: (Session, Occasion)) {
         if self.requests >= REQUESTS_MAX {
             return;
         }

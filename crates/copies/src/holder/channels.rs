@@ -10,17 +10,21 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, Time, probe};
 use huddle_wire::copies::{
-    Fence, GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder, Wanted,
+    Fence, GrantorSays, HolderSays, ListPage, Place, Session, ToGrantor, ToHolder, Wanted,
 };
 use huddle_wire::limits::REFILL_KEYS_MAX;
 use huddle_wire::{CellId, CellStage, KeyHash, Map};
 
-use super::{Copies, Copy};
+use super::{Copies, Copy, Keeper};
 
-/// A cell's copies are given up once none has been used or wanted for this long. Guessed.
-const IDLE_MAX: Duration = Duration::from_secs(20);
 /// A new session asks each cell for a page of its earlier copies this often. Guessed.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(10);
+/// It then asks all cells together for this many at most. Derived: a fifth of a core.
+const RENEWED_AT_ONCE_MAX: usize = 1024;
+/// Refills that have timed out are looked for no more often than this. Guessed.
+const TIMEOUTS_INTERVAL: Duration = Duration::from_millis(100);
+/// The copies in one page of a list. Derived: a page from each of 400 holders takes a new leader 0.1 s.
+pub const LIST_PAGE_COPIES_DEFAULT: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Channel {
@@ -46,7 +50,7 @@ pub(super) struct Refill {
     pub follows_write: bool,
 }
 
-impl Copies {
+impl<K: Keeper> Copies<K> {
     /// Takes a cell's message, and returns the answers to its sender.
     pub fn handle_message(&mut self, now: Time, message: ToHolder) -> Vec<ToGrantor> {
         let ToHolder { cell, session, place, body } = message;
@@ -56,11 +60,16 @@ impl Copies {
                 probe::hit("holder: ignored a message for an earlier incarnation");
                 Vec::new()
             }
+            _ if self.is_closed => {
+                let is_asked = matches!(body, GrantorSays::Revoke(_) | GrantorSays::List(_));
+                let closed = ToGrantor { cell, session, body: HolderSays::Closed };
+                return Vec::from_iter(is_asked.then_some(closed));
+            }
             GrantorSays::Ended(fence) => {
                 self.handle_fence(now, fence);
                 Vec::new()
             }
-            GrantorSays::Revoke(_) | GrantorSays::List if session != self.session => {
+            GrantorSays::Revoke(_) | GrantorSays::List(_) if session != self.session => {
                 vec![HolderSays::Hello]
             }
             GrantorSays::Revoke(items) => {
@@ -68,21 +77,27 @@ impl Copies {
                 let refill = self.revoke(now, cell, &items);
                 [HolderSays::Dropped(place)].into_iter().chain(refill).collect()
             }
-            GrantorSays::List => {
+            GrantorSays::List(from) => {
                 self.note_answered(cell, place);
-                vec![HolderSays::Listed(place, self.list(cell))]
+                vec![HolderSays::Listed(place, self.list(cell, from))]
             }
             GrantorSays::Grant(key, copy) if session == self.session => {
-                let channel = self.channels.entry(cell).or_default();
-                let is_late = place < channel.answered && !planted::is_on(Bug::TakeLateGrant);
-                channel.term = channel.term.max(place.term);
-                if is_late {
-                    probe::hit("holder: a grant came too late");
-                }
-                self.take_grant(cell, &key, copy.filter(|_| !is_late));
+                let is_in_time = self.is_in_time(cell, place) || planted::is_on(Bug::TakeLateGrant);
+                self.take_grant(now, (cell, &key), copy.filter(|_| is_in_time), None);
                 Vec::new()
             }
-            GrantorSays::Grant(..) | GrantorSays::NotLeader(_) => Vec::new(),
+            GrantorSays::Push(key, copy, terms)
+                if session == self.session || planted::is_on(Bug::TakePushOfEndedSession) =>
+            {
+                if self.is_in_time(cell, place) || planted::is_on(Bug::TakeLatePush) {
+                    self.take_grant(now, (cell, &key), Some(copy), Some(terms));
+                }
+                Vec::new()
+            }
+            GrantorSays::Grant(..)
+            | GrantorSays::Push(..)
+            | GrantorSays::Invite
+            | GrantorSays::NotLeader(_) => Vec::new(),
         };
         answers.into_iter().map(|body| ToGrantor { cell, session: self.session, body }).collect()
     }
@@ -92,23 +107,52 @@ impl Copies {
         channel.answered = channel.answered.max(place);
     }
 
-    fn list(&self, cell: CellId) -> Vec<(KeyHash, huddle_base::UnixMillis)> {
-        let held = self.held.read();
-        let copies = self.channels[&cell].items.iter().map(|&item| (item, &held.copies[&item]));
-        let current = copies.filter(|(_, copy)| copy.session == self.session.number);
-        current.map(|(item, copy)| (item, copy.expires_at)).collect()
+    /// Whether a grant may be taken.
+    fn is_in_time(&mut self, cell: CellId, place: Place) -> bool {
+        let channel = self.channels.entry(cell).or_default();
+        channel.term = channel.term.max(place.term);
+        if place < channel.answered {
+            probe::hit("holder: a grant came too late");
+        }
+        place >= channel.answered
+    }
+
+    fn list(&self, cell: CellId, from: KeyHash) -> ListPage {
+        let (held, mut items) =
+            (self.held.read(), self.channels[&cell].items.range(from..).copied());
+        let current = |item| {
+            let copy = held.of_any_session(item).filter(|it| it.session == self.session.number)?;
+            Some((item, copy.expires_at))
+        };
+        let copies = items.by_ref().take(self.list_page_copies).filter_map(current).collect();
+        ListPage { copies, next: items.next() }
     }
 
     /// What to say to a new leader of `cell`, or on a new connection, if it may be on that cell's roster.
     pub fn hello(&self, cell: CellId) -> Option<ToGrantor> {
         let hello = ToGrantor { cell, session: self.session, body: HolderSays::Hello };
-        self.channels.contains_key(&cell).then_some(hello)
+        (self.channels.contains_key(&cell) && !self.is_closed).then_some(hello)
+    }
+
+    /// Stops using copies for good, so that no write need wait for a fence. Returns what to tell cells' leaders.
+    pub fn close(&mut self, now: Time) -> Vec<ToGrantor> {
+        if std::mem::replace(&mut self.is_closed, true) {
+            return Vec::new();
+        }
+        let session = self.session;
+        if !planted::is_on(Bug::UseCopyAfterClosing) {
+            self.open_session(now, Session { number: session.number.saturating_add(1), ..session });
+        }
+        self.enabled = false;
+        let closed = |&cell| ToGrantor { cell, session, body: HolderSays::Closed };
+        self.channels.keys().map(closed).collect()
     }
 
     /// Opens the next session, if the fence ends the present one.
     pub fn handle_fence(&mut self, now: Time, fence: Fence) {
         if fence.covers(self.session.fence()) {
             probe::hit("holder: its session had been fenced");
+            self.fences += 1;
             self.open_session(
                 now,
                 Session { number: fence.number.saturating_add(1), ..self.session },
@@ -135,7 +179,10 @@ impl Copies {
         (self.session, self.held.write().session) = (session, session);
         for channel in self.channels.values_mut() {
             channel.to_renew = channel.items.iter().copied().collect();
-            channel.refilling.clear();
+            let missed = channel.refilling.drain().filter(|(_, refill)| refill.follows_write);
+            for item in BTreeSet::from_iter(missed.map(|(item, _)| item)) {
+                self.keeper.miss_refill(item);
+            }
             channel.to_fill.clear();
             self.due = now;
         }
@@ -144,17 +191,19 @@ impl Copies {
 
     /// What is to be sent to cells' leaders now. Call it when it is [due](Self::due).
     pub fn take_messages(&mut self, now: Time) -> Vec<ToGrantor> {
-        let mut messages = Vec::new();
-        let mut due = Time::NEVER;
-        for cell in Vec::from_iter(self.channels.keys().copied()) {
-            self.renew_some(now, cell);
+        let (mut messages, mut due, mut renewals) = (Vec::new(), Time::NEVER, RENEWED_AT_ONCE_MAX);
+        for cell in Vec::from_iter(self.channels.keys().copied().filter(|_| !self.is_closed)) {
+            self.end_late_refills(now, cell);
+            self.renew_some(now, cell, &mut renewals);
             let channel = self.channels.entry(cell).or_default();
-            channel.refilling.retain(|_, refill| now < refill.until);
             if !channel.to_renew.is_empty() {
                 due = due.min(now + RENEWAL_INTERVAL);
+            } else if !channel.refilling.is_empty() {
+                due = due.min(now + TIMEOUTS_INTERVAL);
             }
-            let is_idle = channel.useful_at.take_if(|at| now - *at >= IDLE_MAX).is_some();
-            due = due.min(channel.useful_at.map_or(Time::NEVER, |at| at + IDLE_MAX));
+            let idle_at = |at: Time| K::IDLE_MAX.map_or(Time::NEVER, |span| at + span);
+            let is_idle = channel.useful_at.take_if(|at| now >= idle_at(*at)).is_some();
+            due = due.min(channel.useful_at.map_or(Time::NEVER, idle_at));
             let body = match std::mem::take(&mut channel.to_fill) {
                 // The leader will ask for the list, and find it empty.
                 _ if is_idle => {
@@ -170,16 +219,30 @@ impl Copies {
         messages
     }
 
-    fn renew_some(&mut self, now: Time, cell: CellId) {
+    /// An earlier session's copy is asked for until the cell has answered.
+    fn end_late_refills(&mut self, now: Time, cell: CellId) {
+        let channel = self.channels.entry(cell).or_default();
+        let late = channel.refilling.extract_if(|_, refill| refill.until <= now);
+        for item in BTreeSet::from_iter(late.map(|(item, _)| item)) {
+            match channel.items.contains(&item) {
+                true => channel.to_renew.push(item),
+                false => self.keeper.miss_refill(item),
+            }
+        }
+    }
+
+    fn renew_some(&mut self, now: Time, cell: CellId, renewals: &mut usize) {
         while let Some(channel) = self.channels.get_mut(&cell)
-            && channel.to_fill.len() < REFILL_KEYS_MAX
+            && channel.to_fill.len().max(channel.refilling.len()) < REFILL_KEYS_MAX
+            && *renewals > 0
             && let Some(item) = channel.to_renew.pop()
         {
+            *renewals -= 1;
             let held = self.held.read();
             let is_left = |copy: &&Copy| {
                 copy.session != self.session.number && !channel.refilling.contains_key(&item)
             };
-            let key = held.copies.get(&item).filter(is_left).map(|copy| copy.key.clone());
+            let key = held.of_any_session(item).filter(is_left).map(|copy| copy.key.clone());
             drop(held);
             key.into_iter().for_each(|key| self.fill(now, cell, item, &key));
         }

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::copies::{Granted, HolderSays, Wanted};
 use huddle_wire::limits::REFILL_KEYS_MAX;
+use huddle_wire::policy::Terms;
 use huddle_wire::snapshot::Origin;
 use huddle_wire::{CellId, KeyHash};
 
 use super::channels::Refill;
-use super::{Copies, Copy};
+use super::{Copies, Copy, Keeper};
 use crate::sharing::Signal;
 
 /// A fill waits this long for others to share its message. Guessed: a loud set's next reads.
@@ -23,7 +24,7 @@ const FILL_DELAY: Duration = Duration::from_millis(5);
 /// takes, since it stays full until its copies count.
 const REFILL_TIMEOUT: Duration = Duration::from_millis(400);
 
-impl Copies {
+impl<K: Keeper> Copies<K> {
     /// Whether a fill or a refill of the item is on the way.
     pub fn is_refilling(&self, now: Time, cell: CellId, hash: KeyHash) -> bool {
         self.refill(now, cell, hash).is_some()
@@ -42,16 +43,6 @@ impl Copies {
     pub fn awaits_leader(&self, now: Time, cell: CellId) -> bool {
         let channel = self.channels.get(&cell);
         channel.is_some_and(|it| it.refilling.values().any(|refill| now < refill.until))
-    }
-
-    /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
-    pub fn would_crowd_owner(&self, hash: KeyHash, query_keys: usize) -> bool {
-        self.chooser.would_crowd_owner(hash, query_keys)
-    }
-
-    /// The same, if each asked that cell for all of its keys.
-    pub fn set_crowds_owner(&self, hash: KeyHash) -> bool {
-        self.chooser.set_crowds_owner(hash)
     }
 
     /// Has `signal` raised at the next refill.
@@ -78,7 +69,8 @@ impl Copies {
     /// The value and the version that `cell` last granted, to any session.
     fn earlier_copy(&self, cell: CellId, hash: KeyHash, key: &[u8]) -> Option<(Bytes, u64)> {
         let held = self.held.read();
-        let copy = held.copies.get(&hash).filter(|it| it.key == key && it.origin.cell == cell)?;
+        let copy =
+            held.of_any_session(hash).filter(|it| it.key == key && it.origin.cell == cell)?;
         Some((copy.value.clone(), copy.origin.age.changed))
     }
 
@@ -94,7 +86,10 @@ impl Copies {
         for &hash in items {
             let Some(Copy { key, .. }) = self.forget(hash) else { continue };
             self.revoked += 1;
-            if self.chooser.revoked(hash, items.len()) && wanted.len() < REFILL_KEYS_MAX {
+            if !self.keeper.wants_refill(hash, items.len()) || wanted.len() >= REFILL_KEYS_MAX {
+                self.keeper.miss_refill(hash);
+            } else {
+                self.due = self.due.min(refill.until);
                 self.channels.entry(cell).or_default().refilling.insert(hash, refill);
                 self.held.read().awaited.set(hash, refill.until);
                 wanted.push(Wanted { key, version: None });
@@ -103,23 +98,35 @@ impl Copies {
         (!wanted.is_empty()).then_some(HolderSays::Fill(wanted))
     }
 
-    pub(super) fn take_grant(&mut self, cell: CellId, key: &[u8], granted: Option<Granted>) {
+    /// Without terms, it takes only what it has asked for.
+    pub(super) fn take_grant(
+        &mut self,
+        now: Time,
+        (cell, key): (CellId, &[u8]),
+        granted: Option<Granted>,
+        terms: Option<Terms>,
+    ) {
         let hash = KeyHash::of(key);
         let was_asked = self.channels.entry(cell).or_default().refilling.remove(&hash).is_some();
-        self.held.read().awaited.set(hash, Time::ZERO);
-        let copy = granted.filter(|_| was_asked).and_then(|Granted { value, age, expires_at }| {
-            // Slices would keep the whole frame alive.
-            let value = value.map(|it| Bytes::copy_from_slice(&it)).or_else(|| {
+        let granted = granted.filter(|_| was_asked || terms.is_some());
+        let copy = granted.and_then(|Granted { value, age, expires_at }| {
+            let value = value.or_else(|| {
                 probe::hit("holder: a copy was granted again by its version");
                 self.earlier_copy(cell, hash, key).filter(|it| it.1 == age.changed).map(|it| it.0)
             })?;
-            let (key, session) = (Bytes::copy_from_slice(key), self.session.number);
+            // Slices would keep the whole frame alive.
+            let mut value = Bytes::from([key, &value].concat());
+            let (key, session) = (value.split_to(key.len()), self.session.number);
             Some(Copy { key, session, value, origin: Origin { cell, age }, expires_at })
         });
         match copy {
-            Some(copy) => self.keep(hash, copy),
-            None if was_asked && self.forget(hash).is_some() => self.chooser.dropped(hash),
+            Some(copy) => self.keep(now, hash, copy, terms),
+            None if was_asked && self.forget(hash).is_some() => self.keeper.lose(hash),
+            None if was_asked => self.keeper.miss_refill(hash),
             None => {}
+        }
+        if was_asked {
+            self.held.read().awaited.set(hash, Time::ZERO);
         }
         self.wake_waiting_routers();
     }

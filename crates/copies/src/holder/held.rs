@@ -14,6 +14,9 @@ use huddle_wire::KeyHash;
 use huddle_wire::copies::Session;
 use huddle_wire::snapshot::Origin;
 
+/// A table that grows is moved whole, so there are several. Derived: with four million copies, one takes 5 ms.
+const SHARDS: usize = 64;
+
 /// One copy.
 pub struct Copy {
     pub(super) key: Bytes,
@@ -28,11 +31,10 @@ pub struct Copy {
 }
 
 /// What a query needs of a holder's copies.
-#[derive(Default)]
 pub struct Held {
     pub(super) session: Session,
     /// Those of earlier sessions are kept only to be asked for by their versions.
-    pub(super) copies: SeededMap<KeyHash, Copy>,
+    copies: [SeededMap<KeyHash, Copy>; SHARDS],
     pub(super) awaited: Awaited,
 }
 
@@ -58,7 +60,32 @@ impl Default for Awaited {
     }
 }
 
+impl Default for Held {
+    fn default() -> Self {
+        Self::new(Session::default())
+    }
+}
+
 impl Held {
+    pub(super) fn new(session: Session) -> Self {
+        let empty = SeededMap::<KeyHash, Copy>::default();
+        let copies = std::array::from_fn(|_| SeededMap::with_hasher(empty.hasher().clone()));
+        Self { session, copies, awaited: Awaited::default() }
+    }
+
+    pub(super) fn insert(&mut self, hash: KeyHash, copy: Copy) {
+        self.copies[hash.0 as usize % SHARDS].insert(hash, copy);
+    }
+
+    pub(super) fn remove(&mut self, hash: KeyHash) -> Option<Copy> {
+        self.copies[hash.0 as usize % SHARDS].remove(&hash)
+    }
+
+    #[inline]
+    pub(super) fn of_any_session(&self, hash: KeyHash) -> Option<&Copy> {
+        self.copies[hash.0 as usize % SHARDS].get(&hash)
+    }
+
     /// Whether the item's value seems to be on its way. Only then need a query ask [`Copies`](super::Copies).
     #[inline]
     pub fn may_be_refilling(&self, now: Time, hash: KeyHash) -> bool {
@@ -68,7 +95,7 @@ impl Held {
     /// The item's copy. It is the latest value only if the [session](Self::session) has no fence.
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8]) -> Option<&Copy> {
-        self.copies.get(&hash).filter(|copy| copy.key == key && self.is_current(copy))
+        self.of_any_session(hash).filter(|copy| copy.key == key && self.is_current(copy))
     }
 
     /// The present session.

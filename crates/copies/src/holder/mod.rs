@@ -1,14 +1,15 @@
-//! A holder's copies of shared items.
+//! A holder's copies, whether it is a router or a server.
 //!
 //! Invariants:
 //!
 //! - Each copy that a query can find was granted to the present session.
 //! - A copy has left `held` before its revocation is answered.
 //!
-//! Which items are worth copying is decided by placement's [`CopyChooser`]. `channels` speaks with the
+//! Which items are worth copying is decided by its [`Keeper`]. `channels` speaks with the
 //! cells, and `fills` fetches values. Queries read `held`, and note what they read in `uncounted`.
 
 mod channels;
+mod choosing;
 mod fills;
 mod held;
 #[cfg(test)]
@@ -17,52 +18,88 @@ mod uncounted;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::{CopyChooser, Loudness, Workload};
+use huddle_placement::CopyChooser;
 use huddle_wire::copies::Session;
+use huddle_wire::policy::Terms;
 use huddle_wire::{CellId, KeyHash, RouterId};
 
 use crate::sharing::{Lock, Signal};
 use channels::Channel;
+pub use channels::LIST_PAGE_COPIES_DEFAULT;
 pub use held::{Copy, Held};
 pub use uncounted::Uncounted;
 
-/// The most memory that copies take. Guessed.
-const HELD_BYTES_MAX: u64 = 64 << 20;
+/// Decides which copies a holder keeps. No answer depends on it.
+pub trait Keeper {
+    /// A cell's copies are given up once none has been used or wanted for this long.
+    const IDLE_MAX: Option<Duration> = None;
+
+    /// A copy has come, with terms if it was pushed. Returns those that must go, which may include it.
+    fn keep(&mut self, now: Time, item: KeyHash, bytes: u64, terms: Option<Terms>) -> Vec<KeyHash>;
+
+    /// One more that must go while all take so many bytes.
+    fn excess(&mut self, _held_bytes: u64) -> Option<KeyHash> {
+        None
+    }
+
+    /// Whether a copy that has been revoked should be sent the new value.
+    fn wants_refill(&mut self, item: KeyHash, revoked_together: usize) -> bool;
+
+    /// That value won't come.
+    fn miss_refill(&mut self, _item: KeyHash) {}
+
+    /// A copy is gone for another reason.
+    fn lose(&mut self, item: KeyHash);
+}
 
 /// One holder's session, its copies, and its choice of what to copy next.
-pub struct Copies {
+pub struct Copies<K = CopyChooser> {
     enabled: bool,
     /// Whether it asks for no more, because the cluster is starved.
     pub is_suspended: bool,
     session: Session,
-    chooser: CopyChooser,
+    /// Whether it has closed its last session.
+    pub(crate) is_closed: bool,
+    pub(crate) keeper: K,
     held: Arc<Lock<Held>>,
+    held_count: usize,
     held_bytes: u64,
     revoked: u64,
+    fences: u64,
     channels: BTreeMap<CellId, Channel>,
     /// The siblings with a query that waits for a refill.
     waiting_routers: Vec<Arc<Signal>>,
     due: Time,
+    pub(crate) list_page_copies: usize,
 }
 
-impl Copies {
-    /// It will hold at most so many. `holder` must be new for each incarnation of a process.
-    pub fn new(holder: RouterId, copies_max: usize) -> Self {
+impl<K: Keeper> Copies<K> {
+    pub(crate) fn kept_by(holder: RouterId, keeper: K) -> Self {
         let session = Session { holder, number: 1, panels: 0 };
         Self {
-            enabled: copies_max > 0,
+            enabled: false,
             is_suspended: false,
             session,
-            chooser: CopyChooser::new(copies_max),
-            held: Arc::new(Lock::new(Held { session, ..Held::default() })),
+            is_closed: false,
+            keeper,
+            held: Arc::new(Lock::new(Held::new(session))),
+            held_count: 0,
             held_bytes: 0,
             revoked: 0,
+            fences: 0,
             channels: BTreeMap::new(),
             waiting_routers: Vec::new(),
             due: Time::NEVER,
+            list_page_copies: LIST_PAGE_COPIES_DEFAULT,
         }
+    }
+
+    /// Its present session.
+    pub fn session(&self) -> Session {
+        self.session
     }
 
     /// How many of its copies have been revoked.
@@ -70,10 +107,15 @@ impl Copies {
         self.revoked
     }
 
+    /// How many of its sessions have been fenced.
+    pub fn fences(&self) -> u64 {
+        self.fences
+    }
+
     /// How many it holds.
     #[allow(clippy::len_without_is_empty, reason = "only statistics count them")]
     pub fn len(&self) -> usize {
-        self.held.read().copies.len()
+        self.held_count
     }
 
     /// What queries may read without this.
@@ -97,65 +139,17 @@ impl Copies {
         self.due
     }
 
-    /// Takes a query's items. A holder that never calls this finds nothing loud.
-    pub fn count_query(
-        &mut self,
-        workload: Workload,
-        items: impl ExactSizeIterator<Item = KeyHash> + Clone,
-    ) {
-        self.chooser.count_query(workload, items);
-    }
-
-    /// A mirror calls this instead, for each read that it answers.
-    pub fn count_visit(&mut self) {
-        self.chooser.count_visit();
-    }
-
-    /// How loud each item has lately been.
-    pub fn loudness(&self) -> &Loudness {
-        self.chooser.loudness()
-    }
-
-    /// A copy from `cell` has answered a read. The chooser may make that its last.
-    #[inline]
-    pub fn count_hit(&mut self, now: Time, cell: CellId, hash: KeyHash) {
-        match (self.chooser.hit(hash), self.channels.get_mut(&cell)) {
-            (Some(_), Some(channel)) => channel.useful_at = channel.useful_at.map(|at| at.max(now)),
-            _ => drop(self.forget(hash)),
-        }
-    }
-
-    /// Whether to ask `cell` for a copy of an item that is about to be read there.
-    #[inline]
-    pub fn wants(&mut self, now: Time, cell: CellId, hash: KeyHash) -> bool {
-        let asks = self.enabled
-            && self.chooser.wants(cell, hash).is_some()
-            && !self.is_suspended
-            && !self.is_refilling(now, cell, hash);
-        if asks {
-            self.chooser.asked(hash);
-        }
-        asks
-    }
-
-    /// The cell has advised copying this item.
-    pub fn advised(&mut self, cell: CellId, hash: KeyHash) {
-        if self.enabled {
-            self.chooser.advised(cell, hash);
-        }
-    }
-
-    fn keep(&mut self, hash: KeyHash, copy: Copy) {
+    fn keep(&mut self, now: Time, hash: KeyHash, copy: Copy, terms: Option<Terms>) {
         self.forget(hash);
-        self.held_bytes += (copy.key.len() + copy.value.len()) as u64;
+        let bytes = (copy.key.len() + copy.value.len()) as u64;
+        self.held_count += 1;
+        self.held_bytes += bytes;
         self.channels.entry(copy.origin.cell).or_default().items.insert(hash);
-        self.held.write().copies.insert(hash, copy);
-        if let Some(unwanted) = self.chooser.granted(hash) {
+        self.held.write().insert(hash, copy);
+        for unwanted in self.keeper.keep(now, hash, bytes, terms) {
             self.forget(unwanted);
         }
-        while self.held_bytes > HELD_BYTES_MAX
-            && let Some(unwanted) = self.chooser.drop_coldest()
-        {
+        while let Some(unwanted) = self.keeper.excess(self.held_bytes) {
             self.forget(unwanted);
         }
     }
@@ -164,14 +158,15 @@ impl Copies {
     fn flush(&mut self, cell: CellId) {
         for hash in std::mem::take(&mut self.channels.entry(cell).or_default().items) {
             self.forget(hash);
-            self.chooser.dropped(hash);
+            self.keeper.lose(hash);
         }
     }
 
-    fn forget(&mut self, hash: KeyHash) -> Option<Copy> {
+    pub(crate) fn forget(&mut self, hash: KeyHash) -> Option<Copy> {
         // Readers are held up only if there is something to remove.
-        self.held.read().copies.get(&hash)?;
-        let copy = self.held.write().copies.remove(&hash)?;
+        self.held.read().of_any_session(hash)?;
+        let copy = self.held.write().remove(hash)?;
+        self.held_count -= 1;
         self.held_bytes -= (copy.key.len() + copy.value.len()) as u64;
         self.channels.entry(copy.origin.cell).or_default().items.remove(&hash);
         Some(copy)

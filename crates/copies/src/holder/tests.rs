@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_placement::Workload;
 use huddle_wire::copies::{Granted, GrantorSays, HolderSays, Place, ToHolder, Wanted};
 use huddle_wire::snapshot::Age;
 

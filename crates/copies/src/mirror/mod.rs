@@ -22,7 +22,6 @@
 //! - A reply's values were all granted to the session that it names. The router makes sure that this has no fence.
 //! - Its copies never take more than the room that the server's own items leave.
 
-mod leaders;
 mod open_reads;
 
 use std::collections::VecDeque;
@@ -37,8 +36,8 @@ use huddle_wire::limits::{REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::{CellId, KeyHash, Map, RouterId, ServerId, keyspace};
 
-use self::leaders::Leaders;
 use self::open_reads::{Asker, OpenRead, Waiting, answer};
+use crate::bundles::leaders::Leaders;
 use crate::holder::Copies;
 
 /// The most memory for copies. Guessed.
@@ -92,6 +91,11 @@ impl Mirror {
             counters: MirrorCounters::default(),
             outbox: VecDeque::new(),
         }
+    }
+
+    /// Whether the message is for it.
+    pub fn is_meant(&self, message: &ToHolder) -> bool {
+        message.session.holder == self.copies.session().holder
     }
 
     /// Says how much of the server's capacity is free. If the copies take more, they are all dropped.
@@ -183,7 +187,10 @@ impl Mirror {
                 self.upkeep.record_revocation(cell);
             }
             GrantorSays::NotLeader(other) => leader = *other,
-            GrantorSays::List | GrantorSays::Ended(_) => {}
+            GrantorSays::List(_)
+            | GrantorSays::Push(..)
+            | GrantorSays::Invite
+            | GrantorSays::Ended(_) => {}
         }
         let misdirected = self.leaders.heard(cell, from, leader);
         self.outbox.extend(misdirected.map(|message| (None, message)));

@@ -36,7 +36,7 @@ fn by_budget(map: &Map, overview: &Overview) -> Option<HeldBack> {
     let (price, scarcity_price) = (overview.accounts.move_price, overview.accounts.scarcity_price);
     let budget = map.asked_move_budget();
     // Permits are also withheld while moves don't pay, and a larger budget would not change that.
-    let is_used = overview.moved_last_minute >= budget / 2;
+    let is_used = overview.moved_last_minute + overview.paid_for_copies_last_minute >= budget / 2;
     let larger = match MoveBudget::Auto.items(map.live_cells().count()) / 2 >= budget {
         true => MoveBudget::Auto,
         false => MoveBudget::Items(budget.saturating_mul(2)),

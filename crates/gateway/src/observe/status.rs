@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use huddle_admin::{ClusterStatus, ServerState};
 use huddle_client::{CellId, ServerId};
+use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
 use huddle_wire::recovery::RecoveryStep;
 use huddle_wire::seating::Succession;
@@ -24,6 +25,8 @@ pub struct Status {
     pub moves: u64,
     /// None while the coordinator is out of reach.
     pub moves_last_minute: Option<u64>,
+    /// The permits of the move budget that copies took in that time.
+    pub copy_permits_last_minute: Option<u64>,
     pub move_budget: u64,
     /// A lower budget that grants already obey, and that will soon be promised.
     pub move_budget_pending: Option<u64>,
@@ -145,6 +148,9 @@ pub struct Server {
     pub check_messages: u64,
     pub staged_bytes: u64,
     pub open_moves: u32,
+    /// Its copies of other cells' items. Their bytes aren't in `bytes`.
+    #[serde(default)]
+    pub bundles: BundleCounts,
     /// How far its time of day is ahead of the one on which its cell agrees.
     #[serde(default)]
     pub clock_skew_ms: i64,
@@ -175,6 +181,7 @@ impl Status {
             verdict: holding.map(Cell::verdict).fold(best, Verdict::max),
             moves: *moves,
             moves_last_minute: overview.as_ref().map(|overview| overview.moved_last_minute),
+            copy_permits_last_minute: overview.as_ref().map(|it| it.paid_for_copies_last_minute),
             move_budget: map.promised.move_budget,
             move_budget_pending: Some(map.asked_move_budget())
                 .filter(|&asked| asked < map.promised.move_budget),
@@ -277,6 +284,7 @@ impl Server {
             check_messages: replica.check_messages,
             staged_bytes: replica.staged_bytes,
             open_moves: replica.open_moves,
+            bundles: replica.bundles,
             clock_skew_ms: replica.clock_skew_millis,
             waits: state.waits.iter().map(ToString::to_string).collect(),
         })

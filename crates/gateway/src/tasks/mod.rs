@@ -107,7 +107,7 @@ pub fn work_bytes(task: &Task) -> usize {
     match task.kind {
         kind if kind.is_walk() => 1024 * LISTED_KEY_BYTES,
         TaskKind::Scan => keyspace::scan_count(task) * LISTED_KEY_BYTES,
-        TaskKind::Move => task.words.len() * LISTED_KEY_BYTES,
+        TaskKind::Move | TaskKind::Bundle => task.words.len() * LISTED_KEY_BYTES,
         // The page is there as it came, decoded and encoded.
         TaskKind::Backup | TaskKind::Dump => 3 * REPLY_BYTES_MAX,
         // It is copied into a step, and then into a frame.
@@ -154,6 +154,7 @@ async fn ask_cluster(task: &Task, setting: &Setting<'_>, client: &Client) -> Rep
         }
         TaskKind::Backup => backup::run(words, client).await,
         TaskKind::Dump => dump::page(words, setting, client).await,
+        TaskKind::Bundle => orders::bundle_keys(words, setting, client).await,
         TaskKind::Move => orders::move_keys(words, setting, client).await,
         TaskKind::Admin => orders::give(words, client).await,
         TaskKind::Status => json(json!(Status::new(
@@ -212,7 +213,7 @@ fn explanation(key: &Bytes, explanation: &Explanation) -> Value {
         "price": price,
         "move_price": move_price,
         "routers_with_copies": holders.routers,
-        "mirrors": holders.mirrors,
+        "holders": holders.servers,
     })
 }
 

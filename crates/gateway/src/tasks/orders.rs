@@ -12,10 +12,23 @@ use super::{Replied, Setting, check_keys, describe};
 /// `HUDDLE.MOVE cell key...`
 pub async fn move_keys(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
     let (target, keys) = (CellId(number(&words[0])?), &words[1..]);
+    place(keys, setting, huddle_admin::move_to(client, target, keys.to_vec())).await
+}
+
+/// `HUDDLE.BUNDLE server key...`
+pub async fn bundle_keys(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
+    let (holder, keys) = (ServerId(number(&words[0])?), &words[1..]);
+    place(keys, setting, huddle_admin::copy_to(client, holder, keys.to_vec())).await
+}
+
+async fn place(
+    keys: &[Bytes],
+    setting: &Setting<'_>,
+    placing: impl Future<Output = Result<u64, Error>>,
+) -> Replied {
     check_keys(keys)?;
-    match setting.bound(huddle_admin::move_to(client, target, keys.to_vec()), Error::Unknown).await
-    {
-        Ok(moved) => Ok(Reply::Integer(moved as i64)),
+    match setting.bound(placing, Error::Unknown).await {
+        Ok(count) => Ok(Reply::Integer(count as i64)),
         Err(Error::Unknown(reason)) => {
             Err(Failure::Unknown.for_all(keys.iter().map(|it| &it[..]), &reason).into())
         }

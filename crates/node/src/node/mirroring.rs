@@ -12,8 +12,11 @@ use super::Node;
 
 impl Node {
     pub(super) fn handle_grantor(&mut self, now: Time, from: ServerId, message: ToHolder) {
-        // Servers that an override left behind may not have heard so.
-        if self.map().is_some_and(|map| !message.is_left_behind(map)) {
+        if !self.mirror.is_meant(&message) {
+            if let Some(cell) = self.cell_mut() {
+                cell.handle_grantor(now, from, message);
+            }
+        } else if self.map().is_some_and(|map| !message.is_left_behind(map)) {
             self.mirror.handle_message(now, from, message);
         }
     }

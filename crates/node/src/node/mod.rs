@@ -396,9 +396,8 @@ impl Node {
             return;
         }
         self.heartbeat_state = heartbeat_state;
-        self.send_to_coordinator(PeerMessage::Heartbeat(
-            self.replicas.heartbeat(now, &self.membership),
-        ));
+        let heartbeat = self.replicas.heartbeat(now, &self.membership);
+        self.send_to_coordinator(PeerMessage::Heartbeat(heartbeat));
         // A former holder may have been emptied, and then answers nothing until it is invited.
         let mut peers = self.replicas.peers();
         peers.extend(self.replicas.each().flat_map(|(_, it)| it.awaited_former_holders()));

@@ -235,6 +235,7 @@ impl Node {
 fn request_id(control: &Control) -> Option<RequestId> {
     match control {
         Control::Move { id, .. }
+        | Control::Copy { id, .. }
         | Control::Explain { id, .. }
         | Control::CountKeys { id }
         | Control::Backup { id, .. } => Some(*id),

@@ -163,9 +163,15 @@ impl Replicas {
             seat.cell.set_map(map.clone());
         } else {
             let replica = self.open_seat(now, id, map.cells[usize::from(id.0)].seats);
-            let (me, revocation_interval) =
-                (self.config.server.id, self.config.revocation_interval);
-            let config = CellConfig { id, me, seed: self.random.random(), revocation_interval };
+            let (me, Config { revocation_interval, bundles, .. }) =
+                (self.config.server.id, &self.config);
+            let config = CellConfig {
+                id,
+                me,
+                seed: self.random.random(),
+                revocation_interval: *revocation_interval,
+                bundles: *bundles,
+            };
             let cell = Cell::new(config, replica, map.clone(), now);
             self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });
             self.follow_start(now, map);
@@ -318,6 +324,7 @@ impl Replicas {
 
     pub fn resign(&mut self, now: Time) {
         if let Some(seat) = &mut self.seat {
+            seat.cell.close_bundles(now);
             seat.cell.replica_mut().resign(now);
         }
         if let Some(coordinator) = &mut self.coordinator {
@@ -397,8 +404,9 @@ impl Replicas {
         }
     }
 
-    pub fn heartbeat(&self, now: Time, membership: &Membership) -> Heartbeat {
+    pub fn heartbeat(&mut self, now: Time, membership: &Membership) -> Heartbeat {
         let heartbeat_state = self.heartbeat_state(now);
+        let shelf = self.seat.as_mut().map(|seat| seat.cell.report_on_bundles(now));
         let guarded = self.guarded_disks();
         Heartbeat {
             server: membership.me().clone(),
@@ -412,6 +420,7 @@ impl Replicas {
             wants_reply: membership.awaits_reply(),
             usage: self.seat.as_ref().and_then(|seat| seat.cell.usage()),
             disk: self.seat.as_ref().and_then(|seat| seat.cell.replica().table().disk_use()),
+            shelf,
         }
     }
 }

@@ -23,7 +23,7 @@ pub(crate) use self::buyer::{Buyer, Verdict};
 pub use self::shelf::Shelf;
 
 /// The share of a permit that one copy takes, unless the market is told another.
-pub const COPY_PRICE_DEFAULT: f32 = 0.1;
+pub const COPY_PRICE_DEFAULT: f32 = huddle_wire::bundles::COPY_PRICE;
 /// What a write costs for each copy of its item: a revocation, and the new value. Derived: one
 /// message each way, as in a visit, and 2 KB.
 pub const COPY_WRITE_VISITS: f32 = 1.15;

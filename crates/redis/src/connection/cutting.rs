@@ -80,7 +80,7 @@ impl Connection {
         }
         batch.ends_by = due.max((now + grace).min(due + grace));
         let (kind, span) = match (oldest.next_task(), sharing(oldest), data(oldest)) {
-            (Some(task), ..) if is_hasty && task.kind == TaskKind::Move => {
+            (Some(task), ..) if is_hasty && task.kind.places_keys() => {
                 self.fail(0, Failure::Unavailable, EARLIER_MOVE_FAILED);
                 return None;
             }
@@ -118,7 +118,7 @@ impl Connection {
     /// task that may take long has a deadline only behind a write.
     fn give_task(&mut self, task: Task, batch: &mut Batch) {
         let may_take_long =
-            task.kind.is_walk() || matches!(task.kind, TaskKind::Move | TaskKind::Scan);
+            task.kind.is_walk() || task.kind.places_keys() || task.kind == TaskKind::Scan;
         if !(may_take_long && self.pipeline.has_written) {
             batch.ends_by = Time::NEVER;
         }

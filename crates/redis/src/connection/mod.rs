@@ -412,7 +412,7 @@ impl Connection {
     fn take_tasks_reply(&mut self, mut reply: Reply, doubt: Option<DoubtId>) -> bool {
         doubt.into_iter().for_each(|id| self.doubts.add_for_all_keys(id));
         let entry = &mut self.queue[0];
-        let is_move = entry.request.next_task().is_some_and(|task| task.kind == TaskKind::Move);
+        let is_move = entry.request.next_task().is_some_and(|task| task.kind.places_keys());
         let has_failed = matches!(reply, Reply::Error(_)) || is_move && reply == Reply::Integer(0);
         match &mut entry.request {
             Request::Unit(unit) => {

@@ -39,6 +39,6 @@ pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
         Script => CacheRequest::parse(words).map(drop),
         SlowLog => SlowLogRequest::parse(words).map(drop),
         DbSize | Info | Monitor | Time => Ok(()),
-        Admin | Backup | Cluster | Dump | Explain | Load | Move | Status => Ok(()),
+        Admin | Backup | Cluster | Dump | Explain | Load | Move | Bundle | Status => Ok(()),
     }
 }

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use self::survey::{RecoverRequest, Survey};
 use crate::backup::{BackupId, BackupReply, BackupRequest};
+use crate::bundles::{BundleCounts, CopyHolders};
 use crate::coordination::{Effect, Order, Overview};
 use crate::copies::{ToGrantor, ToHolder};
 use crate::feed::News;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
-use crate::mirror::CopyHolders;
 use crate::policy::ClusterPrices;
 use crate::signs::{SignNews, SignSpan};
 use crate::waits::Wait;
@@ -51,6 +51,8 @@ pub enum Control {
     LeaderUnreachable { leader: ServerId, silent_for: Duration },
     /// Asks a leader to move those of `keys` that it owns to `target`.
     Move { id: RequestId, target: CellId, keys: Vec<Bytes> },
+    /// Asks it to send copies of them to the server `holder`.
+    Copy { id: RequestId, holder: ServerId, keys: Vec<Bytes> },
     /// Asks a leader what its ledger holds for `key`.
     Explain { id: RequestId, key: Bytes },
     /// Asks a leader how many keys its cell owns.
@@ -121,7 +123,7 @@ pub enum Notice {
     Signs(SignNews),
     /// To a router that holds copies.
     Copies(ToHolder),
-    /// How many items a [`Control::Move`] moved, and which keys this cell didn't own.
+    /// How many items a [`Control::Move`] moved or a [`Control::Copy`] paid for, and which keys this cell didn't own.
     Moved { id: RequestId, count: u32, not_owned: Vec<Bytes> },
     /// In visits: the rent that an item has paid toward other cells, what moving it is expected to
     /// save, what that must be for it to move, and the cluster's price of a move.
@@ -193,6 +195,8 @@ pub struct CellStatus {
     pub items: u64,
     /// Items that have left the cell, ever.
     pub moved: u64,
+    /// This server's copies of other cells' items.
+    pub bundles: BundleCounts,
     /// Moves that have begun here and not ended.
     pub open_moves: u32,
     /// Items that this process has served.

@@ -1,4 +1,4 @@
-//! Whom a mirror takes to lead each cell that it holds copies from.
+//! Whom a server takes to lead each cell that it holds copies from.
 //!
 //! It learns from what the cell says. A follower names its leader, and after silence the next replica is tried.
 
@@ -22,7 +22,7 @@ struct Search {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Leaders(BTreeMap<CellId, Search>);
+pub(crate) struct Leaders(BTreeMap<CellId, Search>);
 
 impl Leaders {
     /// Where to send a request.
@@ -42,7 +42,7 @@ impl Leaders {
         speaker: ServerId,
         leader: Option<ServerId>,
     ) -> Option<ToGrantor> {
-        let search = self.0.get_mut(&cell).filter(|_| leader.is_some())?;
+        let search = leader.map(|_| self.0.entry(cell).or_default())?;
         let was_guess = std::mem::replace(&mut search.leader, leader).is_none();
         let (_, request) = search.unanswered.take()?;
         (was_guess && leader != Some(speaker)).then_some(request)

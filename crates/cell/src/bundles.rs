@@ -1,0 +1,83 @@
+//! Connects this server's bundles to its cell: to its room, its map and the network.
+//!
+//! `reading/lending` answers from them, and `leader/copying` buys copies for other servers' bundles.
+
+use huddle_base::Time;
+use huddle_copies::Address;
+use huddle_wire::bundles::CopyHolders;
+use huddle_wire::copies::{GrantorSays, ToGrantor, ToHolder};
+use huddle_wire::peer::PeerMessage;
+use huddle_wire::policy::ShelfReport;
+use huddle_wire::{KeyHash, ServerId};
+
+use crate::Cell;
+
+impl Cell {
+    /// Takes another cell's message for this server's bundles.
+    pub fn handle_grantor(&mut self, now: Time, from: ServerId, message: ToHolder) {
+        // Servers that a recovery left behind may not have heard so.
+        if message.is_left_behind(&self.context.map) {
+            return;
+        }
+        let is_grant = matches!(message.body, GrantorSays::Grant(..) | GrantorSays::Push(..));
+        if is_grant {
+            self.make_room(now);
+        }
+        self.bundles.handle_message(now, from, message);
+        // The next message may revoke it again.
+        if is_grant {
+            self.reading().advance_borrowers(now);
+        }
+    }
+
+    /// Takes a message from a server that holds copies of this cell's items.
+    pub fn handle_holder(&mut self, now: Time, from: ServerId, message: ToGrantor) {
+        self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
+    }
+
+    /// Gives up this server's bundles for good, so that no write waits for them once it has stopped.
+    pub fn close_bundles(&mut self, now: Time) {
+        self.bundles.close(now);
+    }
+
+    /// What the market is to hear of them, with each heartbeat.
+    pub fn report_on_bundles(&mut self, now: Time) -> ShelfReport {
+        self.bundles.report(now)
+    }
+
+    /// Those that may hold a copy of the item; none if this replica doesn't lead.
+    pub fn copy_holders(&self, item: KeyHash) -> Option<CopyHolders> {
+        let mut holders = CopyHolders::default();
+        for address in self.copies.grantor.as_ref()?.holders(item) {
+            match address {
+                Some(Address::Server(server)) => holders.servers.push(server),
+                Some(Address::Router(_)) | None => holders.routers += 1,
+            }
+        }
+        holders.servers.sort_unstable();
+        holders.servers.dedup();
+        Some(holders)
+    }
+
+    /// Call it after applying entries, so that copies give way in the same turn.
+    pub(crate) fn advance_bundles(&mut self, now: Time) {
+        self.make_room(now);
+        self.bundles.advance(now, &self.context.map);
+        while let Some((to, message)) = self.bundles.poll_message(now, &self.context.map) {
+            self.context.send_to_server(to, PeerMessage::ToGrantor(message));
+        }
+        self.bundles.take_signs().into_iter().for_each(|sign| self.signs.announce(sign));
+    }
+
+    /// A lower capacity that an operator has asked for counts at once. Without a lease this replica may not
+    /// have heard of one, so its bundles don't grow.
+    fn make_room(&mut self, now: Time) {
+        let asked = self.context.map.settings.capacity_bytes.min(self.pending.capacity_bytes());
+        let capacity_bytes = self.context.capacity_bytes().min(asked);
+        let mut free_bytes = capacity_bytes.saturating_sub(self.context.state.totals.bytes);
+        if !self.context.replica.may_read(now) {
+            free_bytes = free_bytes.min(self.bundles.counts().bytes);
+        }
+        self.bundles.set_room(now, free_bytes);
+    }
+}

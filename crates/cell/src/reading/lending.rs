@@ -1,0 +1,162 @@
+//! Answering a read from this server's bundles, beside its cell's own items.
+//!
+//! A key that has a copy is *lent*, and the reply names the copy's session and origin. The router makes sure that
+//! the session had no fence, and that the answers held together. Any other key is the cell's to answer, so only an
+//! owner or a home ever says "absent".
+//!
+//! A read waits a moment for a copy whose new value is on its way. A key that is written a hundred times a second is
+//! revoked for much of the time, and its owner couldn't bear those reads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use huddle_base::planted::{self, Bug};
+use huddle_base::{Time, UnixMillis, probe};
+use huddle_copies::{Held, Lock};
+use huddle_wire::KeyHash;
+use huddle_wire::bundles::Lent;
+use huddle_wire::data::{Answer, CopyOffer, Read};
+
+use super::Reading;
+use super::answers::{ReadResults, is_within_limits, reply_bytes_max};
+use crate::proposal::Requester;
+
+/// After this long, a read is answered without the values that it awaits. Measured: at 10 ms, one slow write sent
+/// a hot key's readers to its leader, which made the next write slow (`journal/mirrors.md`).
+const WAIT_MAX: Duration = Duration::from_millis(50);
+/// Further reads don't wait. Guessed.
+const WAITING_MAX: usize = 512;
+/// Nor does a read of more keys, which bounds the memory that they take. Derived: more than a set has.
+const WAITING_KEYS_MAX: usize = 256;
+
+/// The reads that wait for new values, oldest first.
+#[derive(Default)]
+pub(crate) struct Borrowers(VecDeque<Borrower>);
+
+struct Borrower {
+    until: Time,
+    requester: Requester,
+    read: Read,
+    awaited: Vec<KeyHash>,
+}
+
+impl Borrowers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.0.front().map_or(Time::NEVER, |it| it.until)
+    }
+}
+
+/// The keys that may be lent, each after its position.
+fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
+    let may_lend = read.borrow.is_some()
+        && read.wants_values
+        && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.hold.is_none());
+    let keys = read.lookups.iter().take(if may_lend { usize::MAX } else { 0 });
+    let has_no_asks = |&(at, _): &(usize, _)| read.asks.get(at).is_none_or(Vec::is_empty);
+    keys.map(|lookup| &lookup.key[..]).enumerate().filter(has_no_asks)
+}
+
+/// Whether the read brings news that the bundles' session has ended.
+pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
+    let fence = read.borrow.and_then(|it| it.fence);
+    fence.is_some_and(|fence| fence.covers(held.read().session().fence()))
+}
+
+/// Answers what it can from copies, and the rest by `look_up`.
+pub(super) fn look_up(
+    now: Time,
+    held: &Lock<Held>,
+    read: &Read,
+    look_up: impl FnOnce(&Read) -> ReadResults,
+) -> ReadResults {
+    if borrowed(read).next().is_none() {
+        return look_up(read);
+    }
+    let (count, held) = (read.lookups.len(), held.read());
+    let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
+    let (session, copies) = (held.session(), Vec::with_capacity(count));
+    let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
+    let (mut room_bytes, mut may_await) = (reply_bytes_max(read), false);
+    for (position, key) in borrowed(read) {
+        let item = KeyHash::of(key);
+        match held.get(item, key) {
+            Some(_) if room_bytes == 0 => break,
+            Some(copy) => {
+                answers[position] =
+                    Answer::Value { value: copy.value.clone(), copy: CopyOffer::None };
+                room_bytes = room_bytes.saturating_sub(copy.value.len());
+                if !planted::is_on(Bug::LendWithoutExpiry) {
+                    lent.expires_at = lent.expires_at.min(copy.expires_at);
+                }
+                lent.copies.push((position as u16, copy.origin));
+                items.push(item);
+            }
+            None => may_await |= held.may_be_refilling(now, item),
+        }
+    }
+    drop(held);
+    if items.is_empty() {
+        return ReadResults { may_await, ..look_up(read) };
+    }
+    probe::hit("bundles: answered from a copy");
+    // The first key is always answered.
+    let asked = if room_bytes == 0 { 1 } else { count };
+    let rest = Vec::from_iter((0..asked).filter(|&at| matches!(answers[at], Answer::Again)));
+    let mut results = look_up(&part_of(read, &rest, room_bytes));
+    results.due.iter_mut().for_each(|at| *at = rest[*at]);
+    rest.iter().zip(results.answers).for_each(|(&at, answer)| answers[at] = answer);
+    ReadResults { answers, lent: Some(Box::new(lent)), lent_items: items, may_await, ..results }
+}
+
+fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
+    Read {
+        lookups: positions.iter().map(|&at| read.lookups[at].clone()).collect(),
+        asks: positions.iter().map_while(|&at| read.asks.get(at).cloned()).collect(),
+        reply_bytes_max: room_bytes as u32,
+        summary: None,
+        repeat: read.repeat.clone(),
+        ..*read
+    }
+}
+
+impl Reading<'_> {
+    /// Returns the read, unless it now waits for new values.
+    pub(super) fn await_new_values(
+        &mut self,
+        now: Time,
+        requester: Requester,
+        read: Read,
+    ) -> Option<Read> {
+        if let Some(fence) = read.borrow.and_then(|it| it.fence) {
+            self.bundles.handle_fence(now, fence);
+        }
+        let (coming, waiting) = (self.bundles.awaited(), &mut self.borrowers.0);
+        let is_small = read.lookups.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
+        if coming.is_empty() || waiting.len() >= WAITING_MAX || !is_small {
+            return Some(read);
+        }
+        let items = borrowed(&read).map(|(_, key)| KeyHash::of(key));
+        let awaited = Vec::from_iter(items.filter(|item| coming.contains(item)));
+        if awaited.is_empty() || !is_within_limits(&read) {
+            return Some(read);
+        }
+        probe::hit("bundles: a read waited for a new value");
+        waiting.push_back(Borrower { until: now + WAIT_MAX, requester, read, awaited });
+        None
+    }
+
+    /// Goes on with those whose values have come, or won't.
+    pub fn advance_borrowers(&mut self, now: Time) {
+        for mut borrower in std::mem::take(&mut self.borrowers.0) {
+            borrower.awaited.retain(|item| self.bundles.awaited().contains(item));
+            match borrower.awaited.is_empty() || borrower.until <= now {
+                true => self.admit(now, borrower.requester, borrower.read),
+                false => self.borrowers.0.push_back(borrower),
+            }
+        }
+    }
+}

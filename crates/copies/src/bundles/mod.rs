@@ -1,0 +1,223 @@
+//! A server as a holder: its *bundles* are the copies that cells' ledgers have bought for it.
+//!
+//! Leaders push those copies, and placement's [`Shelf`] says which stay, and which are sent the new value after a
+//! write. All else is a router's code (`holder`), so to a leader it is one more holder. The server's cell answers
+//! reads from [`Bundles::held`].
+//!
+//! Invariant: the copies take no more than the room that they were last given.
+
+pub(crate) mod leaders;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use huddle_base::planted::{self, Bug};
+use huddle_base::{SeededSet, Time, probe};
+use huddle_placement::Shelf;
+use huddle_wire::bundles::BundleCounts;
+use huddle_wire::copies::{Fence, GrantorSays, HolderSays, ToGrantor, ToHolder};
+use huddle_wire::limits::RECORD_OVERHEAD_BYTES;
+use huddle_wire::policy::{ShelfReport, Summary, Terms};
+use huddle_wire::signs::Sign;
+use huddle_wire::{KeyHash, Map, RouterId, ServerId};
+
+use self::leaders::Leaders;
+use crate::holder::{Copies, Held, Keeper, LIST_PAGE_COPIES_DEFAULT};
+use crate::sharing::Lock;
+
+/// The memory that a copy takes beyond what it counts toward the capacity. Derived from the sizes of its entries.
+const MEMORY_OVERHEAD_BYTES: u64 = 256;
+
+/// How a server keeps its bundles.
+#[derive(Clone, Copy, Debug)]
+pub struct BundleConfig {
+    /// The most memory that they take.
+    pub memory_bytes: u64,
+    /// How many copies it lists in one message.
+    pub list_page_copies: usize,
+}
+
+impl Default for BundleConfig {
+    fn default() -> Self {
+        // A quarter of the default capacity.
+        Self { memory_bytes: 1 << 30, list_page_copies: LIST_PAGE_COPIES_DEFAULT }
+    }
+}
+
+/// One server's copies. Hand it inputs, call [`Bundles::advance`], and drain [`Bundles::poll_message`] and
+/// [`Bundles::take_signs`].
+pub struct Bundles {
+    copies: Copies<Shelved>,
+    held: Arc<Lock<Held>>,
+    leaders: Leaders,
+    memory_bytes: u64,
+    map_version: u64,
+    counts: BundleCounts,
+    /// An answer goes to whoever asked, and the rest to the leader.
+    outbox: VecDeque<(Option<ServerId>, ToGrantor)>,
+}
+
+#[derive(Default)]
+struct Shelved {
+    shelf: Shelf,
+    /// Those that keep their place on it until their new value has come.
+    awaited: SeededSet<KeyHash>,
+}
+
+impl Keeper for Shelved {
+    fn keep(&mut self, now: Time, item: KeyHash, bytes: u64, terms: Option<Terms>) -> Vec<KeyHash> {
+        self.awaited.remove(&item);
+        let terms = terms.or(self.shelf.has(item).then(Terms::default));
+        let bytes = bytes + RECORD_OVERHEAD_BYTES;
+        let is_kept = terms.is_some_and(|terms| self.shelf.admit(now, item, bytes, terms));
+        let mut unwanted = self.shelf.take_dropped();
+        if !is_kept {
+            probe::hit("bundles: a copy was turned down");
+            unwanted.push(item);
+        }
+        unwanted
+    }
+
+    fn wants_refill(&mut self, item: KeyHash, _: usize) -> bool {
+        let has_credit = self.shelf.written(item);
+        self.awaited.extend(has_credit.then_some(item));
+        has_credit
+    }
+
+    fn miss_refill(&mut self, item: KeyHash) {
+        self.lose(item);
+    }
+
+    fn lose(&mut self, item: KeyHash) {
+        self.awaited.remove(&item);
+        self.shelf.remove(item);
+    }
+}
+
+impl Bundles {
+    /// `holder` must be new each time. It has no room until it is given some.
+    pub fn new(holder: RouterId, config: BundleConfig) -> Self {
+        let mut copies = Copies::kept_by(holder, Shelved::default());
+        copies.list_page_copies = config.list_page_copies;
+        let (held, memory_bytes) = (copies.held(), config.memory_bytes);
+        let (leaders, map_version, counts, outbox) = Default::default();
+        Self { copies, held, leaders, memory_bytes, map_version, counts, outbox }
+    }
+
+    /// What reads are answered from, on any thread.
+    pub fn held(&self) -> &Arc<Lock<Held>> {
+        &self.held
+    }
+
+    /// Says how much of the server's capacity its own items leave.
+    pub fn set_room(&mut self, now: Time, free_bytes: u64) {
+        let overhead_bytes = self.copies.len() as u64 * MEMORY_OVERHEAD_BYTES;
+        let shelf = &mut self.copies.keeper.shelf;
+        let mut room_bytes = free_bytes.min(self.memory_bytes.saturating_sub(overhead_bytes));
+        if planted::is_on(Bug::BundleBeyondCapacity) {
+            room_bytes = room_bytes.max(shelf.bytes());
+        }
+        shelf.set_room(now, room_bytes);
+        for item in shelf.take_dropped() {
+            probe::hit("bundles: a copy gave way to owned items");
+            self.copies.forget(item);
+        }
+    }
+
+    /// Takes note of a read that was answered with `owned` items of the server's cell, and with these copies.
+    pub fn count_read(
+        &mut self,
+        now: Time,
+        summary: Option<&Summary>,
+        owned: usize,
+        lent: &[KeyHash],
+    ) {
+        if owned + lent.len() > 0 {
+            self.counts.visits += u64::from(!lent.is_empty());
+            self.counts.hits += lent.len() as u64;
+            self.copies.keeper.shelf.read(now, summary, owned, lent);
+        }
+    }
+
+    /// The copies that a write has revoked, and whose new value is on its way.
+    pub fn awaited(&self) -> &SeededSet<KeyHash> {
+        &self.copies.keeper.awaited
+    }
+
+    /// Opens the next session, if the fence ends the present one.
+    pub fn handle_fence(&mut self, now: Time, fence: Fence) {
+        self.copies.handle_fence(now, fence);
+    }
+
+    /// Takes a message from a replica of a cell.
+    pub fn handle_message(&mut self, now: Time, from: ServerId, mut message: ToHolder) {
+        let (cell, session, mut leader) = (message.cell, self.copies.session(), Some(from));
+        match &mut message.body {
+            GrantorSays::Invite | GrantorSays::Push(..) if message.session != session => {
+                let accept = ToGrantor { cell, session, body: HolderSays::Accept };
+                self.outbox.extend((!self.copies.is_closed).then_some((Some(from), accept)));
+            }
+            GrantorSays::Push(..) => self.counts.pushed += 1,
+            GrantorSays::Grant(_, Some(copy)) => {
+                self.counts.refilled += u64::from(copy.value.is_some())
+            }
+            GrantorSays::Revoke(items) => {
+                probe::hit("bundles: a copy was revoked");
+                items.retain(|_| !planted::is_on(Bug::BundleKeepsRevoked));
+            }
+            GrantorSays::NotLeader(other) => leader = *other,
+            _ => {}
+        }
+        let misdirected = self.leaders.heard(cell, from, leader);
+        self.outbox.extend(misdirected.map(|message| (None, message)));
+        let answers = self.copies.handle_message(now, message);
+        self.outbox.extend(answers.into_iter().map(|answer| (Some(from), answer)));
+    }
+
+    /// Ends its session, because the server is about to stop or to leave its seat.
+    pub fn close(&mut self, now: Time) {
+        self.outbox.extend(self.copies.close(now).into_iter().map(|it| (None, it)));
+    }
+
+    /// Follows the map, and asks again for the copies of an earlier session.
+    pub fn advance(&mut self, now: Time, map: &Map) {
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            self.copies.follow_map(now, map);
+        }
+        if self.copies.due() <= now {
+            self.outbox.extend(self.copies.take_messages(now).into_iter().map(|it| (None, it)));
+        }
+    }
+
+    /// The next message, and the server to send it to.
+    pub fn poll_message(&mut self, now: Time, map: &Map) -> Option<(ServerId, ToGrantor)> {
+        loop {
+            let (to, message) = self.outbox.pop_front()?;
+            if let Some(to) = to.or_else(|| self.leaders.ask(now, map, &message)) {
+                return Some((to, message));
+            }
+        }
+    }
+
+    /// What routers are to hear.
+    pub fn take_signs(&mut self) -> Vec<Sign> {
+        self.copies.keeper.shelf.take_news()
+    }
+
+    /// What the market is to hear, about once a second.
+    pub fn report(&mut self, now: Time) -> ShelfReport {
+        self.copies.keeper.shelf.report(now)
+    }
+
+    /// When [`Self::advance`] is next due.
+    pub fn poll_timeout(&self) -> Time {
+        if self.outbox.is_empty() { self.copies.due() } else { Time::ZERO }
+    }
+
+    /// Its size and totals.
+    pub fn counts(&self) -> BundleCounts {
+        let (copies, revoked) = (self.copies.len() as u64, self.copies.revoked());
+        let bytes = self.copies.bytes() + copies * RECORD_OVERHEAD_BYTES;
+        BundleCounts { copies, bytes, revoked, fences: self.copies.fences(), ..self.counts }
+    }
+}
