@@ -19,6 +19,7 @@ OLDEST_FORMAT, NEWEST_FORMAT = 8, 8
 READ, PRESENT, REDIRECT = 1, 3, 5
 MOVE_ID_NUMBERS = FENCE_NUMBERS = 2
 KNOWS_EVERY_ADDED_CELL = 0xFFFF << 32
+LAST_CHANGES_BYTES = 37
 
 
 def varint(number):
@@ -34,6 +35,14 @@ def skip_option(file, numbers):
     """An optional value that is made of so many numbers."""
     for _ in range(numbers * take_varint(file)):
         take_varint(file)
+
+
+def skip_word(file):
+    _is_checked = take_varint(file)
+    skip_option(file, 1)  # the two bonds
+    skip_option(file, 1)
+    _term, _leads, *_reach_and_covers = (take_varint(file) for _ in range(6))
+    file.read(LAST_CHANGES_BYTES)
 
 
 def greeting():
@@ -78,6 +87,7 @@ def answers_in(frame):
     _fences = [take_varint(file) for _ in range(FENCE_NUMBERS * take_varint(file))]
     _fences_through, _is_retired, _time = (take_varint(file) for _ in range(3))
     _applied, _changed, _joint, _holds_from, _holds_until = (take_varint(file) for _ in range(5))
+    skip_word(file)
     _nothing_lent = take_varint(file)
     count, _value_bytes = struct.unpack("<II", file.read(8))
     for _ in range(count):

@@ -387,6 +387,13 @@ fn every_planted_bug_is_caught() {
             | Bug::TakePageForList
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
+            // `siblings.rs` is for these.
+            Bug::WitnessWithoutBond
+            | Bug::WitnessForDeposedLeader
+            | Bug::ForgetWitnessReach
+            | Bug::ForgetAnswerersReach
+            | Bug::OverlookLastChanges
+            | Bug::CountEarlierWitness => continue,
             // `backups::` in the node's tests catches this one.
             Bug::CutBesideShares => continue,
             Bug::ReusePermitEarly => &[Promise::Budget],

@@ -21,6 +21,18 @@ pub enum Bug {
     ReadOnExpiredLease,
     /// A replica answers on its lease, although the router doesn't trust clocks.
     ReadWithoutCheck,
+    /// A router takes any other server for a witness, though one of the two has fenced the other.
+    WitnessWithoutBond,
+    /// A router goes by a leader's word, though the other server is in a later term.
+    WitnessForDeposedLeader,
+    /// A router takes an answer that lacks entries which its witness has.
+    ForgetWitnessReach,
+    /// A server answers past a write that it has acknowledged, and its router overlooks that.
+    ForgetAnswerersReach,
+    /// A router excuses a witness's later entries, whichever keys they touch.
+    OverlookLastChanges,
+    /// A router counts a witness that was asked before the query began.
+    CountEarlierWitness,
     /// A read counts on a check that was sent before it came.
     ShareEarlierCheck,
     /// A leader takes its lead for confirmed by a peer that is in a later term.
@@ -211,7 +223,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 99] = [
+    pub const ALL: [Self; 105] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -229,6 +241,12 @@ impl Bug {
         Self::VouchForShorterLog,
         Self::ReadOnExpiredLease,
         Self::ReadWithoutCheck,
+        Self::WitnessWithoutBond,
+        Self::WitnessForDeposedLeader,
+        Self::ForgetWitnessReach,
+        Self::ForgetAnswerersReach,
+        Self::OverlookLastChanges,
+        Self::CountEarlierWitness,
         Self::ShareEarlierCheck,
         Self::ConfirmDeposedLead,
         Self::VouchWithoutPending,

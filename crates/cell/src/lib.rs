@@ -102,6 +102,7 @@ mod fetching;
 mod hints;
 mod inputs;
 mod inspect;
+mod last_changes;
 mod leader;
 mod listing;
 mod losses;

@@ -3,8 +3,7 @@
 //! Another replica may already have applied such an entry and told a client. So a follower makes
 //! readers of these items wait, or sends them to the leader, and a leader grants no copies of them.
 //!
-//! The leader applies nothing until every follower with a lease has acknowledged it. So an entry
-//! counts at a follower only from then on, and not while it is being synced.
+//! An entry counts as soon as it is held. A check may show that its readers needn't wait for it yet.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +13,9 @@ use huddle_replica::{Position, Replica};
 use huddle_store::LogEntry;
 use huddle_wire::KeyHash;
 use huddle_wire::copies::Fence;
+use huddle_wire::word::Word;
 
+use crate::last_changes::ChangeLog;
 use crate::state::{Command, Touched};
 
 /// Guessed: copying so many hashes for other threads takes about as long as a query.
@@ -27,7 +28,7 @@ pub(crate) type PendingItems = Arc<SeededSet<KeyHash>>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pending {
-    tracked_through: u64,
+    changes: ChangeLog,
     /// The commands of some unapplied entries, so that applying them needn't decode them again.
     decoded: VecDeque<(Position, Command)>,
     /// The last unapplied entry that touches each item.
@@ -48,9 +49,8 @@ pub(crate) struct Pending {
 impl Pending {
     /// Takes note of the log's new entries, and shows each to `inspect`.
     pub fn track(&mut self, replica: &Replica, mut inspect: impl FnMut(u64, &Command)) {
-        let unapplied = replica.unapplied(self.tracked_through);
-        for entry in unapplied.take_while(|entry| entry.index <= replica.vouched_index()) {
-            self.tracked_through = entry.index;
+        for entry in replica.unapplied(self.tracked_through()) {
+            self.changes.begin_entry(position(entry));
             let Some(command) = Command::decode(&entry.command) else { continue };
             inspect(entry.index, &command);
             match &command {
@@ -69,6 +69,7 @@ impl Pending {
             }
             let Some(touched) = touched else { continue };
             self.shared = None;
+            self.changes.add(&touched);
             match &touched {
                 Touched::Slots => self.slots_index = Some(entry.index),
                 Touched::Items(items) => {
@@ -81,7 +82,15 @@ impl Pending {
 
     /// No entry beyond this one may be applied yet.
     pub fn tracked_through(&self) -> u64 {
-        self.tracked_through
+        self.changes.last().index
+    }
+
+    /// The replica's word, for a reply that has no pending key.
+    pub fn word(&self, replica: &Replica) -> Word {
+        let word = replica.word();
+        // A leader answers from its table, whatever is pending.
+        let covers = if word.leads { word.covers } else { word.covers.max(self.changes.last()) };
+        Word { covers, changes: self.changes.up_to(word.reach), ..word }
     }
 
     /// The command of the next entry to be applied. None for a leader's empty first entry.

@@ -74,6 +74,12 @@ impl Fencing {
         self.links[peer].outgoing
     }
 
+    /// The same at both ends of a link, for as long as neither has fenced the other. It gives neither token away.
+    pub fn bond(&self, peer: Seat) -> Option<u64> {
+        let link = &self.links[peer];
+        link.outgoing.filter(|_| link.is_answered).map(|outgoing| outgoing.0 ^ link.incoming.0)
+    }
+
     /// Refuses all messages that the seat has sent so far.
     pub fn fence(&mut self, peer: Seat, random: &mut SmallRng) {
         let is_first = self.links[peer].next_is_first;

@@ -205,6 +205,10 @@ impl ReadChecks {
         if check <= answered { self.horizon.min(applied) } else { self.horizon }
     }
 
+    pub fn last_horizon(&self) -> u64 {
+        self.horizon
+    }
+
     pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {
         check <= self.confirmed
     }

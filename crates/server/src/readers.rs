@@ -50,6 +50,7 @@ pub enum ToNode {
     Closed(ConnectionId),
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are replies")]
 enum ToThread {
     /// There is one at most for each request that the node was handed.
     Reply(ConnectionId, Reply),

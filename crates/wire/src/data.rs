@@ -13,6 +13,7 @@ use crate::keyspace::{List, Page};
 use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
+use crate::word::Word;
 use crate::{CellId, MoveId, RequestId, ServerId};
 
 /// A router's request to one server.
@@ -94,6 +95,8 @@ pub enum ReadMode {
     SignOfLife,
     /// Its lease, for a router that trusts every clock.
     Lease,
+    /// That the router will hear a [witness](crate::word). A server that can't answer at once makes a check.
+    Witnessed,
 }
 
 /// One key of a read.
@@ -131,6 +134,8 @@ pub enum ReplyBody {
         news: FenceNews,
         /// Where they stand in the log.
         dates: Dates,
+        /// What shows, or helps to show, that they are the latest.
+        word: Word,
         /// None if no answer is from a copy.
         lent: Option<Box<Lent>>,
     },
@@ -149,8 +154,13 @@ pub enum ReplyBody {
 impl ReplyBody {
     /// The reply to [`Read::sign_of_life`].
     pub fn sign_of_life() -> Self {
-        let (answers, news, dates, lent) = Default::default();
-        Self::Read { answers, news, dates, lent }
+        Self::keyless(FenceNews::default(), 0, Word::default())
+    }
+
+    /// The reply to a read without keys, from a server that has `applied` so many entries.
+    pub fn keyless(news: FenceNews, applied: u64, word: Word) -> Self {
+        let dates = Dates { applied, ..Dates::default() };
+        Self::Read { answers: Vec::new(), news, dates, word, lent: None }
     }
 }
 

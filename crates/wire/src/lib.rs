@@ -49,6 +49,7 @@ pub mod step;
 pub mod usage;
 pub mod version;
 pub mod waits;
+pub mod word;
 
 pub use earlier_map::EarlierMap;
 pub use ids::*;

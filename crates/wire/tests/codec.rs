@@ -68,6 +68,7 @@ fn read_reply() -> Reply {
         wall_time: UnixMillis(-1),
     };
     reply(ReplyBody::Read {
+        word: Default::default(),
         lent: Some(Box::new(huddle_wire::bundles::Lent {
             session: Default::default(),
             expires_at: UnixMillis::NEVER,
@@ -151,6 +152,7 @@ fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
     let value = Bytes::from(vec![7; 5000]);
     let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
     let message = reply(ReplyBody::Read {
+        word: Default::default(),
         answers,
         news: FenceNews::default(),
         dates: Dates::default(),

@@ -41,15 +41,11 @@ impl ReadAuthority {
         if !is_within_limits(read) {
             return Err(Refusal::Invalid);
         }
-        match read.mode {
-            ReadMode::Lease | ReadMode::Checked
-                if self.lease_until.is_some_and(|until| now < until) =>
-            {
-                Ok(())
-            }
-            ReadMode::SignOfLife if self.joined => Ok(()),
-            ReadMode::Lease | ReadMode::Checked | ReadMode::SignOfLife => Err(Refusal::NotReady),
-        }
+        let is_ready = match read.mode {
+            ReadMode::SignOfLife => self.joined,
+            _ => self.lease_until.is_some_and(|until| now < until),
+        };
+        is_ready.then_some(()).ok_or(Refusal::NotReady)
     }
 }
 

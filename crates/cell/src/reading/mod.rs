@@ -24,6 +24,7 @@ use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::KeyHash;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
+use huddle_wire::word::Word;
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub use self::checks::Arrival;
@@ -167,7 +168,7 @@ impl Reading<'_> {
         }
     }
 
-    fn admit(&mut self, now: Time, requester: Requester, read: Read) {
+    fn admit(&mut self, now: Time, requester: Requester, mut read: Read) {
         let authority = ReadAuthority::of(&self.context.replica);
         let admission = authority.admit(now, &read);
         if let Some(hold) = read.repeat.as_ref().and_then(|repeat| repeat.hold)
@@ -178,6 +179,14 @@ impl Reading<'_> {
             let items = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
             self.context.read_holds.set(now, requester.connection, hold, items);
         }
+        if read.mode == ReadMode::Witnessed
+            && (admission.is_err()
+                || !authority.leads
+                    && self.has_pending_key(&read)
+                    && !planted::is_on(Bug::ForgetAnswerersReach))
+        {
+            read.mode = ReadMode::Checked;
+        }
         match (admission, read.mode) {
             (Ok(()), ReadMode::Checked)
             | (Err(Refusal::NotReady), ReadMode::Checked | ReadMode::Lease) => {
@@ -187,10 +196,37 @@ impl Reading<'_> {
             (Ok(()), ReadMode::SignOfLife) => {
                 self.context.reply(requester, ReplyBody::sign_of_life())
             }
-            (Ok(()), _) if authority.leads => {
+            (Ok(()), _) if read.lookups.is_empty() => self.answer_ping(now, requester, &read),
+            (Ok(()), mode) if authority.leads || mode == ReadMode::Witnessed => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
             }
-            (Ok(()), _) => self.read_after_pending(now, requester, read, u64::MAX),
+            (Ok(()), _) => {
+                self.read_after_pending(now, requester, read, self.context.replica.vouched_index())
+            }
+        }
+    }
+
+    fn answer_ping(&mut self, now: Time, requester: Requester, ping: &Read) {
+        let news = LoggedFences::of(&self.context.state, self.pending)
+            .news(ping.fences_after, self.wall_clock.at(now));
+        self.traffic.pings += 1;
+        self.context.reply(
+            requester,
+            ReplyBody::keyless(news, self.context.replica.applied(), self.word(ping)),
+        );
+    }
+
+    fn has_pending_key(&self, read: &Read) -> bool {
+        let mut hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+        !self.pending.is_empty() && hashes.any(|hash| self.pending.index_for(hash).is_some())
+    }
+
+    /// For a read that is being answered. It may have waited, while writes to its keys came in.
+    fn word(&self, read: &Read) -> Word {
+        let (replica, is_checked) = (&self.context.replica, read.mode == ReadMode::Checked);
+        match !is_checked && !replica.leads() && self.has_pending_key(read) {
+            true => replica.word(),
+            false => Word { is_checked, ..self.pending.word(replica) },
         }
     }
 
@@ -289,7 +325,8 @@ impl Reading<'_> {
         );
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
-        self.context.reply(requester, ReplyBody::Read { answers, news, dates, lent });
+        let word = self.word(read);
+        self.context.reply(requester, ReplyBody::Read { answers, news, dates, word, lent });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_recent(now, &self.context.state, &served);
         self.traffic.evidence.record(

@@ -28,6 +28,7 @@ use huddle_wire::data::{
     Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
 };
 use huddle_wire::policy::Summary;
+use huddle_wire::word::Word;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
@@ -62,6 +63,7 @@ pub struct Reader {
     /// None if there are too many to share, or if whole slots are being given away.
     pending: Option<PendingItems>,
     fences: LoggedFences,
+    word: Word,
     locks: Arc<Locks>,
     /// These aren't frozen: a copy leaves them before its revocation is answered.
     copies: Arc<Lock<Held>>,
@@ -133,6 +135,7 @@ impl Cell {
                 self.pending.items()
             },
             fences: LoggedFences::of(state, &self.pending),
+            word: self.pending.word(replica),
             locks: state.shares.locks().clone(),
             copies: Arc::clone(self.bundles.held()),
             advised: self.traffic.advised.items.clone(),
@@ -202,7 +205,7 @@ impl Reader {
             .or(planted::is_on(Bug::ReaderUsesEarlierCheck).then_some(self.arrivals.requested));
         let is_within = |last: Arrival| arrival.is_some_and(|it| it <= last);
         if !needs_check || is_within(self.arrivals.passed) {
-            self.look_up(now, id, read)
+            self.look_up(now, id, read, Word { is_checked: needs_check, ..self.word })
         } else if is_within(self.arrivals.refused) {
             unserved(ReplyBody::Refused(Refusal::NotReady))
         } else {
@@ -220,7 +223,15 @@ impl Reader {
             || lending::ends_session(&self.copies, read)
     }
 
-    fn look_up(&self, now: Time, id: RequestId, read: &Read) -> Attempt {
+    fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
+        let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
+        if read.lookups.is_empty() {
+            let served = Served { pings: 1, ..Served::default() };
+            return Attempt::Answered(
+                self.reply(id, ReplyBody::keyless(news, self.applied, word)),
+                served,
+            );
+        }
         let needs_staged = std::cell::Cell::new(false);
         let staged = &|id: MoveId, _: &[u8]| {
             needs_staged.update(|needs| needs || self.staged_moves.contains(&id.number));
@@ -247,18 +258,19 @@ impl Reader {
         self.advise(read, &mut answers);
         probe::hit("cell: a reader answered");
         let (summary, value_bytes) = (read.summary.clone(), value_bytes(&answers));
-        let pings = answers.is_empty().into();
         let served = Served {
             summary,
             items: served,
             lent_items,
             more_items: 0,
             visits: 1,
-            pings,
+            pings: 0,
             value_bytes,
         };
-        let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
-        Attempt::Answered(self.reply(id, ReplyBody::Read { answers, news, dates, lent }), served)
+        Attempt::Answered(
+            self.reply(id, ReplyBody::Read { answers, news, dates, word, lent }),
+            served,
+        )
     }
 
     /// Says that nothing was done.

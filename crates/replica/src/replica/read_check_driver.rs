@@ -4,6 +4,7 @@
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::replica::{Body, Position};
+use huddle_wire::word::Word;
 
 use super::Replica;
 use crate::read_checks::{Answer, Askees};
@@ -39,6 +40,22 @@ impl Replica {
     /// the check was requested.
     pub fn has_confirmed_lead(&self, check: ReadCheck) -> bool {
         self.leads() && self.read_checks.has_confirmed_lead(check)
+    }
+
+    /// What it would answer a check, for a router to judge. It covers only the table, since a replica knows no keys.
+    pub fn word(&self) -> Word {
+        let takes_part =
+            self.has_known_leader && self.joined() && !self.is_silent() && !self.state.is_forked;
+        let accepts = |peer| takes_part && self.exclusions.counts(peer) && !self.is_contested(peer);
+        let own = if self.leads() { 0 } else { self.acknowledged_index };
+        Word {
+            bonds: self.peers().map(|peer| self.fencing.bond(peer).filter(|_| accepts(peer))),
+            term: self.state.term,
+            leads: self.leads(),
+            reach: self.position_from(own.max(self.read_checks.last_horizon())),
+            covers: self.applied,
+            ..Word::default()
+        }
     }
 
     /// The questions and answers of checks that this process has sent.
@@ -104,7 +121,14 @@ impl Replica {
 
     /// No quorum has counted on this seat for a later entry of its log.
     fn acknowledged(&self) -> Position {
-        let index = self.acknowledged_index.max(self.applied.index);
+        self.position_from(self.acknowledged_index)
+    }
+
+    /// The entry at `index`, or the nearest that is neither before the table's last nor beyond the log's.
+    fn position_from(&self, index: u64) -> Position {
+        if index <= self.applied.index {
+            return self.applied;
+        }
         self.log().term_at(index).map_or(self.log().last(), |term| Position { term, index })
     }
 }

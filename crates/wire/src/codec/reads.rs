@@ -3,7 +3,7 @@
 //! ```text
 //! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
-//! reply    1, postcard(id, term, leader, load, news, dates, lent),
+//! reply    1, postcard(id, term, leader, load, news, dates, word, lent),
 //!          count: u32, bytes of all values: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
 //!          then all the values, end to end
@@ -115,13 +115,13 @@ impl Message for Reply {
         if let ReplyBody::Mirror(body) = &self.body {
             return mirror_reads::put_reply(head, self, body);
         }
-        let ReplyBody::Read { answers, news, dates, lent } = &self.body else {
+        let ReplyBody::Read { answers, news, dates, word, lent } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
         head.reserve(128 + 5 * answers.len());
         head.put_u8(READ);
-        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, lent));
+        put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, word, lent));
         head.put_u32_le(answers.len() as u32);
         head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
         answers.iter().for_each(|answer| put_answer(head, answer));
@@ -147,7 +147,7 @@ impl Message for Reply {
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
         }
-        let (id, term, leader, load, news, dates, lent) = cursor.postcard()?;
+        let (id, term, leader, load, news, dates, word, lent) = cursor.postcard()?;
         let count = cursor.count()?;
         let value_bytes = cursor.length()?;
         let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
@@ -158,7 +158,13 @@ impl Message for Reply {
         }
         head.finish()?;
         cursor.finish()?;
-        Ok(Self { id, term, leader, load, body: ReplyBody::Read { answers, news, dates, lent } })
+        Ok(Self {
+            id,
+            term,
+            leader,
+            load,
+            body: ReplyBody::Read { answers, news, dates, word, lent },
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::control::{CellStatus, HintList, ServerStatus};
+use huddle_wire::word::Word;
 
 use super::*;
 
@@ -9,6 +10,12 @@ impl FakeCluster {
     fn view(&self, server: ServerId) -> (u64, Option<ServerId>) {
         let deposed = self.deposed.get(&server).map(|&term| (term, Some(server)));
         deposed.unwrap_or(self.leaders[usize::from(cell_of(server).0)])
+    }
+
+    fn word(&self, server: ServerId) -> Word {
+        let (term, leader) = self.view(server);
+        let bonds = [0, 2].map(|step| Some(u64::from(server.0 + step) % 3));
+        Word { bonds, term, leads: leader == Some(server), ..Word::default() }
     }
 
     /// None if `cell` can answer for `key`.
@@ -37,14 +44,13 @@ impl FakeCluster {
             RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
                 ReadMode::SignOfLife => ReplyBody::sign_of_life(),
-                ReadMode::Lease | ReadMode::Checked if !has_lease => {
-                    ReplyBody::Refused(Refusal::NotReady)
-                }
-                ReadMode::Lease | ReadMode::Checked => {
+                _ if !has_lease => ReplyBody::Refused(Refusal::NotReady),
+                mode => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
                     let answers = read.lookups.iter().map(answer).collect();
                     let news = self.news.get(&cell).cloned().unwrap_or_default();
-                    ReplyBody::Read { answers, news, dates: Default::default(), lent: None }
+                    let word = Word { is_checked: mode == ReadMode::Checked, ..self.word(server) };
+                    ReplyBody::Read { answers, news, word, dates: Default::default(), lent: None }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
