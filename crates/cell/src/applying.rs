@@ -12,7 +12,6 @@ use huddle_wire::peer::CellMessage;
 
 use crate::Cell;
 use crate::context::Context;
-use crate::hints::RecentItems;
 use crate::pending::Pending;
 use crate::proposal::Purpose;
 use crate::state::{Applied, Command, CommitCommand, State};
@@ -48,17 +47,17 @@ impl Cell {
                     }
                 }
                 Event::Truncated => self.pending = Pending::default(),
-                Event::TableReplaced => self.reload(now),
+                Event::TableReplaced => self.reload(),
             }
         }
         self.writing().track_new_entries();
     }
 
-    fn reload(&mut self, now: Time) {
+    fn reload(&mut self) {
         self.context.state = State::load(self.context.state.id, self.context.replica.table());
         self.pending = Pending::default();
         self.stop_leading();
-        self.traffic.recent = RecentItems::new(now);
+        self.traffic.gathered.forget_all();
         self.feed.restart(self.context.replica.applied());
         self.context.abandon_proposals();
     }
@@ -102,7 +101,7 @@ impl Cell {
                     let released =
                         self.context.state.outgoing.get(id).into_iter().flat_map(|it| &it.released);
                     for hash in released.map(|(key, _)| KeyHash::of(key)) {
-                        self.traffic.recent.forget(hash);
+                        self.traffic.gathered.forget(hash);
                         self.feed.forget(hash);
                     }
                 }

@@ -58,12 +58,13 @@ pub struct Told {
     /// A log index.
     through: u64,
     signs: Option<u64>,
+    skips_arrivals: bool,
 }
 
 impl Told {
     /// Nothing yet. It begins after the log index `after`, or else now.
     pub fn nothing(after: Option<u64>) -> Self {
-        Self { through: after.unwrap_or(u64::MAX), signs: None }
+        Self { through: after.unwrap_or(u64::MAX), signs: None, skips_arrivals: false }
     }
 }
 
@@ -108,6 +109,10 @@ impl Feed {
     pub fn leave_to_relay(&mut self, connection: ConnectionId) {
         self.subscribers.remove(&connection);
         self.relayed.insert(connection);
+    }
+
+    pub fn skip_arrivals(&mut self, connection: ConnectionId) {
+        self.subscribers.entry(connection).and_modify(|told| told.skips_arrivals = true);
     }
 
     pub fn subscriber_count(&self) -> u32 {
@@ -166,11 +171,12 @@ impl Feed {
     fn notify(&mut self, context: &mut Context, connection: ConnectionId, told: Told) {
         let (cell, through) = (context.state.id, context.replica.applied());
         let after = told.through.max(self.tail.starts_after).min(through);
-        let arrived = self.tail.since(after);
+        let arrived = if told.skips_arrivals { Vec::new() } else { self.tail.since(after) };
         let (map_version, signs) = (context.map.version, self.signs.since(told.signs));
         context
             .notify(connection, Notice::Feed { cell, map_version, after, through, arrived, signs });
-        self.subscribers.insert(connection, Told { through, signs: Some(self.signs.count()) });
+        self.subscribers
+            .insert(connection, Told { through, signs: Some(self.signs.count()), ..told });
     }
 }
 
@@ -178,8 +184,10 @@ impl Cell {
     /// What is new since `told`, as far as that is still known. It then counts as told.
     pub fn tell_news(&self, told: &mut Told) -> News {
         let (cell, through) = (self.context.state.id, self.context.replica.applied());
-        let before =
-            std::mem::replace(told, Told { through, signs: Some(self.feed.signs.count()) });
+        let before = std::mem::replace(
+            told,
+            Told { through, signs: Some(self.feed.signs.count()), ..*told },
+        );
         let (arrived, signs) =
             (self.feed.tail.since(before.through), self.feed.signs.since(before.signs));
         News { cell, through, arrived, signs }

@@ -128,13 +128,16 @@ impl Cell {
         match (control, &mut self.leader) {
             (Control::Subscribe { after }, _) => self.feed.subscribe(context, connection, after),
             (Control::UsesRelay, _) => self.feed.leave_to_relay(connection),
+            (Control::SkipArrivals, _) => self.feed.skip_arrivals(connection),
             (Control::CountSubscribers, Some(_)) => {
                 context.notify(connection, Notice::Subscribers(self.feed.subscriber_count()));
             }
-            (Control::GetHints { list, from }, _) => {
-                context.notify(connection, hints::page(context, &self.traffic.recent, list, from));
+            (Control::GetHints { from }, _) => {
+                context.notify(connection, hints::page(context, from));
             }
-            (Control::GetSigns(span), _) => self.signs.handle_request(context, connection, span),
+            (Control::GetSigns(request), _) => {
+                self.signs.handle_request(context, connection, request)
+            }
             (Control::Copies { message, .. }, _) => {
                 self.copies.handle_message(now, context, Address::Router(connection), message)
             }

@@ -202,12 +202,12 @@ pub struct Cell {
 
 impl Cell {
     /// Starts from whatever the replica's table holds.
-    pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>, now: Time) -> Self {
+    pub fn new(config: CellConfig, replica: Replica, map: Arc<Map>) -> Self {
         let mut cell = Self {
             feed: Feed::new(replica.applied()),
             signs: OwnSigns::default(),
             context: Context::new(config, replica, map.clone()),
-            traffic: Traffic::new(now),
+            traffic: Traffic::new(),
             unchecked: Unchecked::default(),
             waiting_reads: WaitingReads::default(),
             pending: Pending::default(),
@@ -288,6 +288,7 @@ impl Cell {
         {
             self.reachability.note_waiting_write(now);
         }
+        self.traffic.gathered.news.drain(..).for_each(|sign| self.signs.announce(sign));
         self.signs.advance(now, &mut self.context, &mut self.feed.signs);
         self.traffic.evidence.send_if_due(now, &mut self.context);
         self.feed.advance(now, &mut self.context);

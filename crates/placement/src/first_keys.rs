@@ -7,7 +7,7 @@ pub(crate) const FIRST_KEYS: usize = 6;
 
 /// A key's place in that order. The hash's top bits pick the home, so they can't also rank keys.
 #[inline]
-pub(crate) fn rank_of(hash: KeyHash) -> u64 {
+pub fn rank_of(hash: KeyHash) -> u64 {
     hash.0.rotate_left(32)
 }
 

@@ -117,6 +117,7 @@ mod review;
 pub use bundles::{COPY_PRICE_DEFAULT, COPY_WRITE_VISITS, Purchase, Shelf};
 pub use copies::CopyChooser;
 pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};
+pub use first_keys::rank_of;
 pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};

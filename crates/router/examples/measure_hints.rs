@@ -62,7 +62,7 @@ fn time_snapshot(mut hints: Hints, entries: u64) -> (f64, f64) {
         hashes.sort_by_key(|hash| hash.0 >> 56);
         let began = Instant::now();
         hints.prefetch(hashes.iter().copied());
-        hashes.into_iter().for_each(|hash| hints.renew(hash, cell(page)));
+        hashes.into_iter().for_each(|hash| hints.insert(hash, cell(page)));
         let seconds = began.elapsed().as_secs_f64();
         (all, longest) = (all + seconds, seconds.max(longest));
     }

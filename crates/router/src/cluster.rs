@@ -425,7 +425,8 @@ impl Cluster {
         (!self.silences.is_silent(now, cell, id, heard_at)).then_some(id)
     }
 
-    fn connect(&mut self, now: Time, id: ServerId) -> &Server {
+    /// Opens a connection to the server, if none is open and one may be.
+    pub fn connect(&mut self, now: Time, id: ServerId) -> &Server {
         let is_starved = self.is_starved(now);
         let server =
             self.servers.entry(id).or_insert_with(|| Server::new(self.common.liveness(id)));

@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::Leadership;
 use crate::contacts::Contacts;
+use crate::hints::doubts::Doubts;
 use crate::overload::Starvation;
 use crate::progress::Progress;
 use crate::proofs::Proofs;
@@ -78,6 +79,7 @@ pub(crate) struct Errands {
     /// Cells whose leader should be looked for again.
     pub leaders_to_check: Askers,
     pub map_is_old: bool,
+    pub doubts: Doubts,
     /// The latest report of each cell's silent leader.
     pub reports: Vec<(CellId, Control)>,
 }

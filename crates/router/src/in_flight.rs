@@ -48,6 +48,8 @@ pub(crate) struct SentRequest {
 pub(crate) enum Purpose {
     Read {
         carries_summary: bool,
+        /// Whether the server may answer from its bundles.
+        borrows: bool,
     },
     /// Asks a mirror.
     Mirror,

@@ -97,6 +97,7 @@ mod cluster;
 mod common;
 mod contacts;
 mod hints;
+mod holders;
 mod in_flight;
 mod operation;
 mod options;

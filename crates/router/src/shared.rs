@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::cluster::Cluster;
 use crate::common::Common;
+use crate::holders::Holders;
 use crate::in_flight::InFlight;
 use crate::operation::{Closings, Lanes};
 use crate::outages::Outages;
@@ -38,6 +39,9 @@ pub(crate) struct Shared {
     pub mirrors: MirrorChooser,
     /// The session in which each mirror last answered.
     pub mirror_sessions: FxHashMap<ServerId, Session>,
+    pub holders: Holders,
+    /// Signs that a server's reply has belied, until they are left as errands.
+    pub doubts: Vec<(ServerId, KeyHash)>,
     pub planner: Planner,
     pub counters: Counters,
     pub hedge_budget: Budget,
@@ -100,6 +104,8 @@ impl Shared {
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
             mirrors: MirrorChooser::default(),
             mirror_sessions: FxHashMap::default(),
+            holders: Holders::default(),
+            doubts: Vec::new(),
             planner: Planner::new(cluster.map().live_cells().count()),
             counters: Counters::default(),
             hedge_budget: Budget::full(now),
@@ -146,13 +152,18 @@ impl Shared {
     /// Leaves for the first router what needs a peer connection. Says whether there was anything.
     pub fn leave_errands(&mut self) -> bool {
         let Cluster { leaders_to_check, map_is_old, silences, .. } = &mut self.cluster;
-        if leaders_to_check.is_empty() && !*map_is_old && !silences.has_reports() {
+        if leaders_to_check.is_empty()
+            && !*map_is_old
+            && !silences.has_reports()
+            && self.doubts.is_empty()
+        {
             return false;
         }
         let mut errands = self.common.errands();
         leaders_to_check
             .drain(..)
             .for_each(|cell| errands.leaders_to_check.add(cell, &self.signal));
+        self.doubts.drain(..).for_each(|doubt| errands.doubts.add(doubt));
         errands.map_is_old |= std::mem::take(map_is_old);
         while let Some((cell, report)) = silences.poll_report() {
             errands.report(cell, report);

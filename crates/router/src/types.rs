@@ -248,6 +248,12 @@ pub struct Counters {
     pub mirror_hits: u64,
     /// Keys that they lacked, and that went to their owners next.
     pub mirror_misses: u64,
+    /// Reads that a holder of bundles answered.
+    pub bundle_visits: u64,
+    /// Keys of which those holders had copies.
+    pub bundle_hits: u64,
+    /// Keys that they lacked, and that were asked for elsewhere.
+    pub bundle_misses: u64,
     /// Moves heard of through feeds.
     pub feed_items: u64,
     /// Signs heard of, or withdrawn, through feeds.

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ConnectionId, KeyHash, ServerId};
 
+/// Fewer keys than this aren't worth signs, nor a search for their cell. Guessed.
+pub const SET_KEYS_MIN: usize = 6;
+/// With fewer cells, that search could cost more round trips than it saves servers. Guessed.
+pub const SEARCHED_CELLS_MIN: usize = 5;
+
 /// What a server says of one key. It replaces whatever that server said of it before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sign {
@@ -46,13 +51,30 @@ pub struct SignNews {
     pub signs: Vec<Sign>,
 }
 
+/// What a router asks about one server's signs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SignRequest {
+    /// Those that still stand. The answer may cover only the end of the span.
+    Page(SignSpan),
+    /// What it now says of these keys. The answer's span is empty.
+    Keys(ServerId, Vec<KeyHash>),
+}
+
+impl SignRequest {
+    /// The server.
+    pub fn server(&self) -> ServerId {
+        let (Self::Page(SignSpan { server, .. }) | Self::Keys(server, _)) = self;
+        *server
+    }
+}
+
 /// Between the servers of a cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SignMessage {
     /// The sender's latest.
     News(SignNews),
     /// The router on this connection of the sender's has asked for some of the receiver's.
-    Ask(ConnectionId, SignSpan),
+    Ask(ConnectionId, SignRequest),
     /// The answer.
     Page(ConnectionId, SignNews),
 }

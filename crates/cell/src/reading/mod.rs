@@ -24,6 +24,8 @@ use huddle_copies::Bundles;
 use huddle_store::Fetch;
 use huddle_wire::KeyHash;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
+use huddle_wire::policy::Summary;
+use huddle_wire::signs::SEARCHED_CELLS_MIN;
 use huddle_wire::word::Word;
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
@@ -43,12 +45,12 @@ use crate::context::Context;
 use crate::copies::Copies;
 use crate::evidence::Evidence;
 use crate::expiry::{Expiry, HeldRead};
-use crate::hints::RecentItems;
 use crate::leader::Leader;
 use crate::meter::{Meter, value_bytes};
 use crate::pending::Pending;
 use crate::proposal::Requester;
-use crate::state::{ItemKey, State};
+use crate::signs::GatheredSets;
+use crate::state::ItemKey;
 
 /// The cell is advanced at least once in this many reads. Derived: well below the number at which
 /// `backpressure` takes the leader to be congested.
@@ -82,10 +84,13 @@ pub(crate) struct Reading<'a> {
     pub wall_clock: WallClock,
 }
 
+/// A read with a smaller part of its query than one in this many is of no gathered set. Guessed.
+const SET_PARTS_MAX: usize = 5;
+
 /// What a replica records of its work and of the reads that it serves. No value depends on it.
 pub(crate) struct Traffic {
     pub meter: Meter,
-    pub recent: RecentItems,
+    pub gathered: GatheredSets,
     pub evidence: Evidence,
     /// Routers' questions without keys that it has answered.
     pub pings: u64,
@@ -93,18 +98,32 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub fn new(now: Time) -> Self {
+    pub fn new() -> Self {
         Self {
             meter: Meter::default(),
-            recent: RecentItems::new(now),
+            gathered: GatheredSets::default(),
             evidence: Evidence::default(),
             pings: 0,
             advised: Advised::default(),
         }
     }
 
-    fn note_recent(&mut self, now: Time, state: &State, served: &[KeyHash]) {
-        self.recent.record(now, served, |hash| !state.slots.is_home(hash.slot()));
+    fn note_set(
+        &mut self,
+        now: Time,
+        context: &Context,
+        summary: Option<&Summary>,
+        served: &[KeyHash],
+    ) {
+        let is_scattered = summary.is_some_and(|it| served.len() * SET_PARTS_MAX < it.items.into());
+        if !is_scattered
+            && context.map.cells.len() >= SEARCHED_CELLS_MIN
+            && let Some(seat) =
+                context.replica.seats().servers.iter().position(|&it| it == context.config.me)
+        {
+            self.gathered
+                .record(now, seat, served, |hash| !context.state.slots.is_home(hash.slot()));
+        }
     }
 }
 
@@ -123,6 +142,7 @@ impl Cell {
             || self.context.has_proposed()
             || !self.unchecked.is_empty()
             || !self.waiting_reads.is_empty()
+            || !self.traffic.gathered.news.is_empty()
             || !self.locked_out.is_empty()
             || !self.borrowers.is_empty()
             || self.traffic.evidence.needs_timer()
@@ -328,7 +348,7 @@ impl Reading<'_> {
         let word = self.word(read);
         self.context.reply(requester, ReplyBody::Read { answers, news, dates, word, lent });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
-        self.traffic.note_recent(now, &self.context.state, &served);
+        self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);
         self.traffic.evidence.record(
             now,
             self.leader.as_deref_mut(),

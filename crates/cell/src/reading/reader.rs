@@ -159,7 +159,7 @@ impl Cell {
         if let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) {
             self.traffic.advised.review(leader, &items);
         }
-        self.traffic.note_recent(now, &self.context.state, &items);
+        self.traffic.note_set(now, &self.context, summary.as_ref(), &items);
         self.traffic.evidence.record(now, self.leader.as_mut(), summary.as_ref(), items);
         self.traffic.evidence.count(self.leader.as_mut(), more_items);
     }

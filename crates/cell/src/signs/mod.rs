@@ -1,9 +1,10 @@
-//! The signs that this server has announced (`huddle_wire::signs`).
+//! The signs that this server has announced (`huddle_wire::signs`), of its bundles and of its cell's sets (`gathered`).
 //!
 //! It tells its news to its two peers, so that each replica's feed has that of the whole cell (`heard`). The
 //! list itself stays here, and a router's request for a page of it is passed on. So a server that is down, or
 //! has restarted, gives a new router no sign. Nothing is durable.
 
+mod gathered;
 mod heard;
 
 use std::collections::BTreeMap;
@@ -12,10 +13,11 @@ use std::time::Duration;
 use huddle_base::{SeededMap, Time};
 use huddle_wire::control::Notice;
 use huddle_wire::peer::CellMessage;
-use huddle_wire::signs::{Sign, SignKind, SignMessage, SignNews, SignSpan};
+use huddle_wire::signs::{Sign, SignKind, SignMessage, SignNews, SignRequest, SignSpan};
 use huddle_wire::{ConnectionId, KeyHash, ServerId};
 
 use crate::context::Context;
+pub(crate) use gathered::GatheredSets;
 pub(crate) use heard::HeardSigns;
 
 /// News waits at most this long, to share a message. Derived: a set that lives for a second loses 1% of its gain.
@@ -91,11 +93,17 @@ impl OwnSigns {
     }
 
     /// A router asks for the signs of any of the cell's servers.
-    pub fn handle_request(&self, context: &mut Context, connection: ConnectionId, span: SignSpan) {
-        if span.server == context.config.me {
-            context.notify(connection, Notice::Signs(self.page(span)));
-        } else if context.replica.seats().servers.contains(&span.server) {
-            context.send(span.server, CellMessage::Signs(SignMessage::Ask(connection, span)));
+    pub fn handle_request(
+        &self,
+        context: &mut Context,
+        connection: ConnectionId,
+        request: SignRequest,
+    ) {
+        let server = request.server();
+        if server == context.config.me {
+            context.notify(connection, Notice::Signs(self.answer(request)));
+        } else if context.replica.seats().servers.contains(&server) {
+            context.send(server, CellMessage::Signs(SignMessage::Ask(connection, request)));
         }
     }
 
@@ -108,11 +116,22 @@ impl OwnSigns {
     ) {
         match message {
             SignMessage::News(news) => heard.record(now, news, context.replica.seats().servers),
-            SignMessage::Ask(connection, span) => {
-                let page = SignMessage::Page(connection, self.page(span));
+            SignMessage::Ask(connection, request) => {
+                let page = SignMessage::Page(connection, self.answer(request));
                 context.send(from, CellMessage::Signs(page));
             }
             SignMessage::Page(connection, page) => context.notify(connection, Notice::Signs(page)),
+        }
+    }
+
+    fn answer(&self, request: SignRequest) -> SignNews {
+        match request {
+            SignRequest::Page(span) => self.page(span),
+            SignRequest::Keys(server, hashes) => {
+                let sign = |hash| Sign { hash, kind: self.kind_of(hash) };
+                let signs = hashes.into_iter().take(PAGE_SIGNS_MAX).map(sign).collect();
+                SignNews { span: SignSpan { server, after: 0, through: 0 }, signs }
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 21] = [
+const ROUTER_COUNTERS: [RouterMetric; 24] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -35,6 +35,9 @@ const ROUTER_COUNTERS: [RouterMetric; 21] = [
     ("mirror_visits", "Reads that a mirror answered", |all| all.mirror_visits),
     ("mirror_hits", "Keys that those mirrors held", |all| all.mirror_hits),
     ("mirror_misses", "Keys that they lacked", |all| all.mirror_misses),
+    ("bundle_visits", "Reads that a holder of bundles answered", |all| all.bundle_visits),
+    ("bundle_hits", "Keys of which those holders had copies", |all| all.bundle_hits),
+    ("bundle_misses", "Keys that those holders lacked", |all| all.bundle_misses),
     ("feed_items", "Moves heard of through feeds", |all| all.feed_items),
     ("feed_signs", "Signs heard of, or withdrawn, through feeds", |all| all.feed_signs),
 ];

@@ -161,6 +161,7 @@ impl Node {
                 }
                 None
             }
+            Control::SkipArrivals if self.relay.skip_arrivals(connection) => None,
             Control::GetCopyHolders { id, item } => Some(self.copy_holders(id, item)),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {

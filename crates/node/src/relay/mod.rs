@@ -13,7 +13,7 @@
 
 mod supplier;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,7 +42,8 @@ const BATCH_ITEMS_MAX: usize = 16_384;
 /// This server as a relay.
 #[derive(Debug, Default)]
 pub(crate) struct Relay {
-    subscribers: BTreeSet<ConnectionId>,
+    /// Each with whether it wants only the signs.
+    subscribers: BTreeMap<ConnectionId, bool>,
     sources: BTreeMap<CellId, Source>,
     batch: Vec<News>,
     batch_items: usize,
@@ -63,12 +64,17 @@ struct Source {
 impl Relay {
     pub fn subscribe(&mut self, connection: ConnectionId) {
         if self.subscribers.len() < SUBSCRIBERS_MAX {
-            self.subscribers.insert(connection);
+            self.subscribers.insert(connection, false);
         }
     }
 
+    /// Says whether the connection is a subscriber's.
+    pub fn skip_arrivals(&mut self, connection: ConnectionId) -> bool {
+        self.subscribers.get_mut(&connection).map(|skips| *skips = true).is_some()
+    }
+
     pub fn unsubscribe(&mut self, connection: ConnectionId) {
-        if self.subscribers.remove(&connection) && self.subscribers.is_empty() {
+        if self.subscribers.remove(&connection).is_some() && self.subscribers.is_empty() {
             *self = Self::default();
         }
     }
@@ -122,7 +128,11 @@ impl Relay {
         }
         (self.sent_at, self.batch_items) = (now, 0);
         let batch: Arc<[News]> = std::mem::take(&mut self.batch).into();
-        self.subscribers.iter().map(|&to| (to, Notice::Relayed(batch.clone()))).collect()
+        let only_signs =
+            |news: &News| News { arrived: Vec::new(), signs: news.signs.clone(), ..*news };
+        let signs: Arc<[News]> = batch.iter().map(only_signs).collect();
+        let notice = |skips| Notice::Relayed(Arc::clone(if skips { &signs } else { &batch }));
+        self.subscribers.iter().map(|(&to, &skips)| (to, notice(skips))).collect()
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {

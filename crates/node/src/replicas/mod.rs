@@ -172,7 +172,7 @@ impl Replicas {
                 revocation_interval: *revocation_interval,
                 bundles: *bundles,
             };
-            let cell = Cell::new(config, replica, map.clone(), now);
+            let cell = Cell::new(config, replica, map.clone());
             self.seat = Some(Seat { id, cell, is_unstarted: false, vacating_since: None });
             self.follow_start(now, map);
         }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use huddle_commands::changes::Change;
 use huddle_router::{Found, Options, Output, Want};
-use huddle_wire::control::{Control, HintList, Notice};
+use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::keyspace::{Cursor, Database, List};
 use huddle_wire::moves::MoveMessage;
@@ -285,7 +285,7 @@ fn a_page_of_hints_names_a_crowded_hash_once() {
     let (mut shop, home, other) = open_small();
     move_twins(&mut shop, home, other);
     let (leader, hash) = (shop.leader_of(other).unwrap(), KeyHash::of(&twin(0)));
-    shop.tell(leader, Control::GetHints { list: HintList::All, from: KeyHash(0) });
+    shop.tell(leader, Control::GetHints { from: KeyHash(0) });
     shop.wait_until("it has a page", |cluster| !cluster.notices.is_empty());
     let Notice::Hints { owned, next, .. } = shop.notices.remove(0) else { panic!("it is none") };
     assert!(owned == [hash] && next.is_none(), "it has {} hints", owned.len());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
 use huddle_router::{Found, Want};
 use huddle_wire::codec::Message;
-use huddle_wire::control::{Control, HintList, Notice};
+use huddle_wire::control::{Control, Notice};
 use huddle_wire::coordination::Order;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::peer::{CellMessage, PeerMessage};
@@ -84,7 +84,7 @@ fn pages_of_hints_end_though_thousands_of_keys_share_a_hash() {
         assert!(matches!(shop.notices.remove(0), Notice::Moved { count: 2100, .. }));
     }
     let leader = shop.leader_of(other).unwrap();
-    shop.tell(leader, Control::GetHints { list: HintList::All, from: KeyHash::of(&twin(0)) });
+    shop.tell(leader, Control::GetHints { from: KeyHash::of(&twin(0)) });
     shop.run(Duration::from_millis(5));
     assert!(matches!(shop.notices[..], [Notice::Hints { next: None, .. }]));
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use huddle_router::Options;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::feed::FeedMessage;
 use huddle_wire::peer::PeerMessage;
-use huddle_wire::{CellId, ConnectionId, Port, ServerId};
+use huddle_wire::{CellId, ConnectionId, Port, ServerId, Settings};
 
 use crate::harness::{Cluster, Packet};
 use crate::shop::{ITEMS, Shop};
@@ -18,8 +19,13 @@ type Told = Rc<RefCell<BTreeSet<(ServerId, ServerId)>>>;
 
 /// Each server counts `others` more routers. The router hears of no arrival from a leader.
 fn among(others: u64) -> (Shop, Told) {
-    let (mut shop, told) = (Shop::open(9, 9), Told::default());
-    for (server, number) in (0..9).flat_map(|server| (0..others).map(move |it| (server, it))) {
+    shop_among(Shop::open(9, 9), others)
+}
+
+fn shop_among(mut shop: Shop, others: u64) -> (Shop, Told) {
+    let (servers, told) = (shop.map().servers.len() as u32, Told::default());
+    for (server, number) in (0..servers).flat_map(|server| (0..others).map(move |it| (server, it)))
+    {
         let (now, connection) = (shop.now, Cluster::operator(server).0 + 1000 + number);
         shop.node(server).handle_control(now, ConnectionId(connection), Control::UsesRelay);
     }
@@ -94,4 +100,18 @@ fn news_flows_again_after_the_death_of_a_relay_or_a_supplier_or_their_leaders() 
         shop.run(Duration::from_secs(10));
         assert!((0..3).all(|target| hears_of_a_move(&mut shop, CellId(target))), "{victim}");
     }
+}
+
+#[test]
+fn a_router_without_room_for_hints_gets_only_signs_from_its_relay() {
+    let (mut shop, _) = shop_among(Shop::open_with(15, 15, Settings::default()), 40);
+    shop.restart_router(Options { hint_bytes_max: 0, copies: 0, ..Options::default() });
+    shop.run(Duration::from_secs(10));
+    shop.loses = Box::new(|packet| matches!(packet, Packet::Notice(_, Notice::Feed { .. })));
+    hears_of_a_move(&mut shop, CellId(0));
+    let before = shop.router().counters().feed_items;
+    hears_of_a_move(&mut shop, CellId(1));
+    shop.read(0..40);
+    shop.run(Duration::from_millis(100));
+    assert_eq!((shop.read(0..40), shop.router().counters().feed_items), (1, before));
 }

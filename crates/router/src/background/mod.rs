@@ -12,16 +12,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use huddle_base::{Time, probe};
-use huddle_wire::control::{Control, HintList};
+use huddle_wire::control::Control;
 use huddle_wire::copies::ToGrantor;
+use huddle_wire::signs::{SEARCHED_CELLS_MIN, SignRequest};
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
 use crate::cluster::Cluster;
 use crate::common::Askers;
+use crate::hints::doubts::Doubts;
 use crate::hints::fetch::{Cursor, HintFetch};
 use crate::hints::gaps::SignGaps;
-use crate::hints::refresh::HintRefresh;
 use crate::relay::RelayChoice;
 use crate::shared::Shared;
 use crate::subscriptions::Subscriptions;
@@ -34,8 +35,6 @@ const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// In a crowd, a router that has lost its relay looks for another this long, before it turns to every
 /// leader. Guessed: news that it misses costs a redirect.
 const RELAY_PATIENCE: Duration = Duration::from_secs(5);
-/// With fewer cells, sampling could cost more round trips than it saves servers. Guessed.
-const SAMPLING_CELLS_MIN: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -43,8 +42,10 @@ pub(crate) struct Background {
     relay: RelayChoice,
     awaits_relay_until: Time,
     fetch: HintFetch,
-    refresh: HintRefresh,
+    /// Whether it has given up the feed of arrivals.
+    goes_by_signs: bool,
     gaps: SignGaps,
+    doubts: Doubts,
     /// The routers that wait to hear from each cell's leader.
     waiting: Askers,
     live_cells: usize,
@@ -61,17 +62,26 @@ impl Background {
     }
 
     /// Says whether an item without a hint may well be away from home.
-    fn judge_hints(&self, shared: &Shared) {
-        let are_lacking = shared.cluster.map().settings.placement == Placement::Adaptive
-            && self.live_cells >= SAMPLING_CELLS_MIN
-            && (shared.common.hints.read().has_overflowed() || !self.fetch.cover(self.live_cells));
+    fn judge_hints(&mut self, shared: &Shared) {
+        let may_search = shared.cluster.map().settings.placement == Placement::Adaptive
+            && self.live_cells >= SEARCHED_CELLS_MIN;
+        let has_overflowed = shared.common.hints.read().has_overflowed();
+        if has_overflowed {
+            self.fetch.retain(|_| false);
+        }
+        if has_overflowed && may_search && !std::mem::replace(&mut self.goes_by_signs, true) {
+            probe::hit("router: gave up a hint for every item");
+            // Without the feed they would only grow old.
+            shared.common.hints.write().clear();
+        }
+        let are_lacking = may_search && (has_overflowed || !self.fetch.cover(self.live_cells));
         shared.common.hints_are_lacking.store(are_lacking, Relaxed);
     }
 
     pub fn due(&self, shared: &Shared) -> Time {
         let map_at = if shared.cluster.map_is_old { self.map_at } else { Time::NEVER };
         let hints_at =
-            self.fetch.due().min(self.refresh.due()).min(self.gaps.due()).min(self.relay.due());
+            self.fetch.due().min(self.gaps.due()).min(self.doubts.due()).min(self.relay.due());
         let timers = [self.subscriptions.due(), hints_at, shared.common.copies().due(), map_at];
         timers.into_iter().fold(self.prices_at, Time::min)
     }
@@ -95,12 +105,10 @@ impl Background {
         if is_relayed || (now >= self.awaits_relay_until && !shared.cluster.is_starved(now)) {
             self.subscriptions.set_relayed(now, is_relayed, &mut shared.cluster);
         }
-        self.ask_for_hints(now, shared);
-        self.gaps.advance(now, |span| {
-            if let Some(seat) = shared.cluster.seat_of(span.server) {
-                self.subscriptions.send(seat.cell(), Control::GetSigns(span), &mut shared.cluster);
-            }
+        self.fetch.advance(now, |Cursor { cell, from }| {
+            self.subscriptions.send(cell, Control::GetHints { from }, &mut shared.cluster)
         });
+        self.ask_for_signs(now, errands.doubts, &mut shared.cluster);
         self.judge_hints(shared);
         let Shared { cluster, common, .. } = shared;
         cluster.map_is_old |= errands.map_is_old;
@@ -158,36 +166,20 @@ impl Background {
         }
     }
 
-    fn ask_for_hints(&mut self, now: Time, shared: &mut Shared) {
-        let (list, cells) = (self.recent_list(shared), shared.cluster.map().cells.len());
-        let hints = shared.common.hints.read();
-        let needs_refresh = hints.has_overflowed() && hints.capacity() > 0;
-        drop(hints);
-        let mut ask = |Cursor { cell, list, from }| {
-            self.subscriptions.send(cell, Control::GetHints { list, from }, &mut shared.cluster)
+    fn ask_for_signs(&mut self, now: Time, doubts: Doubts, cluster: &mut Cluster) {
+        let mut ask = |request: SignRequest| {
+            if let Some(seat) = cluster.seat_of(request.server()) {
+                self.subscriptions.send(seat.cell(), Control::GetSigns(request), cluster);
+            }
         };
-        self.fetch.advance(now, &mut ask);
-        if needs_refresh
-            && let Some((cell, from)) = self.refresh.advance(now, cells)
-            && !self.fetch.is_reading(cell)
-        {
-            probe::hit("router: a full hint table was refreshed");
-            ask(Cursor { cell, list, from });
-        }
+        self.gaps.advance(now, |span| ask(SignRequest::Page(span)));
+        self.doubts.advance(now, doubts).into_iter().for_each(ask);
     }
 
-    /// The items that are being read, or as many of them as make one cell's share of the table.
-    fn recent_list(&self, shared: &Shared) -> HintList {
-        let part = shared.common.hints.read().capacity() / self.live_cells.max(1);
-        HintList::Recent { items_max: u32::try_from(part).unwrap_or(u32::MAX) }
-    }
-
-    /// Starts to fetch a cell's hints, unless the table is full. A full table is only refreshed.
+    /// Starts to fetch a cell's hints, unless the table is too small for them all.
     fn begin_fetch(&mut self, cell: CellId, shared: &Shared) {
-        let list = self.recent_list(shared);
-        let hints = shared.common.hints.read();
-        if hints.len() < hints.capacity() {
-            self.fetch.begin(cell, list);
+        if !shared.common.hints.read().has_overflowed() {
+            self.fetch.begin(cell);
         }
     }
 

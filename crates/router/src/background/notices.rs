@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
-use huddle_wire::control::{Control, HintList, Notice};
+use huddle_wire::control::{Control, Notice};
 use huddle_wire::copies::{GrantorSays, ToHolder};
 use huddle_wire::signs::SignNews;
 use huddle_wire::snapshot::Entry;
@@ -37,6 +37,7 @@ impl Background {
                     shared,
                 );
             }
+            self.decline_arrivals(from, parts.iter().any(|it| !it.arrived.is_empty()), shared);
             return;
         }
         let Some(subscribed) = self.subscriptions.cell_at(from) else { return };
@@ -72,6 +73,7 @@ impl Background {
                     self.begin_fetch(cell, shared);
                 }
                 take_arrivals(Entry { cell, index: through }, &arrived, shared);
+                self.decline_arrivals(from, !arrived.is_empty(), shared);
                 self.take_sign_news(&signs, shared);
                 self.leave_feed_to_relay(now, cell, shared);
             }
@@ -79,15 +81,9 @@ impl Background {
                 self.gaps.handle_page(now, page.span);
                 take_signs(&page, shared);
             }
-            Notice::Hints { cell, list, owned, next } if cell == subscribed => {
-                take_page(cell, list, &owned, shared);
-                if !self.fetch.handle_page(now, cell, list, next) {
-                    self.refresh.handle_page(cell, list, next);
-                }
-                // The table is full, so stop fetching hints for items that nobody is reading.
-                if shared.common.hints.read().has_overflowed() {
-                    self.fetch.retain(|cursor| cursor.list != HintList::All);
-                }
+            Notice::Hints { cell, owned, next } if cell == subscribed && !self.goes_by_signs => {
+                take_page(cell, &owned, shared);
+                self.fetch.handle_page(now, cell, next);
             }
             Notice::Copies(ToHolder { body: GrantorSays::NotLeader(leader), .. }) => {
                 cluster.set_leader(now, subscribed, leader);
@@ -98,6 +94,12 @@ impl Background {
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}
+        }
+    }
+
+    fn decline_arrivals(&self, from: ServerId, has_sent_any: bool, shared: &mut Shared) {
+        if has_sent_any && self.goes_by_signs {
+            shared.cluster.outputs.push_back(Output::Control(from, Control::SkipArrivals));
         }
     }
 
@@ -152,13 +154,10 @@ fn take_signs(news: &SignNews, shared: &Shared) -> bool {
     true
 }
 
-fn take_page(cell: CellId, list: HintList, owned: &[KeyHash], shared: &Shared) {
+fn take_page(cell: CellId, owned: &[KeyHash], shared: &Shared) {
     for hashes in owned.chunks(HINTS_PER_LOCK) {
         shared.common.hints.read().prefetch(hashes.iter().copied());
         let mut hints = shared.common.hints.write();
-        match list {
-            HintList::Recent { .. } => hashes.iter().for_each(|&hash| hints.renew(hash, cell)),
-            HintList::All => hashes.iter().for_each(|&hash| hints.offer(hash, cell)),
-        }
+        hashes.iter().for_each(|&hash| hints.insert(hash, cell));
     }
 }

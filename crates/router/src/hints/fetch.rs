@@ -1,8 +1,7 @@
 //! Fetches the hints that no feed will bring: those from before a subscription, or from a gap in
 //! it.
 //!
-//! A cell is asked first for the items that are being read, and then for all its other displaced
-//! items. Both lists are sorted like the table's pages. So a list that is too large overflows the
+//! A cell's list is sorted like the table's pages. So a list that is too large overflows the
 //! first page at once, and the router stops fetching it.
 //!
 //! At most one page is outstanding, and cells are asked in turn. The pause after a page grows with
@@ -12,7 +11,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::control::HintList;
 use huddle_wire::{CellId, KeyHash};
 
 /// The shortest pause between pages. Guessed.
@@ -30,7 +28,6 @@ pub(super) fn pause_after(page_took: Duration) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Cursor {
     pub cell: CellId,
-    pub list: HintList,
     pub from: KeyHash,
 }
 
@@ -55,13 +52,9 @@ impl HintFetch {
         self.finished * 10 >= cells * 9 && self.queue.len() * 10 <= cells
     }
 
-    pub fn is_reading(&self, cell: CellId) -> bool {
-        self.queue.iter().any(|cursor| cursor.cell == cell)
-    }
-
-    /// Reads `cell` from the start of `list`.
-    pub fn begin(&mut self, cell: CellId, list: HintList) {
-        let start = Cursor { cell, list, from: KeyHash(0) };
+    /// Reads `cell` from the start.
+    pub fn begin(&mut self, cell: CellId) {
+        let start = Cursor { cell, from: KeyHash(0) };
         match self.queue.iter().position(|cursor| cursor.cell == cell) {
             Some(position) => {
                 self.queue[position] = start;
@@ -93,23 +86,14 @@ impl HintFetch {
         }
     }
 
-    /// Says whether this is the page that was awaited.
-    pub fn handle_page(
-        &mut self,
-        now: Time,
-        cell: CellId,
-        list: HintList,
-        next: Option<KeyHash>,
-    ) -> bool {
-        let awaited = self.queue.front().is_some_and(|it| (it.cell, it.list) == (cell, list));
-        let Some(asked_at) = self.asked_at.take_if(|_| awaited) else { return false };
+    pub fn handle_page(&mut self, now: Time, cell: CellId, next: Option<KeyHash>) {
+        let awaited = self.queue.front().is_some_and(|it| it.cell == cell);
+        let Some(asked_at) = self.asked_at.take_if(|_| awaited) else { return };
         self.queue.pop_front();
-        match (next, list) {
-            (Some(from), _) => self.queue.push_back(Cursor { cell, list, from }),
-            (None, HintList::Recent { .. }) => self.begin(cell, HintList::All),
-            (None, HintList::All) => self.finished += 1,
+        match next {
+            Some(from) => self.queue.push_back(Cursor { cell, from }),
+            None => self.finished += 1,
         }
         self.next_at = now + pause_after(now - asked_at);
-        true
     }
 }

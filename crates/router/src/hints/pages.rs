@@ -39,9 +39,8 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         self.entries
     }
 
-    /// How many entries it can take before its fullest pages begin to overflow.
-    pub fn capacity(&self) -> usize {
-        self.page_count * self.page_entries_max * 9 / 10
+    pub fn clear(&mut self) {
+        (self.pages, self.entries, self.entry_bytes) = Default::default();
     }
 
     pub fn bytes(&self) -> usize {
@@ -91,14 +90,14 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
     }
 
     /// Makes `value` the key's only one.
-    pub fn put(&mut self, hash: KeyHash, value: u32, may_evict: bool) {
+    pub fn put(&mut self, hash: KeyHash, value: u32) {
         match self.position(hash, |_| true) {
             Some(position) if value >> VALUE_BITS == 0 => {
                 self.change(hash, |page| page.replace(position, value))
             }
             found => {
                 found.into_iter().for_each(|_| self.remove(hash));
-                self.add(hash, value, may_evict);
+                self.add(hash, value);
             }
         }
     }
@@ -112,7 +111,7 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
     /// Adds or removes one of the key's values.
     pub fn set(&mut self, hash: KeyHash, value: u32, is_present: bool) {
         match (self.position(hash, |it| it == value), is_present) {
-            (None, true) => self.add(hash, value, true),
+            (None, true) => self.add(hash, value),
             (Some(position), false) => self.change(hash, |page| page.remove(position)),
             _ => {}
         }
@@ -123,7 +122,7 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         page.search(hash).find(|&position| is_wanted(page.value(position)))
     }
 
-    fn add(&mut self, hash: KeyHash, value: u32, may_evict: bool) {
+    fn add(&mut self, hash: KeyHash, value: u32) {
         let entries_max = self.page_entries_max;
         if entries_max == 0 || value >> VALUE_BITS != 0 {
             return self.overflowed = true;
@@ -131,9 +130,6 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         self.pages.resize_with(self.page_count, Page::default);
         if self.pages[self.page_of(hash)].len() == entries_max {
             self.overflowed = true;
-            if !may_evict {
-                return;
-            }
             self.change(hash, Page::evict);
         }
         self.change(hash, |page| page.insert(hash, value, entries_max));

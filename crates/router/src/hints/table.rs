@@ -54,11 +54,6 @@ impl Hints {
         self.pages.len()
     }
 
-    /// How many hints it can take before its fullest pages begin to overflow.
-    pub fn capacity(&self) -> usize {
-        self.pages.capacity()
-    }
-
     /// Whether it holds none.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
@@ -92,18 +87,16 @@ impl Hints {
 
     /// The item is in `cell`, which isn't its home. Another hint may be dropped to make room.
     pub fn insert(&mut self, hash: KeyHash, cell: CellId) {
-        self.put(hash, cell, true);
+        match self.exceptions.get_mut(&hash) {
+            Some(exception) => *exception = Some(cell),
+            None => self.pages.put(hash, cell.0.into()),
+        }
     }
 
-    /// Like [`Self::insert`], for an item that is being read elsewhere: the hint counts as used.
-    pub fn renew(&mut self, hash: KeyHash, cell: CellId) {
-        self.insert(hash, cell);
-        self.get(hash);
-    }
-
-    /// Like [`Self::insert`], but only if there is room.
-    pub fn offer(&mut self, hash: KeyHash, cell: CellId) {
-        self.put(hash, cell, false);
+    /// Drops every hint.
+    pub fn clear(&mut self) {
+        self.pages.clear();
+        (self.exceptions, self.exceptions_by_age) = Default::default();
     }
 
     /// The item has gone home.
@@ -133,13 +126,5 @@ impl Hints {
                 None => self.remove(oldest),
             }
         }
-    }
-
-    fn put(&mut self, hash: KeyHash, cell: CellId, may_evict: bool) {
-        if let Some(exception) = self.exceptions.get_mut(&hash) {
-            *exception = Some(cell);
-            return;
-        }
-        self.pages.put(hash, cell.0.into(), may_evict);
     }
 }

@@ -32,6 +32,8 @@ pub(super) enum Stage {
     Sent(RequestId),
     /// It waits for a mirror, and is ready for its cell if that doesn't have it.
     AtMirror,
+    /// It waits for a holder, and is ready for its cell if that doesn't have it.
+    AtHolder,
     /// The same key comes earlier, at this position.
     DuplicateOf(u32),
     Done,
@@ -114,6 +116,12 @@ impl KeySearch {
         self.wants_copy = false;
     }
 
+    /// Tries the key where others are. If it is there, any hint of another cell is wrong.
+    pub fn guess(&mut self, cell: CellId) {
+        self.hint_was_wrong |= self.reason == Reason::Hint && self.cell != cell;
+        self.direct_to(cell, Reason::Guess);
+    }
+
     /// It has had an answer, and needs a later one from the same cell.
     pub fn ask_again(&mut self) {
         *self = Self {
@@ -144,7 +152,12 @@ impl KeySearch {
         let home = shared.cluster.home(self.hash);
         match redirect {
             Redirect::AskHome if self.reason == Reason::Guess && self.cell != home => {
-                self.direct_to(home, Reason::Home);
+                let hint = std::mem::take(&mut self.hint_was_wrong)
+                    .then(|| shared.common.hints.read().get(self.hash));
+                match hint.flatten() {
+                    Some(hinted) => self.direct_to(hinted, Reason::Hint),
+                    None => self.direct_to(home, Reason::Home),
+                }
                 self.stage = Stage::Unlocated;
                 return;
             }
@@ -172,7 +185,13 @@ impl KeySearch {
     #[inline]
     pub fn note_answer(&mut self, cell: CellId, shared: &mut Shared) {
         let Self { hash, hint_was_wrong, .. } = *self;
-        if hint_was_wrong || !matches!(self.reason, Reason::Home | Reason::Hint) {
+        let is_news = match self.reason {
+            // The set's signs will lead there again.
+            Reason::Home | Reason::Guess => false,
+            Reason::Hint => cell != self.cell,
+            _ => true,
+        };
+        if hint_was_wrong || is_news {
             shared.sightings.push(Sighting { hash, cell, hint_was_wrong });
         }
         self.cell = cell;

@@ -1,61 +1,92 @@
 //! Finds items that have no hint, when the hint table is still filling, too small, or off.
 //!
-//! Asking each key's home would contact as many servers as hashing does. But keys that are read
-//! together have probably been moved to one cell. So a query works in steps. It asks one home for
-//! its keys (a *sample*), and then tries all its unlocated keys at the cell where most of its other
-//! keys have turned out to be (a *guess*). Keys that are left after a few steps are asked of their
-//! homes.
+//! Asking each key's home would contact as many servers as hashing does. But keys that are read together have
+//! probably been moved to one cell. So a query tries them all at the cells that its signs name (a *guess*).
 //!
-//! The sampled home would have been asked anyway, so a sample costs time but no fan-out. The router
-//! doesn't learn to stop sampling where it never helps. The journal calls a sample a *pilot*.
+//! With no sign, it first asks one home about a few keys (a *sample*), and guesses only if those turn out to be
+//! together. That home would have been asked anyway, so a sample costs time but no fan-out.
+//!
+//! Whatever is left goes to its home. So a key reaches its owner after two round trips at most, unless a set
+//! that has no sign turns out to be gathered without it. `journal/signs.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use huddle_base::Time;
+use huddle_base::{Time, probe};
 use huddle_wire::CellId;
+use huddle_wire::signs::SET_KEYS_MIN;
 
 use super::key_search::{KeySearch, Reason, Stage};
 use crate::cluster::Cluster;
 
-/// With fewer unlocated keys than this, their homes are asked at once. Guessed.
-const UNLOCATED_MIN: usize = 6;
-/// The most samples for one query. Guessed.
-const SAMPLES_MAX: u8 = 3;
-/// The most guesses before the first sample, and again after it. They are counted apart because the
-/// first ones follow hints, which may all be for popular items outside the set. Guessed.
-const GUESSES_MAX: usize = 3;
+/// A sample has at least this many keys, since one can't show whether they are together.
+const SAMPLE_KEYS_MIN: usize = 2;
+/// The most cells that are tried at once. Guessed.
+const GUESSES_MAX: usize = 4;
+/// Hints that differ from a guess are believed if they are for no more than one key in this many. Otherwise they
+/// are from before the set gathered. Guessed.
+const STRAYS_DIVISOR: usize = 4;
 /// A step that takes longer is waiting for a cell that is down, which mustn't hold up other keys.
 /// Guessed: twice the longest delay before a hedge.
 const STEP_TIMEOUT: Duration = Duration::from_millis(250);
-/// No step begins after this long, or slow round trips would add up to a slow query. Guessed: the
-/// longest delay before a hedge.
-const EXPLORING_MAX: Duration = Duration::from_millis(120);
+
+/// What a query's signs say of its keys, by their positions.
+#[derive(Debug, Default)]
+pub(super) struct Clues {
+    /// Those that are signs of a set, with its cell.
+    pub owned: Vec<(u32, CellId)>,
+    /// Those that many sets share, in order. They are no likelier to be with this one.
+    pub shared: Vec<u32>,
+    /// Whether a holder has had its set already.
+    pub are_leftovers: bool,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Sampling {
-    samples: u8,
-    guessed: Vec<CellId>,
-    guesses_before_samples: usize,
+    /// The keys of the sample that is under way.
+    sample: Vec<usize>,
+    pub samples: u8,
+    /// Further cells that are yet to be asked for all the guessed keys.
+    other_guesses: Vec<CellId>,
     step_ends_at: Time,
-    began_at: Option<Time>,
 }
 
 impl Sampling {
-    /// Holds back the keys without hints, if there are enough to be worth it.
-    pub fn begin(per_key: &mut [KeySearch]) -> Option<Self> {
-        let unhinted = |key_search: &KeySearch| {
-            key_search.reason == Reason::Home && key_search.stage == Stage::NOW
+    /// Takes the first step, if any is worth it.
+    pub fn begin(now: Time, per_key: &mut [KeySearch], mut clues: Clues) -> Option<Self> {
+        clues.owned.retain(|&(position, _)| per_key[position as usize].stage == Stage::NOW);
+        let mut sampling = Self { step_ends_at: now + STEP_TIMEOUT, ..Self::default() };
+        let mut cells =
+            commonest(clues.owned.iter().map(|it| it.1)).map(|it| it.0).take(GUESSES_MAX);
+        let guess = cells.next();
+        let is_astray = |it: &&KeySearch| {
+            it.reason == Reason::Hint && guess.is_some_and(|cell| cell != it.cell)
         };
-        if per_key.iter().filter(|key_search| unhinted(key_search)).count() < UNLOCATED_MIN {
+        let doubts_hints =
+            per_key.iter().filter(is_astray).count() * STRAYS_DIVISOR > per_key.len();
+        for (position, key_search) in (0..).zip(&mut *per_key) {
+            let is_unknown =
+                key_search.reason == Reason::Home || doubts_hints && is_astray(&&*key_search);
+            if is_unknown
+                && key_search.stage == Stage::NOW
+                && clues.shared.binary_search(&position).is_err()
+            {
+                key_search.stage = Stage::Unlocated;
+            }
+        }
+        if let Some(cell) = guess {
+            probe::hit("router: followed the signs of a gathered set");
+            clues.owned.iter().for_each(|&(at, cell)| per_key[at as usize].guess(cell));
+            unlocated(per_key).for_each(|key_search| key_search.guess(cell));
+            sampling.other_guesses = cells.collect();
+        } else if clues.are_leftovers || !sampling.take_sample(per_key) {
+            unlocated(per_key).for_each(|key_search| key_search.stage = Stage::NOW);
             return None;
         }
-        let held = per_key.iter_mut().filter(|key_search| unhinted(key_search));
-        held.for_each(|key_search| key_search.stage = Stage::Unlocated);
-        Some(Self::default())
+        Some(sampling)
     }
 
-    /// Starts the next step if the last has ended.
+    /// Takes the next step if the last has ended.
     pub fn advance(&mut self, now: Time, per_key: &mut [KeySearch], cluster: &Cluster) {
         let is_exploring = |key_search: &KeySearch| {
             matches!(key_search.reason, Reason::Sample | Reason::Guess) && key_search.is_under_way()
@@ -67,42 +98,51 @@ impl Sampling {
             let home = cluster.home(key_search.hash);
             if key_search.cell != home {
                 key_search.direct_to(home, Reason::Home);
-                key_search.stage = Stage::Unlocated;
             }
             key_search.reason = Reason::Home;
         }
         self.step_ends_at = now + STEP_TIMEOUT;
-
-        let worthwhile = unlocated(per_key).count() >= UNLOCATED_MIN
-            && now - *self.began_at.get_or_insert(now) < EXPLORING_MAX;
-        let may_guess = self.guessed.len() - self.guesses_before_samples < GUESSES_MAX;
-        if worthwhile
-            && may_guess
-            && let Some(cell) = self.best_guess(per_key, cluster)
-        {
-            self.guessed.push(cell);
-            unlocated(per_key).for_each(|key_search| key_search.direct_to(cell, Reason::Guess));
-        } else if worthwhile && (self.samples == 0 || may_guess && self.samples < SAMPLES_MAX) {
-            if self.samples == 0 {
-                self.guesses_before_samples = self.guessed.len();
+        let sample = std::mem::take(&mut self.sample);
+        let displaced =
+            sample.iter().map(|&at| &per_key[at]).filter(|it| it.cell != cluster.home(it.hash));
+        match commonest(displaced.map(|it| it.cell)).next() {
+            Some((cell, count)) if 2 * count > sample.len() => {
+                unlocated(per_key).for_each(|key_search| key_search.guess(cell));
             }
-            self.samples += 1;
-            let home = commonest(unlocated(per_key).map(|key_search| key_search.cell));
-            let samples = unlocated(per_key).filter(|key_search| Some(key_search.cell) == home);
-            samples.for_each(|key_search| key_search.direct_to(key_search.cell, Reason::Sample));
-        } else {
-            unlocated(per_key)
-                .for_each(|key_search| key_search.direct_to(key_search.cell, Reason::Home));
+            // The set may have gathered at that very home.
+            None if !sample.is_empty() && self.samples == 1 && self.take_sample(per_key) => {}
+            _ => unlocated(per_key).for_each(|key_search| key_search.stage = Stage::NOW),
         }
     }
 
-    /// The cell, not yet tried, to which most of the query's keys are known to have moved.
-    fn best_guess(&self, per_key: &[KeySearch], cluster: &Cluster) -> Option<CellId> {
-        let displaced =
-            per_key.iter().filter(|key_search| key_search.cell != cluster.home(key_search.hash));
-        commonest(
-            displaced.map(|key_search| key_search.cell).filter(|cell| !self.guessed.contains(cell)),
-        )
+    /// Adds the other guesses to the keys that are `ready`, which are sorted.
+    pub fn add_guesses(&mut self, per_key: &[KeySearch], ready: &mut Vec<(CellId, u32)>) {
+        for cell in std::mem::take(&mut self.other_guesses) {
+            let guessed =
+                (0..).zip(per_key).filter(|(_, it)| it.reason == Reason::Guess && it.cell != cell);
+            ready.extend(guessed.map(|(position, _)| (cell, position)));
+            ready.sort_unstable();
+        }
+    }
+
+    /// Chooses the keys of as few homes as will do. Says whether enough are unlocated to be worth it.
+    fn take_sample(&mut self, per_key: &mut [KeySearch]) -> bool {
+        if unlocated(per_key).count() < SET_KEYS_MIN {
+            return false;
+        }
+        self.samples += 1;
+        let mut homes = commonest(unlocated(per_key).map(|key_search| key_search.cell));
+        while self.sample.len() < SAMPLE_KEYS_MIN
+            && let Some((home, _)) = homes.next()
+        {
+            for (position, key_search) in per_key.iter_mut().enumerate() {
+                if key_search.stage == Stage::Unlocated && key_search.cell == home {
+                    key_search.direct_to(home, Reason::Sample);
+                    self.sample.push(position);
+                }
+            }
+        }
+        true
     }
 }
 
@@ -110,8 +150,11 @@ fn unlocated(per_key: &mut [KeySearch]) -> impl Iterator<Item = &mut KeySearch> 
     per_key.iter_mut().filter(|key_search| key_search.stage == Stage::Unlocated)
 }
 
-fn commonest(cells: impl Iterator<Item = CellId>) -> Option<CellId> {
-    let mut counts = BTreeMap::<CellId, u32>::new();
-    cells.for_each(|cell| *counts.entry(cell).or_default() += 1);
-    counts.into_iter().max_by_key(|&(_, count)| count).map(|(cell, _)| cell)
+/// Each cell with its count, the highest first.
+fn commonest(cells: impl Iterator<Item = CellId>) -> std::vec::IntoIter<(CellId, usize)> {
+    let mut cells = Vec::from_iter(cells);
+    cells.sort_unstable();
+    let mut counts = Vec::from_iter(cells.chunk_by(PartialEq::eq).map(|it| (it[0], it.len())));
+    counts.sort_by_key(|&(_, count)| Reverse(count));
+    counts.into_iter()
 }

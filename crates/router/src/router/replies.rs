@@ -154,6 +154,7 @@ impl Router {
             let was_slow = cluster.median_latency.observe(latency, sent.positions.len());
             let server = cluster.server(server);
             server.slowness.record_reply(now, sent.sent_at, was_slow);
+            self.shared.holders.note_reply(sent.server, server, latency);
             server.served_read();
             self.shared.hedge_budget.earn();
             self.shared.fallback_budget.earn();

@@ -50,7 +50,7 @@ impl Router {
     }
 
     fn note_late_requests(&mut self, now: Time) {
-        let Shared { cluster, in_flight, .. } = &mut self.shared;
+        let Shared { cluster, in_flight, holders, .. } = &mut self.shared;
         for id in in_flight.newly_late(now, |server| cluster.server(server).progressed_at) {
             let Some(sent) = in_flight.get(id) else { continue };
             probe::hit("router: a request was late");
@@ -63,6 +63,9 @@ impl Router {
                 if cluster.leader(sent.cell) == Some(sent.server) {
                     cluster.suspect_leader(sent.cell);
                 }
+            }
+            if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
+                holders.note_late(sent.server);
             }
             // Only a leader takes a write, and the guard repeats its own pings.
             if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::List) {

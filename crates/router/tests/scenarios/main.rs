@@ -1,5 +1,6 @@
 //! One router against a fake cluster. Every query's fan-out is checked against what was sent.
 
+mod bundles;
 mod copies;
 mod crowds;
 mod failover;

@@ -6,70 +6,107 @@ use bytes::Bytes;
 use huddle_router::Options;
 use huddle_wire::CellId;
 use huddle_wire::control::Control;
+use huddle_wire::signs::SignKind;
 
-use crate::fake_cluster::{FakeCluster, keys, millis};
+use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 use crate::{assert_whole, plain};
 
-const CELLS: u16 = 5;
+const CELLS: u16 = 40;
 
-/// A table for about 2,000 hints, 10,000 displaced items that nobody reads, and `sets` that are
-/// read.
-fn old_cluster(sets: u16) -> (FakeCluster, Vec<Vec<Bytes>>) {
+/// A table for about 2,000 hints, 10,000 displaced items that nobody reads, and 20 sets that are read.
+fn old_cluster() -> (FakeCluster, Vec<Vec<Bytes>>) {
     let mut cluster = FakeCluster::cold(CELLS, Options { hint_bytes_max: 10_000, ..plain() });
     cluster.page_items = 64;
     for cell in 0..CELLS {
-        cluster.put(&keys(&format!("old{cell}:"), 2500), Some(CellId(cell)));
+        cluster.put(&keys(&format!("old{cell}:"), 250), Some(CellId(cell)));
     }
-    let sets: Vec<_> = (0..sets).map(|number| keys(&format!("set{number}:"), 50)).collect();
-    for (number, set) in (0..).zip(&sets) {
-        cluster.put(set, Some(CellId(number % CELLS)));
+    let sets: Vec<_> = (0..20).map(|number| keys(&format!("set{number}:"), 100)).collect();
+    for (cell, set) in (0..).map(CellId).zip(&sets) {
+        cluster.put(set, Some(cell));
+        cluster.announce_unheard(seats(cell)[0], &set[..3], SignKind::Owned);
     }
-    cluster.recent =
-        (0..50).flat_map(|item| sets.iter().map(move |set| set[item].clone())).collect();
+    cluster.wait(millis(500));
+    // That opens every connection.
+    cluster.read(&scattered(249));
     (cluster, sets)
 }
 
-fn assert_each_takes_one_request(cluster: &mut FakeCluster, sets: &[Vec<Bytes>]) {
-    for set in sets {
-        assert_whole(&cluster.read(set));
-        assert_eq!(cluster.requests.len(), 1);
-    }
+/// One old item of each cell.
+fn scattered(number: usize) -> Vec<Bytes> {
+    (0..CELLS).map(|cell| format!("old{cell}:{number}").into()).collect()
 }
 
-fn pages_asked(cluster: &FakeCluster) -> usize {
-    cluster.controls.iter().filter(|(_, it)| matches!(it, Control::GetHints { .. })).count()
+/// A query's fan-out, and its round trips.
+fn cost(cluster: &mut FakeCluster, keys: &[Bytes]) -> (u32, u128) {
+    let began = cluster.now;
+    let answered = cluster.read(keys);
+    assert_whole(&answered);
+    (answered.fanout, (cluster.now - began).as_millis())
 }
 
-#[test]
-fn it_finds_the_sets_that_are_being_read_and_soon_gives_up_the_rest() {
-    let (mut cluster, sets) = old_cluster(20);
-    cluster.wait(millis(1500));
-    assert!(pages_asked(&cluster) < 60, "it asked for {} pages", pages_asked(&cluster));
-    assert_each_takes_one_request(&mut cluster, &sets);
-}
-
-#[test]
-fn with_room_for_only_some_of_each_set_it_finds_the_rest_beside_them() {
-    let (mut cluster, sets) = old_cluster(200);
-    cluster.wait(millis(1500));
-    assert_each_takes_one_request(&mut cluster, &sets[..20]);
+fn count(cluster: &FakeCluster, is_wanted: fn(&Control) -> bool) -> usize {
+    cluster.controls.iter().filter(|(_, it)| is_wanted(it)).count()
 }
 
 #[test]
-fn cells_that_had_nothing_to_list_are_asked_again_but_seldom() {
-    let (mut cluster, sets) = old_cluster(20);
-    let recent = std::mem::take(&mut cluster.recent);
-    cluster.wait(millis(1500));
-    (cluster.recent, cluster.controls) = (recent, Vec::new());
+fn it_finds_the_sets_by_their_signs_and_soon_gives_up_the_hints_and_their_feed() {
+    let (mut cluster, sets) = old_cluster();
     cluster.wait(Duration::from_secs(30));
-    assert_eq!(pages_asked(&cluster), 3 * usize::from(CELLS));
-    assert_each_takes_one_request(&mut cluster, &sets);
+    assert!(count(&cluster, |it| matches!(it, Control::GetHints { .. })) < 60);
+    assert!(sets.iter().all(|set| cost(&mut cluster, set) == (1, 1)));
+    assert!(cluster.router.counters().hints <= u64::from(CELLS));
+    cluster.feed(CellId(1), 0, &keys("new", 5));
+    assert_eq!(count(&cluster, |it| *it == Control::SkipArrivals), 1);
 }
 
 #[test]
-fn a_router_whose_table_holds_everything_stops_asking() {
+fn two_sets_are_tried_at_once() {
+    let (mut cluster, sets) = old_cluster();
+    assert_eq!(cost(&mut cluster, &sets[..2].concat()), (2, 1));
+}
+
+#[test]
+fn a_stray_and_a_new_set_reach_their_owners_after_two_round_trips_and_next_time_at_once() {
+    let (mut cluster, sets) = old_cluster();
+    for (number, set) in sets.iter().enumerate() {
+        let with_stray = [&set[..], &scattered(100 + number)[30..31]].concat();
+        let (fanout, trips) = cost(&mut cluster, &with_stray);
+        assert!(fanout <= 3 && trips <= 3);
+        assert_eq!(cost(&mut cluster, &with_stray).0, 2);
+    }
+    let trips = Vec::from_iter((0..100).map(|number| cost(&mut cluster, &scattered(number)).1));
+    assert!(trips.iter().filter(|&&it| it > 3).count() <= 2, "{trips:?}");
+    assert_eq!(cost(&mut cluster, &scattered(99)), (u32::from(CELLS), 1));
+}
+
+#[test]
+fn signs_outrank_the_hints_from_before_a_set_gathered() {
+    let (mut cluster, _) = old_cluster();
+    let (set, cell) = (scattered(0), CellId(30));
+    cost(&mut cluster, &set);
+    cluster.put(&set, Some(cell));
+    cluster.announce(seats(cell)[2], &set[..3], SignKind::Owned);
+    assert_eq!([(); 2].map(|()| cost(&mut cluster, &set)), [(1, 1); 2]);
+}
+
+#[test]
+fn a_sign_that_is_out_of_date_hides_nothing_and_misleads_once() {
+    let (mut cluster, sets) = old_cluster();
+    cluster.put(&sets[0], Some(CellId(30)));
+    cluster.holders.clear();
+    assert!(cost(&mut cluster, &sets[0]).0 > 1);
+    cluster.wait(millis(50));
+    assert_eq!(cost(&mut cluster, &sets[0]), (1, 1));
+}
+
+#[test]
+fn a_router_whose_table_holds_everything_keeps_its_feed_and_stops_asking() {
     let mut cluster = FakeCluster::warm(CELLS, plain());
     cluster.controls.clear();
+    cluster.feed(CellId(1), 0, &keys("new", 5));
     cluster.wait(Duration::from_secs(30));
-    assert_eq!(pages_asked(&cluster), 0);
+    assert_eq!(
+        count(&cluster, |it| matches!(it, Control::GetHints { .. } | Control::SkipArrivals)),
+        0
+    );
 }

@@ -19,7 +19,7 @@ use crate::feed::News;
 use crate::founding::{ClusterId, FoundingStatus};
 use crate::keyspace::{DATABASES, KeyCount};
 use crate::policy::ClusterPrices;
-use crate::signs::{SignNews, SignSpan};
+use crate::signs::{SignNews, SignRequest};
 use crate::waits::Wait;
 use crate::{CellId, KeyHash, Map, RequestId, ServerId};
 
@@ -39,11 +39,11 @@ pub enum Control {
     /// Asks a replica for its cell's move feed, for as long as the connection lasts. It resumes
     /// after the log index `after`, or starts now. A new subscription replaces the last.
     Subscribe { after: Option<u64> },
-    /// Asks for a page of a list of displaced items that this cell owns, from the hash `from`
+    /// Asks for a page of the list of displaced items that this cell owns, from the hash `from`
     /// upward.
-    GetHints { list: HintList, from: KeyHash },
-    /// Asks any replica of that server's cell for a page of its [`Notice::Signs`].
-    GetSigns(SignSpan),
+    GetHints { from: KeyHash },
+    /// Asks any replica of that server's cell for some of its [`Notice::Signs`].
+    GetSigns(SignRequest),
     /// From a router that holds copies. `history` is as in a request.
     Copies { history: u64, message: ToGrantor },
     /// Tells any replica that the router has had no answer from `leader` for so long, although it
@@ -76,24 +76,14 @@ pub enum Control {
     SubscribeToRelay,
     /// Stops a replica's feed until the next `Subscribe`, since a relay brings the same.
     UsesRelay,
+    /// Has a feed or a relay leave out the items that arrive, until the next subscription. Signs still come.
+    SkipArrivals,
     /// As [`Self::LeaderUnreachable`], when TCP shows that the router's packets are lost.
     LeaderLosesPackets { leader: ServerId },
     /// Tells any server of a gateway in cluster mode, and asks for its [`Notice::Gateways`].
     AnnounceGateway { address: String, has_tls: bool },
     /// Asks a leader for a step of a backup.
     Backup { id: RequestId, backup: BackupId, request: BackupRequest },
-}
-
-/// Which of a cell's displaced items a router wants hints for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HintList {
-    /// Those that are being read.
-    Recent {
-        /// If there are more than this, the list is an even sample of about so many.
-        items_max: u32,
-    },
-    /// Every one.
-    All,
 }
 
 /// From a server to a router or an operator.
@@ -117,9 +107,9 @@ pub enum Notice {
         arrived: Vec<KeyHash>,
         signs: Vec<SignNews>,
     },
-    /// A page of a list of displaced items that `cell` owns, and where the next page starts.
-    Hints { cell: CellId, list: HintList, owned: Vec<KeyHash>, next: Option<KeyHash> },
-    /// The end of the span that was asked for, or all of it.
+    /// A page of the list of displaced items that `cell` owns, and where the next page starts.
+    Hints { cell: CellId, owned: Vec<KeyHash>, next: Option<KeyHash> },
+    /// The answer to [`Control::GetSigns`].
     Signs(SignNews),
     /// To a router that holds copies.
     Copies(ToHolder),

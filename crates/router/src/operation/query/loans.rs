@@ -68,6 +68,11 @@ impl Loan {
         Self { session, copies: Vec::new(), owners: Vec::new() }
     }
 
+    pub fn reserve(&mut self, copies: usize) {
+        self.copies.reserve(copies);
+        self.owners.reserve(copies);
+    }
+
     #[inline]
     pub fn add(&mut self, key_search: &mut KeySearch, lent: Lent) {
         // After a slow mirror, the owner may have been asked as well.
@@ -75,27 +80,36 @@ impl Loan {
             key_search.direct_to(lent.origin.cell, Reason::Copy);
             key_search.stage = ON_LOAN;
         }
-        if !self.owners.contains(&lent.origin.cell) {
-            self.owners.push(lent.origin.cell);
-        }
+        self.owners.push(lent.origin.cell);
         self.copies.push(lent);
     }
 }
 
 impl Witnesses {
     /// All of a process's queries keep to one panel while that is prompt, so that they share its pings.
-    pub fn choose(now: Time, session: Session, owners: &[CellId], shared: &Shared) -> Self {
+    pub fn choose(now: Time, panels: u16, owners: &[CellId], shared: &Shared) -> Self {
         let is_prompt = |cell| shared.guard.is_prompt(now, cell);
-        if session.panels == 0
-            || owners.len() <= ASKED_OWNERS_MAX && owners.iter().copied().all(is_prompt)
+        if panels == 0 || owners.len() <= ASKED_OWNERS_MAX && owners.iter().copied().all(is_prompt)
         {
             return Self::Owners;
         }
-        let all = shared.cluster.map().panels_in_service(session.panels);
-        let first = (shared.id.0 % u64::from(session.panels)) as u16;
+        let all = shared.cluster.map().panels_in_service(panels);
+        let first = (shared.id.0 % u64::from(panels)) as u16;
         let will_do = |cell| is_prompt(cell) && !shared.common.fences.is_retired(cell);
         let mut in_turn = all.clone().skip_while(|&panel| panel < first).chain(all);
         in_turn.find(|&panel| panel_cells(panel).all(will_do)).map_or(Self::Owners, Self::Panel)
+    }
+
+    /// Asks those that a loan from these owners would need.
+    pub fn ask_ahead(
+        now: Time,
+        (ticket, mark): (Ticket, Mark),
+        panels: u16,
+        mut owners: Vec<CellId>,
+        shared: &mut Shared,
+    ) {
+        drop_repeats(&mut owners);
+        Self::choose(now, panels, &owners, shared).ask(ticket, mark, &owners, shared);
     }
 
     pub fn ask(self, ticket: Ticket, mark: Mark, owners: &[CellId], shared: &mut Shared) {
@@ -107,9 +121,30 @@ impl Witnesses {
     }
 }
 
+/// Keeps the first mention of each cell.
+fn drop_repeats(cells: &mut Vec<CellId>) {
+    let mut seen = vec![false; cells.iter().max().map_or(0, |last| usize::from(last.0) + 1)];
+    cells.retain(|cell| !std::mem::replace(&mut seen[usize::from(cell.0)], true));
+}
+
+/// The owners that have been spoken for, each with its witnesses' time of day.
+enum Spoken {
+    All(UnixMillis),
+    Some(Vec<(CellId, UnixMillis)>),
+}
+
+impl Spoken {
+    fn time_for(&self, owner: CellId) -> Option<UnixMillis> {
+        match self {
+            Self::All(time) => Some(*time),
+            Self::Some(owners) => owners.iter().find(|it| it.0 == owner).map(|it| it.1),
+        }
+    }
+}
+
 impl OpenLoan {
-    /// The owners that have been spoken for, each with its witnesses' time of day. None while it waits on.
-    fn heard(&self, now: Time, mark: Mark, shared: &Shared) -> Option<Vec<(CellId, UnixMillis)>> {
+    /// None while it waits on.
+    fn heard(&self, now: Time, mark: Mark, shared: &Shared) -> Option<Spoken> {
         let (owners, fences) = (self.loan.owners.iter().copied(), &shared.common.fences);
         let has_answered = |cell: CellId| shared.guard.has_answered(cell, mark);
         let is_own = self.loan.session.holder == shared.id;
@@ -118,7 +153,7 @@ impl OpenLoan {
         } else {
             Bug::MirrorUsesUnconfirmedCopy
         }) {
-            return Some(owners.map(|cell| (cell, UnixMillis::default())).collect());
+            return Some(Spoken::All(UnixMillis::default()));
         }
         if let Some(Witnesses::Panel(panel)) = self.witnesses {
             let needed = if planted::is_on(Bug::TrustPartOfPanel) { 1 } else { usize::MAX };
@@ -126,12 +161,13 @@ impl OpenLoan {
             if cells.clone().all(has_answered) && !cells.clone().any(|it| fences.is_retired(it)) {
                 probe::hit("router: a panel spoke for owners");
                 let wall_time = cells.map(|cell| fences.wall_time(cell)).max()?;
-                return Some(owners.map(|cell| (cell, wall_time)).collect());
+                return Some(Spoken::All(wall_time));
             }
         }
         let is_over = self.until <= now || fences.ending(self.loan.session).is_some();
         (is_over || owners.clone().all(has_answered)).then(|| {
-            owners.filter(|&it| has_answered(it)).map(|it| (it, fences.wall_time(it))).collect()
+            let answered = owners.filter(|&it| has_answered(it));
+            Spoken::Some(answered.map(|it| (it, fences.wall_time(it))).collect())
         })
     }
 }
@@ -142,10 +178,11 @@ impl Query {
     }
 
     /// Takes copies that were looked up in `round`, or later.
-    pub(super) fn borrow(&mut self, now: Time, loan: Loan, round: Round, shared: &Shared) {
+    pub(super) fn borrow(&mut self, now: Time, mut loan: Loan, round: Round, shared: &Shared) {
         if loan.copies.is_empty() {
             return;
         }
+        drop_repeats(&mut loan.owners);
         // The owner must still have time to answer.
         let spare = (self.search.deadline - now).saturating_sub(shared.options.deadline / 2);
         let until = now + (shared.in_flight.read_timeout() * WAITED_READS).min(WAIT_MAX).min(spare);
@@ -158,7 +195,8 @@ impl Query {
         while at < self.loans.len() {
             let (mark, open) = (self.round_mark(shared), &mut self.loans[at]);
             let mark = *open.mark.get_or_insert(mark);
-            let witnesses = Witnesses::choose(now, open.loan.session, &open.loan.owners, shared);
+            let witnesses =
+                Witnesses::choose(now, open.loan.session.panels, &open.loan.owners, shared);
             let are_new = open.witnesses.replace(witnesses) != Some(witnesses);
             if let Some(heard) = open.heard(now, mark, shared) {
                 let OpenLoan { loan, round, .. } = self.loans.remove(at);
@@ -176,7 +214,7 @@ impl Query {
         &mut self,
         now: Time,
         (loan, round): (Loan, Round),
-        heard: &[(CellId, UnixMillis)],
+        heard: &Spoken,
         shared: &mut Shared,
     ) {
         // Only now, so that it has the fences of all the answers that were counted.
@@ -193,13 +231,11 @@ impl Query {
         for Lent { position, value, origin, expires_at } in loan.copies {
             let key_search = &mut self.search.per_key[position];
             // Its leader would have revoked it a second before its expiry, unless that was frozen too.
-            let speaks_for_it = |&(cell, wall_time)| {
-                cell == origin.cell && Grantor::may_copy(0, expires_at, wall_time)
-            };
+            let is_alive = |wall_time| Grantor::may_copy(0, expires_at, wall_time);
             if key_search.stage == Stage::Done || !self.rounds.wants(position, round) {
                 continue;
             }
-            if fence.is_some() || !heard.iter().any(speaks_for_it) {
+            if fence.is_some() || !heard.time_for(origin.cell).is_some_and(is_alive) {
                 probe::hit("router: a copy wasn't confirmed");
                 if key_search.stage == ON_LOAN {
                     key_search.direct_to(origin.cell, Reason::Hint);

@@ -99,7 +99,7 @@ impl Query {
             let mut owners = Vec::from_iter(keys.iter().map(|&(owner, _)| owner));
             owners.sort_unstable();
             owners.dedup();
-            let witnesses = Witnesses::choose(now, session, &owners, shared);
+            let witnesses = Witnesses::choose(now, session.panels, &owners, shared);
             witnesses.ask(self.search.ticket, self.round_mark(shared), &owners, shared);
         }
         let fence = session.and_then(|session| shared.common.fences.ending(session));

@@ -7,16 +7,17 @@
 //! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`), both by `loans`. The rest is
 //! asked of cells, in `sending` and `receiving`.
 
+mod bundled;
 mod copied;
 mod loans;
 mod mirroring;
+mod planning;
 mod receiving;
 mod repeating;
 mod rounds;
 mod sending;
 mod starving;
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,6 +29,7 @@ use huddle_wire::{CellId, ServerId};
 
 use self::loans::OpenLoan;
 use self::mirroring::Mirroring;
+use self::planning::Plan;
 use self::repeating::Repeating;
 use self::rounds::Rounds;
 use crate::contacts::Mark;
@@ -80,6 +82,7 @@ pub(crate) struct Query {
     redirects: Redirects,
     waits: WaitRecord,
     mirroring: Mirroring,
+    plan: Plan,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
     /// Servers that have been slow over this query. A hedge goes elsewhere.
@@ -128,6 +131,7 @@ impl Query {
             too_large: false,
             sampling: None,
             mirroring: Mirroring::default(),
+            plan: Plan::default(),
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
             summarized_to,
@@ -137,10 +141,7 @@ impl Query {
         let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
         query.choose_mirrored(now, shared);
-        if shared.common.hints_are_lacking.load(Relaxed) {
-            query.sampling = Sampling::begin(&mut query.search.per_key);
-            shared.counters.queries_sampled += u64::from(query.sampling.is_some());
-        }
+        query.consult_signs(shared);
         Some(query)
     }
 
@@ -161,7 +162,10 @@ impl Query {
     }
 
     pub fn awaits_a_reply(&self) -> bool {
-        self.search.per_key.iter().any(|key_search| matches!(key_search.stage, Stage::Sent(_)))
+        self.search
+            .per_key
+            .iter()
+            .any(|key_search| matches!(key_search.stage, Stage::Sent(_) | Stage::AtHolder))
     }
 
     /// Whether it has a limit of its own, and so can be asked again in parts.
@@ -224,6 +228,7 @@ impl Query {
     pub fn end(mut self, now: Time, shared: &mut Shared) -> Output {
         self.search.note_misses(now, Service::Reads, shared);
         self.report_slow_cells(now, shared);
+        self.doubt_signs_of_owners(shared);
         self.end_hold(now, shared);
         self.drop_doubtful_answers();
         // Its cell may only have been slow.

@@ -28,8 +28,8 @@ impl Query {
     ) {
         self.waits.note_ended(now, &sent);
         let round = self.rounds.round_of(reply.id);
-        let (answers, dates) = match (reply.body, &sent.purpose) {
-            (ReplyBody::Read { answers, dates, .. }, _) => (answers, dates),
+        let (mut answers, dates, lent) = match (reply.body, &sent.purpose) {
+            (ReplyBody::Read { answers, dates, lent, .. }, _) => (answers, dates, lent),
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
@@ -38,13 +38,21 @@ impl Query {
             _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
         };
         match sent.purpose {
-            Purpose::Read { .. } if answers.len() == sent.positions.len() => {
+            Purpose::Read { borrows, .. }
+                if answers.len() == sent.positions.len() && (borrows || lent.is_none()) =>
+            {
+                if borrows {
+                    self.take_lent(now, (reply.id, &sent, round), (lent, &mut answers), shared);
+                }
                 let origin = Origin { cell: sent.cell, age: dates.age };
                 let applied = Entry { cell: sent.cell, index: dates.applied };
                 self.take_advice(&sent, &answers, shared);
                 self.repeating.note_answerer(sent.cell, sent.server);
                 self.rounds.begin_reply(round, origin, applied, dates.times);
                 self.take_answers(now, (&sent, round), answers, shared);
+                if borrows {
+                    self.note_lacks(&sent, shared);
+                }
             }
             _ => {
                 probe::hit("router: an answer didn't count");
@@ -200,7 +208,10 @@ impl Query {
         if matches!(sent.purpose, Purpose::Mirror) {
             self.leave_mirror(&sent.positions);
         }
-        let had_summary = matches!(sent.purpose, Purpose::Read { carries_summary: true });
+        if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
+            self.leave_holder(&sent.positions);
+        }
+        let had_summary = matches!(sent.purpose, Purpose::Read { carries_summary: true, .. });
         if had_summary && matches!(failure, Failure::Unsent | Failure::Refused) {
             self.summarized_to.retain(|&cell| cell != sent.cell);
         }

@@ -96,6 +96,7 @@ impl Query {
         }
         self.read_copies_again(now, &mut copied, shared);
         self.settle_loans(now, shared);
+        self.ask_lenders_again(&copied);
         self.ask_mirror_again(copied);
     }
 

@@ -116,6 +116,11 @@ impl Rounds {
         self.has_young_part || self.times.is_some_and(Times::is_empty)
     }
 
+    #[inline]
+    pub fn has_heard(&self, entry: Entry) -> bool {
+        self.at_latest.includes(entry)
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.is_in_doubt
     }

@@ -37,6 +37,7 @@ impl Query {
         self.settle_loans(now, shared);
         self.review_answers(now, shared);
         self.ask_mirror(now, shared);
+        self.follow_signs(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
         if let Some(sampling) = &mut self.sampling {
             sampling.advance(now, &mut self.search.per_key, &shared.cluster);
@@ -44,7 +45,8 @@ impl Query {
         self.redirects.advance(now, &mut self.search.per_key);
         self.given_up += self.search.give_up(now, Service::Reads, shared).len();
         let mut summary = None;
-        let ready = self.search.ready(now, shared);
+        let mut ready = self.search.ready(now, shared);
+        self.sampling.iter_mut().for_each(|it| it.add_guesses(&self.search.per_key, &mut ready));
         let by_cell = ready.chunk_by(|left, right| left.0 == right.0);
         let is_wide = by_cell.clone().count() >= WIDE_CELLS_MIN
             && !shared.cluster.random.random_ratio(1, WIDE_QUERIES_PER_ADVICE);
@@ -82,12 +84,10 @@ impl Query {
             self.ask_for_copies(now, cell, &positions, copies, shared);
         }
         drop(copies);
-        let lookups = positions.iter().map(|&position| self.lookup(position as usize)).collect();
         let needs_leader = self.repeating.is_holding()
             || self.has_key_for_leader(&positions, shared)
             || may_seek_advice
                 && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
-        let mode = if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked };
         let need = match shared.options.reads {
             Reads::AnyReplica if !needs_leader && spares_leader => Need::Follower,
             Reads::AnyReplica if !needs_leader => Need::Any,
@@ -110,30 +110,30 @@ impl Query {
         } else {
             None
         };
-        let wants_values = self.want == Want::Values;
-        let asks = self.asks.as_ref().map_or(Vec::new(), |all| {
-            positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
-        });
-        // One byte more than it has room for shows that it is too large.
-        let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
-        let reply_bytes_max = room_bytes.try_into().unwrap_or(u32::MAX);
         let repeat = self.repeat((cell, server), &positions);
-        let read = Read {
-            fences_after: 0,
-            mode,
-            wants_values,
-            lookups,
-            asks,
-            reply_bytes_max,
-            summary,
-            repeat,
-            borrow: None,
-        };
+        let read = Read { summary, repeat, ..self.read_of(&positions, shared) };
         let mut part = SubRequest { cell, server, positions };
         if may_choose && answerer.is_none() {
             self.probe_if_slow(now, &mut part, &read, shared);
         }
         self.send_read(now, part, read, shared);
+    }
+
+    /// A first round's read of these keys, with no summary.
+    pub(super) fn read_of(&self, positions: &[u32], shared: &Shared) -> Read {
+        let asks = self.asks.as_ref().map_or(Vec::new(), |all| {
+            positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
+        });
+        // One byte more than it has room for shows that it is too large.
+        let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
+        Read {
+            mode: if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked },
+            wants_values: self.want == Want::Values,
+            lookups: positions.iter().map(|&position| self.lookup(position as usize)).collect(),
+            asks,
+            reply_bytes_max: room_bytes.try_into().unwrap_or(u32::MAX),
+            ..Read::sign_of_life()
+        }
     }
 
     /// If the server that was picked gets only probes, sends it one, and readdresses `part` to
@@ -186,7 +186,7 @@ impl Query {
     }
 
     fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
-        let purpose = Purpose::Read { carries_summary: read.summary.is_some() };
+        let purpose = Purpose::Read { carries_summary: read.summary.is_some(), borrows: false };
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);
     }
 
@@ -218,16 +218,16 @@ impl Query {
     fn summarize(&self, shared: &mut Shared) -> Option<Summary> {
         let asked = |key_search: &&KeySearch| {
             key_search.reason != Reason::Copy
-                && !matches!(key_search.stage, Stage::DuplicateOf(_) | Stage::AtMirror)
+                && !matches!(
+                    key_search.stage,
+                    Stage::DuplicateOf(_) | Stage::AtMirror | Stage::AtHolder
+                )
         };
-        let mut items = Vec::with_capacity(self.keys.len());
-        items.extend(
-            self.search
-                .per_key
-                .iter()
-                .filter(asked)
-                .map(|key_search| (key_search.hash, key_search.cell)),
-        );
-        shared.planner.summarize(&items)
+        let items = || {
+            let mut items = Vec::with_capacity(self.keys.len());
+            items.extend(self.search.per_key.iter().filter(asked).map(|it| (it.hash, it.cell)));
+            items
+        };
+        self.plan.summarize(items, self.sampling.is_some(), shared)
     }
 }

@@ -1,6 +1,7 @@
 //! A fake cluster for one router: cells that answer from one shared table, a millisecond later.
 
 mod commits;
+mod holders;
 mod servers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,8 +53,7 @@ pub struct FakeCluster {
     /// The true map. The router gets it when it asks.
     pub map: Map,
     pub items: BTreeMap<Bytes, Item>,
-    /// The items that cells list as being read.
-    pub recent: Vec<Bytes>,
+    pub holders: BTreeMap<ServerId, holders::Holder>,
     /// The most hints in one page.
     pub page_items: usize,
     /// Each cell's term and leader.
@@ -144,7 +144,7 @@ impl FakeCluster {
             map,
             leaders: (0..cells).map(|cell| (1, Some(seats(CellId(cell))[1]))).collect(),
             items: BTreeMap::new(),
-            recent: Vec::new(),
+            holders: BTreeMap::new(),
             page_items: 16,
             dead: BTreeSet::new(),
             paused: BTreeSet::new(),

@@ -1,7 +1,7 @@
 //! What the fake servers answer.
 
 use huddle_wire::commit::shares::CommitReply;
-use huddle_wire::control::{CellStatus, HintList, ServerStatus};
+use huddle_wire::control::{CellStatus, ServerStatus};
 use huddle_wire::word::Word;
 
 use super::*;
@@ -47,10 +47,11 @@ impl FakeCluster {
                 _ if !has_lease => ReplyBody::Refused(Refusal::NotReady),
                 mode => {
                     let answer = |lookup| self.look_up(server, lookup, read.wants_values);
-                    let answers = read.lookups.iter().map(answer).collect();
+                    let mut answers: Vec<_> = read.lookups.iter().map(answer).collect();
+                    let lent = self.lend(server, &read, &mut answers);
                     let news = self.news.get(&cell).cloned().unwrap_or_default();
                     let word = Word { is_checked: mode == ReadMode::Checked, ..self.word(server) };
-                    ReplyBody::Read { answers, news, word, dates: Default::default(), lent: None }
+                    ReplyBody::Read { answers, news, word, dates: Default::default(), lent }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
@@ -93,17 +94,13 @@ impl FakeCluster {
         wanted.into_iter().filter(|_| answers).map(grant).collect()
     }
 
-    fn page(&self, cell: CellId, list: HintList, from: KeyHash) -> Notice {
-        let (keys, items_max): (Vec<_>, _) = match list {
-            HintList::Recent { items_max } => (self.recent.iter().collect(), items_max as usize),
-            HintList::All => (self.items.keys().collect(), usize::MAX),
-        };
+    fn page(&self, cell: CellId, from: KeyHash) -> Notice {
         let displaced = |key: &&Bytes| self.items[*key].cell == cell && self.home(key) != cell;
-        let listed = keys.into_iter().filter(displaced).take(items_max);
+        let listed = self.items.keys().filter(displaced);
         let hashes: BTreeSet<_> = listed.map(|key| KeyHash::of(key)).collect();
         let mut rest = hashes.range(from..).copied();
         let owned = rest.by_ref().take(self.page_items).collect();
-        Notice::Hints { cell, list, owned, next: rest.next() }
+        Notice::Hints { cell, owned, next: rest.next() }
     }
 
     pub(super) fn answer(&self, server: ServerId, control: Control) -> Option<Notice> {
@@ -131,10 +128,11 @@ impl FakeCluster {
                     after,
                     through: after,
                     arrived: Vec::new(),
-                    signs: Vec::new(),
+                    signs: self.signs_reached(cell),
                 }
             }
-            Control::GetHints { list, from } => self.page(cell, list, from),
+            Control::GetSigns(request) => self.signs(request)?,
+            Control::GetHints { from } => self.page(cell, from),
             Control::GetClusterPrices if !leads => Notice::NotLeader { id: None, leader },
             Control::GetClusterPrices => Notice::ClusterPrices(Arc::default()),
             _ => return None,

@@ -1,0 +1,155 @@
+//! The part of a query that holders of bundles are asked for.
+//!
+//! `planning` chooses them. A key that a holder lacks goes on, and so does every key if the holder fails or is late.
+//!
+//! A holder answers for its own cell's keys as any replica does. Its copies are held aside (`loans`).
+
+use huddle_base::{Time, probe};
+use huddle_wire::RequestId;
+use huddle_wire::bundles::{self, Borrow};
+use huddle_wire::data::{Answer, Read, RequestBody};
+
+use super::Query;
+use super::loans::{Lent, Loan, Witnesses};
+use super::planning::Visit;
+use super::rounds::Round;
+use crate::holders::Fitness;
+use crate::in_flight::{Purpose, SentRequest};
+use crate::operation::key_search::{Reason, Stage};
+use crate::operation::search::SubRequest;
+use crate::shared::Shared;
+
+impl Query {
+    pub(super) fn ask_holder(&mut self, now: Time, (seat, positions): Visit, shared: &mut Shared) {
+        let (server, is_trial) = match shared.holders.fitness(now, seat, &mut shared.cluster) {
+            None => return self.leave_holder(&positions),
+            Some((_, Fitness::Opening)) => return self.plan.unsent.push((seat, positions)),
+            Some((server, fitness)) => (server, fitness == Fitness::OnTrial),
+        };
+        let cell = seat.cell();
+        if is_trial {
+            probe::hit("router: a slow holder had a trial");
+            shared.holders.begin_trial(now, server);
+            shared.counters.hedges += 1;
+        }
+        let mut owners = Vec::new();
+        for &position in &positions {
+            let key_search = &mut self.search.per_key[position as usize];
+            if key_search.cell != cell {
+                owners.push(key_search.cell);
+            } else if key_search.stage == Stage::AtHolder && !is_trial {
+                key_search.stage = Stage::NOW;
+            }
+        }
+        // It will most likely lend in a session like the last, so the witnesses needn't wait for that.
+        let session = shared.holders.session(server);
+        let panels =
+            session.map_or_else(|| shared.cluster.map().panels_for_session(), |it| it.panels);
+        Witnesses::ask_ahead(
+            now,
+            (self.search.ticket, self.round_mark(shared)),
+            panels,
+            owners,
+            shared,
+        );
+
+        let summary = self.plan.summary.clone().filter(|_| self.rounds.latest() == 0 && !is_trial);
+        self.summarized_to.extend(summary.is_some().then_some(cell));
+        let purpose = Purpose::Read { carries_summary: summary.is_some(), borrows: true };
+        let borrow = Some(Borrow { fence: session.and_then(|it| shared.common.fences.ending(it)) });
+        let read = Read { summary, borrow, ..self.read_of(&positions, shared) };
+        let unawaited = if is_trial { positions.clone() } else { Vec::new() };
+        let part = SubRequest { cell, server, positions };
+        self.search.send(now, part, purpose, RequestBody::Read(read), shared);
+        self.leave_holder(&unawaited);
+    }
+
+    /// Takes a holder's copies out of its `answers`. Those that are left are its cell's.
+    pub(super) fn take_lent(
+        &mut self,
+        now: Time,
+        (id, sent, asked): (RequestId, &SentRequest, Round),
+        (lent, answers): (Option<Box<bundles::Lent>>, &mut [Answer]),
+        shared: &mut Shared,
+    ) {
+        shared.counters.bundle_visits += 1;
+        lent.iter().for_each(|lent| shared.holders.note_session(sent.server, lent.session));
+        if shared
+            .holders
+            .session(sent.server)
+            .and_then(|it| shared.common.fences.ending(it))
+            .is_some()
+        {
+            shared.holders.note_fenced(now, sent.server);
+        }
+        let Some(lent) = lent else { return };
+        let bundles::Lent { session, expires_at, copies } = *lent;
+        let (mut loan, mut positions) = (Loan::new(session), Vec::with_capacity(copies.len()));
+        loan.reserve(copies.len());
+        for (at, origin) in copies {
+            let Some(answer) = answers.get_mut(usize::from(at)) else { continue };
+            // That leaves the key as it is.
+            let Answer::Value { value, .. } = std::mem::replace(answer, Answer::Again) else {
+                continue;
+            };
+            let position = sent.positions[usize::from(at)] as usize;
+            let key_search = &mut self.search.per_key[position];
+            if key_search.stage == Stage::Sent(id) {
+                key_search.stage = Stage::AtHolder;
+            }
+            if key_search.stage != Stage::Done && self.rounds.wants(position, asked) {
+                if !self.rounds.has_heard(origin.changed()) {
+                    shared.common.progress.note(origin.changed());
+                }
+                positions.push(position as u32);
+                loan.add(key_search, Lent { position, value, origin, expires_at });
+            }
+        }
+        shared.counters.bundle_hits += positions.len() as u64;
+        self.plan.lenders.extend(shared.cluster.seat_of(sent.server).map(|it| (it, positions)));
+        self.borrow(now, loan, asked, shared);
+    }
+
+    /// The holder has answered. If it lacked a copy that it was said to have, that sign may be out of date.
+    pub(super) fn note_lacks(&mut self, sent: &SentRequest, shared: &mut Shared) {
+        let (seat, signs) = (shared.cluster.seat_of(sent.server), &self.plan.signs);
+        let mut misses = 0;
+        for &position in &sent.positions {
+            let key_search = &self.search.per_key[position as usize];
+            misses += u64::from(key_search.stage == Stage::AtHolder);
+            if key_search.reason != Reason::Copy {
+                let from_key = signs[signs.partition_point(|it| it.item < position)..].iter();
+                if from_key.take_while(|it| it.item == position).any(|it| Some(it.seat) == seat) {
+                    shared.doubts.push((sent.server, key_search.hash));
+                }
+            }
+        }
+        if misses > 0 {
+            shared.counters.bundle_misses += misses;
+            self.plan.note_misses();
+            self.leave_holder(&sent.positions);
+        }
+    }
+
+    /// Lets those of the keys go on that still wait for a holder.
+    pub(super) fn leave_holder(&mut self, positions: &[u32]) {
+        for &position in positions {
+            let key_search = &mut self.search.per_key[position as usize];
+            if key_search.stage == Stage::AtHolder {
+                probe::hit("router: a key went on from a holder");
+                key_search.stage = Stage::NOW;
+            }
+        }
+    }
+
+    /// For a later round: sets aside those of the keys that a holder lent, to ask it again. They are in order.
+    pub(super) fn ask_lenders_again(&mut self, copied: &[u32]) {
+        for (seat, lent) in &mut self.plan.lenders {
+            let mut again =
+                Vec::from_iter(lent.extract_if(.., |at| copied.binary_search(at).is_ok()));
+            again.retain(|&at| self.search.per_key[at as usize].stage == Stage::NOW);
+            again.iter().for_each(|&at| self.search.per_key[at as usize].stage = Stage::AtHolder);
+            self.plan.unsent.extend((!again.is_empty()).then_some((*seat, again)));
+        }
+    }
+}

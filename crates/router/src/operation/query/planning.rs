@@ -1,0 +1,209 @@
+//! What a query makes of its signs.
+//!
+//! The planner may have a holder *probed*: asked for all the unread keys, before anybody else is. If hints are
+//! lacking, `sampling` then aims the rest at the cells that own their set. Last, the planner *covers* the shared
+//! items by a few holders, which are asked beside the owners. `bundled` sends the holders' requests.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use huddle_base::{Time, probe};
+use huddle_placement::{Route, SignAt};
+use huddle_wire::limits::REQUEST_KEYS_MAX;
+use huddle_wire::policy::{SeatId, Summary};
+use huddle_wire::signs::SignKind;
+use huddle_wire::{CellId, KeyHash, Placement};
+use rand::Rng;
+
+use super::Query;
+use crate::operation::key_search::{Reason, Stage};
+use crate::operation::sampling::{Clues, Sampling};
+use crate::shared::Shared;
+use crate::{Reads, Want};
+
+/// A seat, and the positions of the keys to ask it for.
+pub(super) type Visit = (SeatId, Vec<u32>);
+
+#[derive(Debug, Default)]
+pub(super) struct Plan {
+    /// None if the query can use no bundle.
+    route: Option<Route>,
+    is_complete: bool,
+    lacks_hints: bool,
+    /// Those of bundles. Their items are positions in the query, in order.
+    pub signs: Vec<SignAt>,
+    /// Those of gathered sets, each after its position.
+    owned_signs: Vec<(u32, SeatId)>,
+    pub unsent: Vec<Visit>,
+    /// That of the latest step, if there has been any holder.
+    pub summary: Option<Summary>,
+    /// The holders that have lent anything, with those keys.
+    pub lenders: Vec<Visit>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Probe,
+    Cover,
+}
+
+impl Plan {
+    /// Sums the query up for a cell. `items` gives the keys that cells are asked for. After a search, they may
+    /// not be where they were planned to be.
+    pub fn summarize(
+        &self,
+        items: impl FnOnce() -> Vec<(KeyHash, CellId)>,
+        has_searched: bool,
+        shared: &mut Shared,
+    ) -> Option<Summary> {
+        self.summary.clone().filter(|_| !has_searched).or_else(|| match &self.route {
+            Some(route) => shared.planner.summarize_round(route, &items()),
+            None => shared.planner.summarize(&items()),
+        })
+    }
+
+    /// A holder has lacked some keys. After a cover, their owners hear nothing of bundles.
+    pub fn note_misses(&mut self) {
+        if self.is_complete {
+            (self.route, self.summary) = (None, None);
+        }
+    }
+
+    fn clues(&self) -> Clues {
+        let mut shared =
+            Vec::from_iter(self.signs.iter().filter(|it| !it.is_set).map(|it| it.item));
+        shared.dedup();
+        let owned = self.owned_signs.iter().map(|&(position, seat)| (position, seat.cell()));
+        Clues { owned: owned.collect(), shared, are_leftovers: !self.lenders.is_empty() }
+    }
+}
+
+impl Query {
+    pub(super) fn consult_signs(&mut self, shared: &mut Shared) {
+        let may_borrow = self.want == Want::Values
+            && self.asks.is_none()
+            && self.keys.len() <= REQUEST_KEYS_MAX
+            && shared.options.reads == Reads::AnyReplica
+            && shared.options.sign_bytes_max > 0;
+        let Plan { route, lacks_hints, signs, owned_signs, .. } = &mut self.plan;
+        *route = may_borrow.then(|| Route::new(shared.cluster.random.random()));
+        *lacks_hints = shared.common.hints_are_lacking.load(Relaxed);
+        let (table, hashes) =
+            (shared.common.signs.read(), self.search.per_key.iter().map(|it| it.hash));
+        if may_borrow {
+            table.find_items(hashes.clone(), |item, seat| {
+                signs.push(SignAt { item, seat, is_set: false })
+            });
+        }
+        if may_borrow || *lacks_hints {
+            table.find_sets(hashes, |item, seat, kind| match kind {
+                SignKind::Owned => owned_signs.extend(lacks_hints.then_some((item, seat))),
+                _ => signs.push(SignAt { item, seat, is_set: true }),
+            });
+        }
+        drop(table);
+        signs.sort_by_key(|sign| sign.item);
+    }
+
+    /// Plans the next step once the last probe has ended, and sends what it can to holders.
+    pub(super) fn follow_signs(&mut self, now: Time, shared: &mut Shared) {
+        loop {
+            for visit in std::mem::take(&mut self.plan.unsent) {
+                self.ask_holder(now, visit, shared);
+            }
+            let is_probing = || self.search.per_key.iter().any(|it| it.stage == Stage::AtHolder);
+            if self.plan.is_complete || is_probing() {
+                return;
+            }
+            if !self.choose_holders(now, Step::Probe, shared) {
+                self.plan.is_complete = true;
+                if self.plan.lacks_hints {
+                    self.sampling =
+                        Sampling::begin(now, &mut self.search.per_key, self.plan.clues());
+                    shared.counters.queries_sampled +=
+                        self.sampling.as_ref().map_or(0, |it| u64::from(it.samples));
+                }
+                self.choose_holders(now, Step::Cover, shared);
+            }
+        }
+    }
+
+    /// Says whether it chose any.
+    fn choose_holders(&mut self, now: Time, step: Step, shared: &mut Shared) -> bool {
+        let Plan { route: Some(route), signs, summary, unsent, .. } = &mut self.plan else {
+            return false;
+        };
+        if step == Step::Cover && signs.is_empty() {
+            return false;
+        }
+        let per_key = &mut self.search.per_key;
+        let (mut positions, mut keys) =
+            (Vec::with_capacity(per_key.len()), Vec::with_capacity(per_key.len()));
+        for (position, key_search) in (0..).zip(&*per_key).filter(|it| it.1.stage == Stage::NOW) {
+            positions.push(position);
+            keys.push((key_search.hash, key_search.cell));
+        }
+        let mut signs = renumbered(signs, &positions);
+        let Shared { planner, holders, cluster, .. } = shared;
+        let mut choose = |signs: &[SignAt]| {
+            let (mut route, everything) =
+                (route.clone(), |seat| (seat, (0..keys.len() as u32).collect()));
+            let visits = match step {
+                Step::Probe => {
+                    Vec::from_iter(planner.probe(&mut route, &keys, signs).map(everything))
+                }
+                Step::Cover => planner.cover(&mut route, &keys, signs),
+            };
+            (visits, route)
+        };
+        // Nearly always all are fit, and a look at each of a best-seller's holders would be dear.
+        let mut chosen = choose(&signs);
+        if chosen.0.iter().any(|&(seat, _)| holders.fitness(now, seat, cluster).is_none()) {
+            probe::hit("router: a holder was passed over");
+            signs.retain(|sign| holders.may_be_fit(now, sign.seat, cluster));
+            chosen = choose(&signs);
+        }
+        let mut visits;
+        (visits, *route) = chosen;
+        for (seat, items) in &mut visits {
+            for item in items {
+                keys[*item as usize].1 = seat.cell();
+                *item = positions[*item as usize];
+                per_key[*item as usize].stage = Stage::AtHolder;
+            }
+        }
+        let has_chosen = !visits.is_empty();
+        if (has_chosen || step == Step::Cover && summary.is_some())
+            && cluster.map().settings.placement == Placement::Adaptive
+        {
+            *summary = planner.summarize_round(route, &keys);
+        }
+        unsent.append(&mut visits);
+        has_chosen
+    }
+
+    /// The query has ended. A key that wasn't where its sign said makes that sign doubtful.
+    pub(super) fn doubt_signs_of_owners(&self, shared: &mut Shared) {
+        for &(position, seat) in &self.plan.owned_signs {
+            let key_search = &self.search.per_key[position as usize];
+            if key_search.cell != seat.cell()
+                && key_search.reason != Reason::Copy
+                && key_search.stage == Stage::Done
+            {
+                let server = shared.cluster.seats(seat.cell()).map(|seats| seats[seat.seat()]);
+                shared.doubts.extend(server.map(|server| (server, key_search.hash)));
+            }
+        }
+    }
+}
+
+/// The signs of the keys at `positions`, with those keys numbered from zero. Both are in order.
+fn renumbered(signs: &[SignAt], positions: &[u32]) -> Vec<SignAt> {
+    let (mut kept, mut item) = (Vec::with_capacity(signs.len()), 0);
+    for sign in signs {
+        item += positions[item..].iter().take_while(|&&position| position < sign.item).count();
+        if positions.get(item) == Some(&sign.item) {
+            kept.push(SignAt { item: item as u32, ..*sign });
+        }
+    }
+    kept
+}
