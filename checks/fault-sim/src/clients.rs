@@ -229,7 +229,10 @@ impl World {
                     }
                     Action::Read(Some(number))
                 }
-                Found::NotAString | Found::Replied { .. } | Found::Record(_) => {
+                Found::NotAString
+                | Found::Replied { .. }
+                | Found::Framed { .. }
+                | Found::Record(_) => {
                     unreachable!("only strings are written")
                 }
                 Found::Present(_) => Action::Exists,

@@ -234,7 +234,8 @@ impl World {
         }
         if let ReplyBody::Read { answers, .. } = &mut reply.body {
             for answer in answers {
-                if let Answer::Value { copy: copy @ CopyOffer::None, .. } = answer
+                if let Answer::Value { copy: copy @ CopyOffer::None, .. }
+                | Answer::Framed { copy: copy @ CopyOffer::None, .. } = answer
                     && self.should_inject(0.2)
                 {
                     *copy = CopyOffer::Advised;

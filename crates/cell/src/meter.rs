@@ -51,11 +51,7 @@ impl Meter {
 
 /// The bytes of the whole values among some answers.
 pub(crate) fn value_bytes(answers: &[Answer]) -> u64 {
-    let bytes = |answer: &Answer| match answer {
-        Answer::Value { value, .. } => value.len() as u64,
-        _ => 0,
-    };
-    answers.iter().map(bytes).sum()
+    answers.iter().filter_map(Answer::value_bytes).sum::<usize>() as u64
 }
 
 impl Cell {

@@ -25,7 +25,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use huddle_net::clock;
-use huddle_router::{Answered, Found, QueryRequest, Router, Want};
+use huddle_router::{QueryRequest, Router, Want};
 use huddle_wire::RouterId;
 use huddle_wire::keyspace::unqualified;
 use tokio::sync::oneshot;
@@ -40,8 +40,8 @@ pub use huddle_commands::changes::{Change, Edit, Written};
 pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Counters, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected, Resolution,
-    Shedding, Uncommitted, Waits,
+    Answered, Counters, Found, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected,
+    Resolution, Shedding, Uncommitted, Waits,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 pub use huddle_wire::data::Condition;

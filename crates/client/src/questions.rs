@@ -16,10 +16,6 @@ use crate::{Client, Error};
 /// What a query asks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Questions {
-    /// Each key's string, as `GET` gives it.
-    Strings(Vec<Bytes>),
-    /// The same, as one `MGET` gives them. It sees every commit whole, and needn't be a snapshot.
-    Mget(Vec<Bytes>),
     /// The reply of each step. They must only read.
     Steps(Vec<Step>),
     /// The number of each key's cell, as in [`Client::locate`].
@@ -49,7 +45,7 @@ impl Questions {
     /// The keys, in order.
     pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
         let (plain, steps) = match self {
-            Self::Strings(keys) | Self::Mget(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
+            Self::Cells(keys) => (&keys[..], &[][..]),
             Self::Steps(steps) => (&[][..], &steps[..]),
         };
         plain.iter().chain(steps.iter().map(|step| &step.key))
@@ -57,6 +53,19 @@ impl Questions {
 }
 
 impl Client {
+    /// Each key's string, left [framed](Found::Framed) where a server sent it. Unless it `is_snapshot`, it only sees
+    /// every commit whole, as one `MGET` does. The rest is as in [`Self::query_replies`].
+    pub async fn query_strings(
+        &self,
+        keys: Vec<Bytes>,
+        is_snapshot: bool,
+        value_bytes_max: usize,
+    ) -> Result<Answered, Error> {
+        let request = QueryRequest::new(keys, Want::Values);
+        self.ask(QueryRequest { is_snapshot, keeps_framing: true, value_bytes_max, ..request })
+            .await
+    }
+
     /// One query, which is given up once its values pass `value_bytes_max`. An error means that
     /// nothing was sent.
     pub async fn query_replies(
@@ -66,10 +75,6 @@ impl Client {
     ) -> Result<Replies, Error> {
         let (wants_cells, mut lenient) = (matches!(questions, Questions::Cells(_)), Vec::new());
         let request = match questions {
-            Questions::Strings(keys) => QueryRequest::new(keys, Want::Values),
-            Questions::Mget(keys) => {
-                QueryRequest { is_snapshot: false, ..QueryRequest::new(keys, Want::Values) }
-            }
             Questions::Cells(keys) => QueryRequest::new(keys, Want::Presence),
             Questions::Steps(steps) => {
                 lenient = lenient_positions(&steps);

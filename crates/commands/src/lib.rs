@@ -57,10 +57,7 @@ pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
 pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
-pub use reading::{
-    Countdown, answer, answer_plain_string, answer_string, ask, ask_needs_value,
-    ignores_other_types, is_plain_string,
-};
+pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignores_other_types};
 pub use reply::Reply;
 pub use row::{Combine, KeyPlaces, Row};
 pub use running::{growth_bytes_max, is_blind, needs_value, only_reads};

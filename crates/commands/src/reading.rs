@@ -18,7 +18,7 @@ use crate::key::{Context, Key};
 use crate::reply::Reply;
 use crate::row::KeyPlaces;
 use crate::running::{call_needs_value, row_of, run_call};
-use crate::stored::{HEAD_BYTES_MIN, Stored};
+use crate::stored::Stored;
 use crate::strings;
 use crate::table::find;
 
@@ -69,19 +69,6 @@ pub fn ignores_other_types(call: &Call) -> bool {
 /// Whether answering depends on more of an item than its first [`crate::HEAD_BYTES_MAX`] bytes.
 pub fn ask_needs_value(ask: &Ask) -> bool {
     if let Ask::Call { call, .. } = ask { call_needs_value(call) } else { true }
-}
-
-/// Whether a stored item is a string without an expiry.
-#[inline]
-pub fn is_plain_string(stored: &[u8]) -> bool {
-    stored.first() == Some(&0)
-}
-
-/// What [`answer_string`] gives for such a string.
-#[inline]
-pub fn answer_plain_string(mut stored: Bytes) -> Answer {
-    stored.advance(HEAD_BYTES_MIN);
-    Answer::Value { value: stored, copy: CopyOffer::None }
 }
 
 /// The answer for a key that exists, and of which only its string is asked.

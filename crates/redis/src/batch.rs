@@ -11,6 +11,7 @@ use huddle_wire::guard::Version;
 use huddle_wire::step::Step;
 
 use crate::request::Task;
+use crate::values::Values;
 
 /// The work for some of a connection's oldest commands.
 #[derive(Debug)]
@@ -110,8 +111,8 @@ pub enum Refusal {
 /// How one query ended.
 #[derive(Debug)]
 pub struct Answered {
-    /// One for each key or step. None for one that couldn't be reached.
-    pub values: Result<Vec<Option<Reply>>, Refusal>,
+    /// One for each key or step.
+    pub values: Result<Values, Refusal>,
     /// The memory that those take.
     pub value_bytes: usize,
     /// Whether its values held when it began. If not, the queries behind it may have seen an earlier state.

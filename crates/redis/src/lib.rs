@@ -11,7 +11,7 @@
 //! | [`table`] | every command: the rows of `huddle-commands`, and the gateway's own |
 //! | `session` | rights, settings, `MULTI` and `WATCH`; it turns each command into a request. A [`Judge`] asks one what it would refuse |
 //! | [`tasks`] | reads the words of the commands that the caller carries out |
-//! | `request`, `batch` | what one command needs, and what the caller is asked to do for several |
+//! | `request`, `batch`, `values` | what one command needs, what the caller is asked to do for several, and what a query has found |
 //! | `connection` | cuts requests into batches, and turns outcomes into replies |
 //! | [`failure`] | errors that name keys, within a bound |
 //! | [`cluster_mode`] | what clients of Redis Cluster are told |
@@ -30,9 +30,11 @@ mod session;
 mod settings;
 pub mod table;
 pub mod tasks;
+mod values;
 
 pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, Work};
 pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued, name_if_unknown};
 pub use request::Task;
 pub use session::{Host, Judge, Logins, Refused, Session};
 pub use settings::{Library, Right, Settings};
+pub use values::Values;

@@ -9,6 +9,7 @@ pub use huddle_wire::commit::Uncommitted;
 use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked, Seen};
 use huddle_wire::control::Control;
 use huddle_wire::data::Request;
+use huddle_wire::framed::Span;
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, Port, ServerId};
@@ -42,6 +43,8 @@ pub struct QueryRequest {
     /// Whether its answers must all have held at one instant. If not, each is still the latest, and
     /// it sees every commit whole or not at all. But of two commits during it, it may see only the later.
     pub is_snapshot: bool,
+    /// Whether its caller takes values as [`Found::Framed`].
+    pub keeps_framing: bool,
     /// It ends as too large if its own values pass this, or all queries' values pass half of their
     /// limit. With `usize::MAX` only the whole of that limit holds.
     pub value_bytes_max: usize,
@@ -57,6 +60,7 @@ impl QueryRequest {
             asks: Vec::new(),
             want,
             is_snapshot: true,
+            keeps_framing: false,
             value_bytes_max: usize::MAX,
             ends_by: Time::NEVER,
         }
@@ -68,6 +72,13 @@ impl QueryRequest {
 pub enum Found {
     /// Its latest value.
     Value(Bytes),
+    /// The same, where a server put it. Only a query that keeps framing ends with these.
+    Framed {
+        /// Its place among [`Answered::blocks`].
+        block: u32,
+        /// Where it lies in that.
+        span: Span,
+    },
     /// It was read as a string, and is a hash or a set.
     NotAString,
     /// The answer to its ask.
@@ -88,6 +99,26 @@ pub enum Found {
 }
 
 impl Found {
+    /// Makes a framed value a view of its block.
+    #[inline]
+    #[must_use]
+    pub fn unframed(self, blocks: &[Bytes]) -> Self {
+        match self {
+            Self::Framed { block, span } => Self::Value(span.value(&blocks[block as usize])),
+            other => other,
+        }
+    }
+
+    /// The length of its string, or zero.
+    #[inline]
+    pub fn value_bytes(&self) -> usize {
+        match self {
+            Self::Framed { span, .. } => span.value_bytes(),
+            Self::Value(value) => value.len(),
+            _ => 0,
+        }
+    }
+
     /// Whether the key is known not to exist.
     pub fn is_absent(&self) -> bool {
         match self {
@@ -105,6 +136,8 @@ pub struct Answered {
     pub keys: Vec<Bytes>,
     /// One for each key, in order.
     pub found: Vec<Found>,
+    /// What the framed values lie in.
+    pub blocks: Vec<Bytes>,
     /// The distinct servers that were sent a request for the query.
     pub fanout: u32,
     /// Those servers, in order.

@@ -25,6 +25,7 @@ mod log_seal;
 mod manifest;
 pub mod memory_disk;
 mod salvage;
+mod shown;
 mod table;
 mod worker;
 
@@ -40,6 +41,7 @@ pub use folder::{
     sync_names,
 };
 pub use salvage::{Applied, open_salvaged_copy, salvage};
+pub use shown::Shown;
 pub use table::check_table_file;
 
 /// The longest key that a table takes.
@@ -187,6 +189,9 @@ impl Fetch {
 /// The `bytes_max` that tells [`Lookup::missing`] that no value will be read.
 pub const HEADS_ONLY: usize = 0;
 
+/// Takes each key's value, with about the bytes of all the short ones.
+pub type Taker<'a> = &'a mut dyn FnMut(Option<Shown<'_>>, usize);
+
 /// Reads single keys of a table. It never returns damaged data: it stops the process instead.
 /// Nothing that it returns lies in a file, where damage after its check would show.
 pub trait Lookup {
@@ -196,11 +201,16 @@ pub trait Lookup {
     fn head(&self, key: &[u8]) -> Option<Head> {
         self.get(key).as_deref().map(Head::of)
     }
-    /// The values of `keys`, in order. It stops early once they add up to `bytes_max`. The values
-    /// may share one buffer: copy any that must wait for long. The table learns
+    /// Shows the values of `keys`, in order. It stops early once they add up to `bytes_max`. The table learns
     /// from this which values to store together.
+    fn show(&self, keys: &[&[u8]], bytes_max: usize, take: Taker<'_>) {
+        self.copy_out(keys, bytes_max).into_iter().for_each(|it| take(it.map(Shown::Own), 0));
+    }
+    /// The same, for a caller that keeps them all.
     fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.copy_out(keys, bytes_max)
+        let mut values = Vec::with_capacity(keys.len());
+        self.show(keys, bytes_max, &mut |value, _| values.push(value.map(Shown::keep)));
+        values
     }
     /// The same values, one by one, and the table learns nothing. It is for a backup, whose pages would
     /// otherwise be packed together, at the expense of the sets that applications read.

@@ -8,6 +8,7 @@ use crate::ask::{Ask, Told};
 use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::copies::FenceNews;
+use crate::framed::Span;
 pub use crate::item::Condition;
 use crate::keyspace::{List, Page};
 use crate::mirror::{MirrorRead, MirrorReply};
@@ -130,6 +131,8 @@ pub enum ReplyBody {
     Read {
         /// The answers.
         answers: Vec<Answer>,
+        /// The block that the framed ones lie in.
+        framed: Bytes,
         /// Which sessions have ended.
         news: FenceNews,
         /// Where they stand in the log.
@@ -160,7 +163,7 @@ impl ReplyBody {
     /// The reply to a read without keys, from a server that has `applied` so many entries.
     pub fn keyless(news: FenceNews, applied: u64, word: Word) -> Self {
         let dates = Dates { applied, ..Dates::default() };
-        Self::Read { answers: Vec::new(), news, dates, word, lent: None }
+        Self::Read { answers: Vec::new(), framed: Bytes::new(), news, dates, word, lent: None }
     }
 }
 
@@ -189,6 +192,13 @@ pub enum Answer {
         /// Whether the router should ask for a copy.
         copy: CopyOffer,
     },
+    /// The same, for a value in the reply's block. Every value is decoded as this.
+    Framed {
+        /// Where it lies there.
+        span: Span,
+        /// Whether the router should ask for a copy.
+        copy: CopyOffer,
+    },
     /// This cell owns the key, which exists.
     Present,
     /// This cell owns the key, which was read as a string and isn't one.
@@ -213,6 +223,28 @@ pub enum Answer {
     AskLeader,
     /// The key is locked for a commit whose deciding cell is silent.
     InDoubt,
+}
+
+impl Answer {
+    /// Its value, if it has one. `framed` is its reply's block.
+    #[inline]
+    pub fn value(&self, framed: &Bytes) -> Option<Bytes> {
+        match self {
+            Self::Value { value, .. } => Some(value.clone()),
+            Self::Framed { span, .. } => Some(span.value(framed)),
+            _ => None,
+        }
+    }
+
+    /// The length of that.
+    #[inline]
+    pub fn value_bytes(&self) -> Option<usize> {
+        match self {
+            Self::Value { value, .. } => Some(value.len()),
+            Self::Framed { span, .. } => Some(span.value_bytes()),
+            _ => None,
+        }
+    }
 }
 
 /// What a cell says about copying one item.

@@ -22,6 +22,7 @@ pub mod dump;
 mod earlier_map;
 pub mod feed;
 pub mod founding;
+pub mod framed;
 pub mod generation;
 pub mod guard;
 mod ids;

@@ -9,6 +9,7 @@ use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
 use huddle_wire::copies::{Fence, FenceNews, Session};
 use huddle_wire::data::*;
+use huddle_wire::framed::Span;
 use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::snapshot::{Age, Dates, Origin, Repeat};
 use huddle_wire::step::{Call, CommandNumber};
@@ -42,7 +43,11 @@ fn reply(body: ReplyBody) -> Reply {
 }
 
 fn read_reply() -> Reply {
-    let value = |length, copy| Answer::Value { value: vec![length as u8; length].into(), copy };
+    let mut block = Vec::new();
+    let mut value = |length, copy| Answer::Framed {
+        span: Span::append(&mut block, &vec![length as u8; length]),
+        copy,
+    };
     let answers = vec![
         value(2050, CopyOffer::None),
         Answer::Absent,
@@ -75,6 +80,7 @@ fn read_reply() -> Reply {
             copies: vec![(0, Origin { cell: CellId(300), age: Age { changed: 9, joint: 7 } })],
         })),
         answers,
+        framed: block.into(),
         news,
         dates: Dates { applied: 700, age: Age { changed: 9, joint: 4 }, ..Dates::default() },
     })
@@ -121,10 +127,24 @@ fn data_frames_round_trip_and_reject_any_other_length() {
 }
 
 #[test]
-fn a_decoded_value_is_a_slice_of_its_frame() {
-    let frame = read_reply().to_bytes();
-    let decoded = Reply::decode(frame.clone()).unwrap();
-    assert!(frame.as_ptr_range().contains(&decoded.attachments().next().unwrap().as_ptr()));
+fn values_of_any_form_are_decoded_as_one_block_of_their_frame_which_is_what_redis_would_send() {
+    let (mut message, long) = (read_reply(), "x".repeat(20_000));
+    let ReplyBody::Read { answers, framed, .. } = &mut message.body else { unreachable!() };
+    let (mut block, copy) = (Vec::new(), CopyOffer::None);
+    let [a, b, _, c] = ["a", "", "unused", "c"]
+        .map(|it| Answer::Framed { span: Span::append(&mut block, it.as_bytes()), copy });
+    let [d, e, f] =
+        ["d", "0123456789", &long].map(|it| Answer::Value { value: it.to_owned().into(), copy });
+    (*answers, *framed) = (vec![a, Answer::Absent, b, c.clone(), d, e, f, c], block.into());
+
+    let frame = message.to_bytes();
+    let ReplyBody::Read { answers, framed, .. } = Reply::decode(frame.clone()).unwrap().body else {
+        unreachable!()
+    };
+    let expected = format!("$1 a $0  $1 c $1 d $10 0123456789 $20000 {long} $1 c ");
+    assert_eq!(framed, expected.replace(' ', "\r\n"));
+    assert_eq!(answers[5].value(&framed).unwrap(), "0123456789");
+    assert!(frame.as_ptr_range().contains(&framed.as_ptr()));
 }
 
 #[test]
@@ -149,19 +169,13 @@ fn an_outbox_yields_its_frames_in_order_however_it_is_drained() {
 
 #[test]
 fn an_unshared_outbox_holds_the_same_bytes_and_none_of_the_values() {
-    let value = Bytes::from(vec![7; 5000]);
-    let answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
-    let message = reply(ReplyBody::Read {
-        word: Default::default(),
-        answers,
-        news: FenceNews::default(),
-        dates: Dates::default(),
-        lent: None,
-    });
+    let (value, mut message) = (Bytes::from(vec![7; 50_000]), read_reply());
+    let ReplyBody::Read { answers, .. } = &mut message.body else { unreachable!() };
+    *answers = vec![Answer::Value { value: value.clone(), copy: CopyOffer::None }; 3];
     let (mut outbox, mut plain) = (SendBuffer::default(), SendBuffer::default());
     for outbox in [&mut outbox, &mut plain] {
         outbox.push(&message);
-        outbox.advance(6000);
+        outbox.advance(60_000);
         outbox.push(&message);
     }
     let expected = plain.copy_to_bytes(plain.len());

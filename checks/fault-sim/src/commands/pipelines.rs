@@ -178,8 +178,10 @@ impl World {
         open: Open,
         answered: &huddle_router::Answered,
     ) {
-        let (values, servers) =
-            (answered.found.iter().map(words::found).collect(), answered.servers.clone());
+        let (values, servers) = (
+            Vec::from_iter(answered.found.iter().map(words::found)).into(),
+            answered.servers.clone(),
+        );
         let answered = Answered {
             values: Ok(values),
             value_bytes: answered.value_bytes,

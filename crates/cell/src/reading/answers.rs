@@ -9,11 +9,12 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
-use huddle_wire::data::{Answer, Lookup, Read, ReadMode, Redirect, Refusal};
+use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, CLOCK_SKEW_MILLIS_MAX, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
+use super::records::{Got, frame_strings, is_unchanged, lend_changed};
 use crate::state::{
     Changes, Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
 };
@@ -52,6 +53,8 @@ impl ReadAuthority {
 /// The result of looking up a read's keys.
 pub(super) struct ReadResults {
     pub answers: Vec<Answer>,
+    /// The block that the framed ones lie in.
+    pub framed: Bytes,
     /// The hashes of the items whose value, or a part of it, is in the answers, in order.
     pub served: Vec<KeyHash>,
     /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
@@ -126,10 +129,10 @@ pub(super) fn look_up(
 ) -> ReadResults {
     let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
-    let mut records = lend_changed(table, &keys, read, since).into_iter();
-    let (remembered, mut age) = (changes.read(), Age::default());
     let query_time = read.repeat.as_ref().and_then(|repeat| repeat.time);
     let time = time.no_later_than(query_time);
+    let (records, framed) = get_records(table, &keys, read, since, time);
+    let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let state_time = time_of_state(time.now, remembered.expired_through);
     let (mut from, mut until) = (time.arrived, UnixMillis::NEVER);
     let mut note_date = |item, changed: u64| {
@@ -141,7 +144,6 @@ pub(super) fn look_up(
         age = age.and(Age { changed, joint });
     };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
-    let wants_strings = read.wants_values && read.asks.is_empty();
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
     let answers = keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {
         let has_room = reply_bytes < reply_bytes_max && work_bytes < REPLY_BYTES_MAX;
@@ -152,6 +154,15 @@ pub(super) fn look_up(
             probe::hit("cell: a follower sent a reader to the leader");
             return Answer::AskLeader;
         }
+        let record = match record {
+            Got::Framed { span, version, expires_at } => {
+                (reply_bytes, until) = (reply_bytes + span.value_bytes(), until.min(expires_at));
+                served.push(key.hash);
+                note_date(key.hash, version);
+                return Answer::Framed { span, copy: CopyOffer::None };
+            }
+            Got::Record(record) => record,
+        };
         let asks = read.asks.get(position).map_or(&[][..], Vec::as_slice);
         if !leads && asks.iter().any(Ask::needs_leader) {
             return Answer::AskLeader;
@@ -163,17 +174,6 @@ pub(super) fn look_up(
         let staged = |id| staged(id, key.bytes);
         let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
         let stored = match record.map(Record::into_value).transpose() {
-            // The usual `MGET` takes a shorter way to the same answer.
-            Ok(Some(Some(stored)))
-                if wants_strings
-                    && commands::is_plain_string(&stored)
-                    && !is_unchanged(version, since) =>
-            {
-                reply_bytes += stored.len();
-                served.push(key.hash);
-                note_date(key.hash, index);
-                return commands::answer_plain_string(stored);
-            }
             Ok(Some(value)) => Ok(value),
             Ok(None) => not_owned(unowned(None)),
             Err(pointer) => not_owned(unowned(Some(pointer))),
@@ -223,6 +223,7 @@ pub(super) fn look_up(
     }
     ReadResults {
         answers,
+        framed,
         served,
         due,
         dates: Dates { applied, age, times: Times { from, until } },
@@ -238,31 +239,22 @@ fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMi
     near.map_or(now, |it| it.plus(1).max(now))
 }
 
-fn is_unchanged(date: Option<u64>, since: Option<u64>) -> bool {
-    date.zip(since).is_some_and(|(date, since)| date <= since)
-}
-
-/// The records of the first keys, as far as a reply has room. Those that are unchanged are only heads.
-fn lend_changed(
+/// Those of the first keys, as far as a reply has room, and the block of those that are framed.
+fn get_records(
     table: &dyn store::Lookup,
     keys: &[ItemKey<'_>],
     read: &Read,
     since: Option<u64>,
-) -> Vec<Option<Bytes>> {
-    if since.is_none() {
-        return lend_all(table, Section::Records, keys, lent_bytes_max(read), read.wants_values);
-    }
-    let heads = lend_all(table, Section::Records, keys, HEADS_ONLY, false);
-    let has_changed =
-        |head: &Option<Bytes>| !is_unchanged(head.as_deref().and_then(Record::version), since);
-    let changed = keys.iter().zip(&heads).filter(|(_, head)| has_changed(head)).map(|it| *it.0);
-    let changed = Vec::from_iter(changed);
-    let mut whole =
-        lend_all(table, Section::Records, &changed, lent_bytes_max(read), false).into_iter();
-    heads
-        .into_iter()
-        .map_while(|head| if has_changed(&head) { whole.next() } else { Some(head) })
-        .collect()
+    time: ReadTime,
+) -> (Vec<Got>, Bytes) {
+    let records = match since {
+        None if read.wants_values && read.asks.is_empty() => {
+            return frame_strings(table, keys, lent_bytes_max(read), time.now.max(time.arrived));
+        }
+        None => lend_all(table, Section::Records, keys, lent_bytes_max(read), read.wants_values),
+        Some(since) => lend_changed(table, keys, lent_bytes_max(read), since),
+    };
+    (records.into_iter().map(Got::Record).collect(), Bytes::new())
 }
 
 fn is_served(answer: &Answer) -> bool {
@@ -306,8 +298,7 @@ fn lent_bytes_max(read: &Read) -> usize {
 
 pub(super) fn value_bytes(answer: &Answer) -> usize {
     match answer {
-        Answer::Value { value, .. } => value.len(),
         Answer::Told { told, .. } => told.iter().map(Told::size_bytes).sum(),
-        _ => 0,
+        other => other.value_bytes().unwrap_or(0),
     }
 }

@@ -15,6 +15,7 @@ mod fence_news;
 mod lending;
 mod locked;
 mod reader;
+mod records;
 mod refilling;
 mod waiting_reads;
 
@@ -333,7 +334,7 @@ impl Reading<'_> {
     }
 
     fn answer(&mut self, now: Time, requester: Requester, read: &Read, results: ReadResults) {
-        let ReadResults { mut answers, served, dates, lent, lent_items, .. } = results;
+        let ReadResults { mut answers, framed, served, dates, lent, lent_items, .. } = results;
         self.advise(read, &mut answers);
         let news = LoggedFences::of(&self.context.state, self.pending)
             .news(read.fences_after, self.wall_clock.at(now));
@@ -346,7 +347,7 @@ impl Reading<'_> {
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
         let word = self.word(read);
-        self.context.reply(requester, ReplyBody::Read { answers, news, dates, word, lent });
+        self.context.reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);
         self.traffic.note_set(now, self.context, read.summary.as_ref(), &served);
         self.traffic.evidence.record(
@@ -362,7 +363,7 @@ impl Reading<'_> {
         let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
         let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) else { return };
         for (lookup, answer) in read.lookups.iter().zip(answers) {
-            if let Answer::Value { copy, .. } = answer
+            if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
                 && leader.ledger.is_shared(KeyHash::of(&lookup.key))
             {
                 *copy = CopyOffer::Advised;

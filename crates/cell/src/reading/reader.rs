@@ -250,7 +250,7 @@ impl Reader {
         };
         let time = ReadTime::at(self.wall_clock.at(now));
         let own = |read: &Read| answers::look_up(holdings, |_| false, read, time);
-        let ReadResults { mut answers, served, due, dates, lent, lent_items, may_await } =
+        let ReadResults { mut answers, framed, served, due, dates, lent, lent_items, may_await } =
             lending::look_up(now, &self.copies, read, own);
         if may_await || needs_staged.get() || leads && !due.is_empty() {
             return Attempt::ForCell;
@@ -268,7 +268,7 @@ impl Reader {
             value_bytes,
         };
         Attempt::Answered(
-            self.reply(id, ReplyBody::Read { answers, news, dates, word, lent }),
+            self.reply(id, ReplyBody::Read { answers, framed, news, dates, word, lent }),
             served,
         )
     }
@@ -288,7 +288,7 @@ impl Reader {
             return;
         }
         for (lookup, answer) in read.lookups.iter().zip(answers) {
-            if let Answer::Value { copy, .. } = answer
+            if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
                 && self.advised.contains(&KeyHash::of(&lookup.key))
             {
                 *copy = CopyOffer::Advised;

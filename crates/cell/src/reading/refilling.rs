@@ -5,7 +5,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_copies::{Grantor, Wish};
-use huddle_wire::data::{Answer, Lookup, Read, ReadMode};
+use huddle_wire::data::{Lookup, Read, ReadMode};
 use huddle_wire::snapshot::Age;
 
 use super::answers::{ReadResults, ReadTime};
@@ -77,9 +77,8 @@ impl Reading<'_> {
         let lookups = vec![Lookup { key: key.clone(), proof: None }];
         let read =
             Read { mode: ReadMode::Checked, wants_values: true, lookups, ..Read::sign_of_life() };
-        let ReadResults { mut answers, dates, .. } =
+        let ReadResults { answers, framed, dates, .. } =
             self.look_up(now, &read, ReadTime::at(wall_time), PendingKeys::Answer);
-        let Answer::Value { value, .. } = answers.pop()? else { return None };
-        Some((value, dates.age, expires_at))
+        Some((answers.first()?.value(&framed)?, dates.age, expires_at))
     }
 }

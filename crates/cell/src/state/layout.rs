@@ -278,13 +278,26 @@ pub(crate) fn lend_all(
         let head = |key: &ItemKey<'_>| key.within(section, |name| table.head(name));
         return keys.iter().map(|key| Some(Bytes::copy_from_slice(head(key)?.bytes()))).collect();
     }
+    let get = if is_evidence { Lookup::lend } else { Lookup::copy_out };
+    with_names(section, keys, |names| get(table, names, bytes_max))
+}
+
+/// Calls `then` with the items' table keys in `section`.
+pub(crate) fn with_names<T>(
+    section: Section,
+    keys: &[ItemKey<'_>],
+    then: impl FnOnce(&[&[u8]]) -> T,
+) -> T {
     let name_bytes = |key: &ItemKey<'_>| 1 + size_of::<KeyHash>() + key.bytes.len();
     let mut all = Vec::with_capacity(keys.iter().map(name_bytes).sum());
-    keys.iter().for_each(|key| key.within(section, |name| all.extend_from_slice(name)));
+    for key in keys {
+        all.push(section as u8);
+        all.extend_from_slice(&key.hash.0.to_be_bytes());
+        all.extend_from_slice(key.bytes);
+    }
     let mut rest = &all[..];
     let names = keys.iter().map(|key| rest.split_off(..name_bytes(key)).expect("joined above"));
-    let names: Vec<_> = names.collect();
-    if is_evidence { table.lend(&names, bytes_max) } else { table.copy_out(&names, bytes_max) }
+    then(&Vec::from_iter(names))
 }
 
 /// What to fetch first, if reading the records of these keys would wait for the disk.

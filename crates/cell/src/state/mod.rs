@@ -53,7 +53,7 @@ pub(crate) use items::Location;
 use key_counts::ExpiryPlace;
 pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
-    scan_keys, scan_keys_after,
+    scan_keys, scan_keys_after, with_names,
 };
 use parts::Border;
 pub(crate) use parts::PART_KEYS_MAX;

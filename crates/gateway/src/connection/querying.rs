@@ -3,14 +3,14 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use futures_util::future::join_all;
-use huddle_client::{Client, Error, Questions, Waits};
+use huddle_client::{Client, Error, Found, Questions, Replies, Waits};
 use huddle_commands::Reply;
 use huddle_net::clock;
 use huddle_redis::resp::encoded_bytes;
-use huddle_redis::{Answered, Asked, Refusal};
-use huddle_wire::limits::WAITING_VALUE_BYTES_MIN;
+use huddle_redis::{Answered, Asked, Refusal, Values};
+use huddle_wire::framed::framed_bytes;
+use huddle_wire::item::unshare;
 
 use super::running::refusal;
 use crate::budget::Holding;
@@ -31,24 +31,36 @@ pub struct Room<'a> {
     pub are_single: bool,
 }
 
+/// A query that has ended, before its values have been given room.
+struct Ended {
+    answered: Answered,
+    waits: Waits,
+    /// The router holds one value for a key that is read again and again, but the replies repeat it.
+    sent_bytes: usize,
+    too_large: bool,
+    hits: usize,
+    misses: usize,
+}
+
 pub async fn ask(
     worker: &Worker,
     client: Result<Client, Error>,
-    queries: Vec<Asked>,
+    mut queries: Vec<Asked>,
     room: Room<'_>,
     cost: &mut Cost,
 ) -> Vec<Answered> {
-    let (all_bytes, has_company) = (AtomicUsize::new(0), queries.len() > 1);
-    let ask = async |asked| {
-        let (mut answered, waits) = ask_one(worker, &client, asked, &room, &all_bytes).await;
-        if has_company {
-            answered.values.iter_mut().flatten().flatten().for_each(unshare);
-        }
-        (answered, waits)
-    };
-    let count = |(answered, waits): (Answered, Waits)| {
+    let all_bytes = AtomicUsize::new(0);
+    let mut count = |(answered, waits): (Answered, Waits)| {
         cost.add_query(answered.servers.len(), waits);
         answered
+    };
+    if queries.len() == 1 {
+        return vec![count(ask_one(worker, &client, queries.remove(0), &room, &all_bytes).await)];
+    }
+    let ask = async |asked| {
+        let (mut answered, waits) = ask_one(worker, &client, asked, &room, &all_bytes).await;
+        answered.values.iter_mut().for_each(unshare_all);
+        (answered, waits)
     };
     join_all(queries.into_iter().map(ask)).await.into_iter().map(count).collect()
 }
@@ -62,65 +74,96 @@ async fn ask_one(
 ) -> (Answered, Waits) {
     let began = clock::now();
     worker.gateway.sharing.observe_query(asked.keys(), began);
-    let questions = match asked {
-        Asked::Strings(keys) if room.are_single => Questions::Mget(keys),
-        Asked::Strings(keys) => Questions::Strings(keys),
-        Asked::Cells(keys) => Questions::Cells(keys),
-        Asked::Steps(steps) => Questions::Steps(steps),
-    };
     let bytes_max = if room.can_be_cut { SHARED_VALUE_BYTES_MAX } else { usize::MAX };
-    let result =
-        async { client.as_ref().map_err(Error::clone)?.query_replies(questions, bytes_max).await }
-            .await;
-    worker.observe_query(
-        result.as_ref().map_or(0, |it| it.servers.len() as u32),
-        clock::now() - began,
-    );
-    let replies = match result {
-        Ok(replies) => replies,
+    let result = match (client, asked) {
+        (Err(error), _) => Err(error.clone()),
+        (Ok(client), Asked::Strings(keys)) => {
+            client.query_strings(keys, !room.are_single, bytes_max).await.map(Ended::from)
+        }
+        (Ok(client), Asked::Cells(keys)) => {
+            client.query_replies(Questions::Cells(keys), bytes_max).await.map(Ended::from)
+        }
+        (Ok(client), Asked::Steps(steps)) => {
+            client.query_replies(Questions::Steps(steps), bytes_max).await.map(Ended::from)
+        }
+    };
+    let fanout = result.as_ref().map_or(0, |it| it.answered.servers.len() as u32);
+    worker.observe_query(fanout, clock::now() - began);
+    let Ended { mut answered, waits, sent_bytes, too_large, hits, misses } = match result {
+        Ok(ended) => ended,
         Err(error) => {
-            let answered = Answered {
-                values: Err(refusal(&error)),
-                value_bytes: 0,
-                held_at_start: true,
-                servers: Vec::new(),
-            };
+            let (values, servers) = (Err(refusal(&error)), Vec::new());
+            let answered = Answered { values, value_bytes: 0, held_at_start: true, servers };
             return (answered, Waits::default());
         }
     };
-    // The router holds one value for a key that is read again and again, but the replies repeat it.
-    let sent_bytes = replies.values.iter().flatten().map(encoded_bytes).sum::<usize>();
     let (reply_bytes_max, mut value_bytes) =
-        (worker.gateway.reply_bytes_max(), replies.value_bytes.max(sent_bytes));
-    let may_fit = !replies.too_large && sent_bytes <= bytes_max.min(reply_bytes_max);
+        (worker.gateway.reply_bytes_max(), answered.value_bytes.max(sent_bytes));
+    let may_fit = !too_large && sent_bytes <= bytes_max.min(reply_bytes_max);
     if may_fit {
         // A list takes more than that only until it is written.
         value_bytes = value_bytes.min(reply_bytes_max);
     }
     let needed_bytes = room.work_bytes + all_bytes.load(Relaxed) + value_bytes;
-    let fits = may_fit && room.holding.try_raise(room.holding.at_most(needed_bytes));
-    if fits {
+    if may_fit && room.holding.try_raise(room.holding.at_most(needed_bytes)) {
         all_bytes.fetch_add(value_bytes, Relaxed);
-        let reached = replies.values.iter().flatten().count();
-        worker.counters().count_lookups(reached.saturating_sub(replies.misses), replies.misses);
+        worker.counters().count_lookups(hits, misses);
+    } else {
+        answered.values = Err(Refusal::Overflow(value_bytes));
     }
-    let values = if fits { Ok(replies.values) } else { Err(Refusal::Overflow(value_bytes)) };
-    (
-        Answered {
-            values,
+    (Answered { value_bytes, ..answered }, waits)
+}
+
+impl From<huddle_client::Answered> for Ended {
+    fn from(strings: huddle_client::Answered) -> Self {
+        let huddle_client::Answered {
+            found,
+            blocks,
+            servers,
             value_bytes,
-            held_at_start: replies.held_at_start,
-            servers: replies.servers,
-        },
-        replies.waits,
-    )
+            held_at_start,
+            waits,
+            too_large,
+            ..
+        } = strings;
+        let (mut sent_bytes, mut misses, mut unreached) = (0, 0, 0);
+        for found in &found {
+            sent_bytes += match found {
+                Found::Framed { span, .. } => span.framed().len(),
+                Found::Value(value) => framed_bytes(value.len()),
+                _ => framed_bytes(0),
+            };
+            misses += usize::from(matches!(found, Found::Absent(_)));
+            unreached += usize::from(matches!(found, Found::Unreachable));
+        }
+        let hits = found.len() - misses - unreached;
+        let values = Ok(Values::Strings(found.into_iter(), blocks));
+        let answered = Answered { values, value_bytes, held_at_start, servers };
+        Self { answered, waits, sent_bytes, too_large, hits, misses }
+    }
+}
+
+impl From<Replies> for Ended {
+    fn from(replies: Replies) -> Self {
+        let Replies { values, misses, servers, too_large, value_bytes, held_at_start, waits } =
+            replies;
+        let sent_bytes = values.iter().flatten().map(encoded_bytes).sum();
+        let hits = values.iter().flatten().count().saturating_sub(misses);
+        let answered = Answered { values: Ok(values.into()), value_bytes, held_at_start, servers };
+        Self { answered, waits, sent_bytes, too_large, hits, misses }
+    }
 }
 
 /// A small value that waits for another query would keep the whole buffer that it was received in.
-fn unshare(value: &mut Reply) {
-    if let Reply::Bulk(string) = value
-        && string.len() < WAITING_VALUE_BYTES_MIN
-    {
-        *string = Bytes::copy_from_slice(string);
+fn unshare_all(values: &mut Values) {
+    match values {
+        Values::Strings(_, blocks) => blocks.iter_mut().for_each(unshare),
+        Values::Replies(replies) => {
+            for reply in replies.as_mut_slice() {
+                if let Some(Reply::Bulk(string)) = reply {
+                    unshare(string);
+                }
+            }
+        }
     }
 }

@@ -81,10 +81,9 @@ fn ask_in_mode_and_wait(shop: &mut Shop, server: u32, item: u32, mode: ReadMode)
 
 fn value(reply: Option<Reply>) -> Bytes {
     match reply.map(|reply| reply.body) {
-        Some(ReplyBody::Read { mut answers, .. }) => match answers.remove(0) {
-            Answer::Value { value, .. } => value,
-            other => panic!("the answer was {other:?}"),
-        },
+        Some(ReplyBody::Read { answers, framed, .. }) => {
+            answers[0].value(&framed).unwrap_or_else(|| panic!("the answer was {:?}", answers[0]))
+        }
         other => panic!("the reply was {other:?}"),
     }
 }

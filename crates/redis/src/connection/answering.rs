@@ -3,8 +3,6 @@
 //! Invariants: a key that couldn't be reached is never shown as absent. If any key of a command or of a
 //! transaction failed, the whole reply is one error that identifies those keys.
 
-use std::vec::IntoIter;
-
 use huddle_base::probe;
 use huddle_commands::{Error, Limit, Reply};
 use huddle_wire::keyspace::unqualified;
@@ -14,6 +12,7 @@ use crate::batch::{Answered, Refusal};
 use crate::failure::{Failure, describe};
 use crate::request::{Form, Request};
 use crate::resp::Outbox;
+use crate::values::Values;
 
 impl Connection {
     /// Answers reads until one has to be asked again. Says whether any failed.
@@ -39,10 +38,9 @@ impl Connection {
         }
 
         let (mut has_failed, mut goes_on, mut taken_keys) = (false, true, 0);
-        for ((number, commands, own_keys), Answered { values, servers, held_at_start, .. }) in
+        for ((number, commands, own_keys), Answered { mut values, servers, held_at_start, .. }) in
             queries.into_iter().zip(answers)
         {
-            let mut values = values.map(Vec::into_iter);
             let (mut answered, mut run) = (0, None);
             while goes_on && answered < commands {
                 self.answer_ready(outbox);
@@ -74,14 +72,15 @@ impl Connection {
         &mut self,
         running: Running,
         keys: usize,
-        values: &Result<IntoIter<Option<Reply>>, Refusal>,
+        values: &Result<Values, Refusal>,
     ) -> bool {
         let is_crowded_out = |value: &Option<Reply>| {
             matches!(value, Some(Reply::Error(Error::Limit(Limit::Reply { .. } | Limit::Work))))
         };
         let bytes_max = self.bounds.reply_bytes_max;
         let is_too_many = match values {
-            Ok(values) => {
+            Ok(Values::Strings(..)) => false,
+            Ok(Values::Replies(values)) => {
                 let run = self.queue.range(..self.run_length(0));
                 let count = run.map(|it| it.request.key_count()).sum();
                 values.as_slice().iter().take(count).any(is_crowded_out)
@@ -105,15 +104,18 @@ impl Connection {
 
     /// Answers the oldest request. Says whether every key of it was reached.
     #[inline]
-    fn answer_read(
-        &mut self,
-        values: &mut Result<IntoIter<Option<Reply>>, Refusal>,
-        outbox: &mut Outbox,
-    ) -> bool {
+    fn answer_read(&mut self, values: &mut Result<Values, Refusal>, outbox: &mut Outbox) -> bool {
         let request = &self.queue[0].request;
+        if let (Ok(values), &Request::Plain(form, ref keys)) = (&mut *values, request)
+            && values.has_strings(keys.len(), form != Form::Fetch)
+        {
+            values.write_strings(self.begin_plain_reply(outbox).1, outbox);
+            return true;
+        }
         let (error, is_reached) = match values {
             Err(refusal) => (self.error_for(request, refusal.clone()), false),
             Ok(values) => {
+                let values = values.replies();
                 let own = &values.as_slice()[..request.key_count()];
                 let Some(error) = failure(request, own) else {
                     let count = own.len();
@@ -136,6 +138,13 @@ impl Connection {
             unit.take_replies(&mut values);
             return self.answer_oldest(outbox);
         }
+        let (form, _) = self.begin_plain_reply(outbox);
+        values.for_each(|value| outbox.reply(shown(form, value)));
+    }
+
+    /// Takes the oldest request, and writes what comes before its values. Gives their form and number.
+    #[inline]
+    fn begin_plain_reply(&mut self, outbox: &mut Outbox) -> (Form, usize) {
         let Request::Plain(form, keys) = self.pop(outbox) else { unreachable!("it is a read") };
         if form == Form::Fetch {
             outbox.array(2);
@@ -144,7 +153,7 @@ impl Connection {
         if form != Form::Get {
             outbox.array(keys.len());
         }
-        values.for_each(|value| outbox.reply(shown(form, value)));
+        (form, keys.len())
     }
 }
 

@@ -161,8 +161,11 @@ impl Bench {
         }
         let value_bytes = values.iter().flatten().map(reply_bytes).sum();
         let servers = asked.keys().map(|key| ServerId(key[0].into())).collect();
-        let values =
-            if value_bytes > room_bytes { Err(Refusal::Overflow(value_bytes)) } else { Ok(values) };
+        let values = if value_bytes > room_bytes {
+            Err(Refusal::Overflow(value_bytes))
+        } else {
+            Ok(values.into())
+        };
         let held_at_start = !asked.keys().any(|key| key.starts_with(b"busy"));
         Answered { values, value_bytes, held_at_start, servers }
     }

@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::io::IoSlice;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use huddle_wire::codec::SendBuffer;
@@ -79,6 +80,12 @@ impl Outbox {
         self.header(marker, value.len());
         self.buffer.put_value(value);
         self.buffer.put(b"\r\n");
+    }
+
+    /// Strings that are framed already.
+    #[inline]
+    pub(crate) fn framed(&mut self, block: &Bytes, part: Range<usize>) {
+        self.buffer.put_part(block, part);
     }
 
     /// Copies the values that are still unsent. Each would otherwise keep the whole buffer that it

@@ -40,8 +40,6 @@ pub(super) struct Search {
     /// As `outages` explains.
     pub is_hasty: bool,
     pub found_router_idle: bool,
-    /// The keys whose values are still views of the replies that they came in.
-    pub sharing: Vec<u32>,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -89,7 +87,6 @@ impl Search {
             deadline,
             is_hasty,
             found_router_idle: false,
-            sharing: Vec::new(),
             fall_back_at,
             contacted,
         }
@@ -101,13 +98,8 @@ impl Search {
         arrived_at + (span - span / DEADLINE_MARGIN_DIVISOR)
     }
 
-    /// The positions of the values that should be copied now.
-    pub fn take_sharing(&mut self, now: Time) -> Vec<u32> {
-        if now - self.began_at < UNSHARE_AFTER {
-            Vec::new()
-        } else {
-            std::mem::take(&mut self.sharing)
-        }
+    pub fn should_unshare(&self, now: Time) -> bool {
+        now - self.began_at >= UNSHARE_AFTER
     }
 
     pub fn consult_hints(&mut self, shared: &mut Shared) {

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::layer::Layer;
 use super::lending::{Changed, Lender, Shared};
 use super::view::View;
-use crate::{Fetch, Head, LazyKeys, Lookup};
+use crate::{Fetch, Head, LazyKeys, Lookup, Taker};
 
 /// Guessed: 32 KB, which stays in the cache, and is a tenth full after 27,000 changes.
 const FILTER_WORDS: usize = 4096;
@@ -87,8 +87,8 @@ impl Lookup for Frozen {
         self.lender().head(key)
     }
 
-    fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.lender().lend(keys, bytes_max)
+    fn show(&self, keys: &[&[u8]], bytes_max: usize, take: Taker<'_>) {
+        self.lender().show(keys, bytes_max, take);
     }
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {

@@ -1,8 +1,8 @@
-//! Reading many values at once, into one buffer that they share.
+//! Reading many values at once.
 //!
 //! Reading one value after another would spend most of the time waiting for memory. So all are
 //! located first, by the location cache if it knows them and else by the tree. Then they are
-//! copied in the order in which they lie in the file, each while later ones are being fetched.
+//! copied in turn to one small buffer, each while later ones are being fetched.
 //! It is the copies that are checked, since the file may go bad at any time.
 
 use std::sync::Arc;
@@ -17,13 +17,13 @@ use super::residency::{self, Residency};
 use super::view::{Location, Place, View};
 use crate::context::Context;
 use crate::error::require;
-use crate::{DiskError, Fetch, Head, LazyKeys};
+use crate::{DiskError, Fetch, Head, LazyKeys, Shown, Taker};
 
-/// How many values ahead of the one being copied the next is prefetched. The distance is guessed;
+/// How many bytes of later values are being prefetched while one is copied. The distance is guessed;
 /// the gain from prefetching is measured (journal/speed.md).
-const FETCH_AHEAD_VALUES: usize = 2;
-/// Past this many bytes of a value, the processor's own prefetcher takes over. Guessed.
-const FETCH_AHEAD_BYTES_MAX: usize = 4096;
+const FETCH_AHEAD_BYTES: usize = 4096;
+/// A frame of this length is copied to memory of its own, which its reader may keep. Guessed.
+const OWN_BYTES_MIN: usize = 16 << 10;
 /// Values lie together if no more than this many of their length would fit between them. Guessed.
 const GAP_VALUES_MAX: u64 = 4;
 /// This many values that lie together aren't scattered, and nor are fewer with this many bytes.
@@ -69,7 +69,6 @@ struct Located {
     changed: Vec<Wanted>,
     /// Small values that are deferred.
     at_hand: Vec<Wanted>,
-    /// In the file's order.
     stored: Vec<Wanted>,
 }
 
@@ -90,16 +89,16 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         }
     }
 
-    pub fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        let values = self.locate(keys, bytes_max).and_then(|mut located| {
-            self.note_scattered(keys, &located, Source::Cache);
-            let misplaced = check_all(self.view, keys, &located.stored, &mut located.values)?;
-            if !misplaced.is_empty() {
-                copy_misplaced(self.view, keys, misplaced, &mut located.values, bytes_max)?;
+    pub fn show(&self, keys: &[&[u8]], bytes_max: usize, take: Taker<'_>) {
+        let result = self.locate(keys, bytes_max).and_then(|located| {
+            // One line of each is enough to have its page's address translated, which takes longest.
+            for Wanted { frame, .. } in &located.stored {
+                self.view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
             }
-            Ok(located.values)
+            self.note_scattered(keys, &located, Source::Cache);
+            show_checked(self.view, keys, located, bytes_max, take)
         });
-        self.shared.context.or_stop(values)
+        self.shared.context.or_stop(result);
     }
 
     /// What must be read from the disk before [`Lender::lend`] can do without it.
@@ -168,12 +167,16 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             stored.push(Wanted { frame, checksum, key_hash, position });
         }
         self.view.remember(&searched);
-        stored.sort_unstable_by_key(|wanted| wanted.frame.start);
         Ok(Located { values, changed, at_hand, stored })
     }
 
     fn note_scattered(&self, keys: &[&[u8]], located: &Located, source: Source) {
         let Located { values, changed, at_hand, stored } = located;
+        if keys.len() < SCATTERED_MIN {
+            return;
+        }
+        let mut stored = stored.clone();
+        stored.sort_unstable_by_key(|wanted| wanted.frame.start);
         let clusters = stored.chunk_by(|left, right| {
             right.frame.start <= left.frame.end + GAP_VALUES_MAX * left.frame.bytes() as u64
         });
@@ -195,61 +198,64 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
     }
 }
 
-/// Copies and checks the wanted values, which are in the file's order, and puts each in its position.
-/// Gives those whose frame turned out to be another key's.
-fn check_all(
+/// Shows each key's value. Those in the file are copied and checked first.
+fn show_checked(
     view: &View,
     keys: &[&[u8]],
-    wanted: &[Wanted],
-    values: &mut [Option<Bytes>],
-) -> Result<Vec<Wanted>, DiskError> {
-    // One line of each is enough to have its page's address translated, which takes longest.
-    for Wanted { frame, .. } in wanted {
-        view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
-    }
-    let mut copies = Vec::with_capacity(wanted.iter().map(|it| it.frame.bytes()).sum());
-    let mut later = wanted.iter().skip(FETCH_AHEAD_VALUES);
-    for Wanted { frame, .. } in wanted {
-        if let Some(later) = later.next() {
-            let bytes = view.pages.read(later.frame)?;
-            prefetch_all(&bytes[..bytes.len().min(FETCH_AHEAD_BYTES_MAX)]);
+    Located { values, stored, .. }: Located,
+    bytes_max: usize,
+    take: Taker<'_>,
+) -> Result<(), DiskError> {
+    let lengths =
+        values.iter().flatten().map(Bytes::len).chain(stored.iter().map(|it| it.frame.bytes()));
+    let short_bytes = lengths.filter(|&length| length < OWN_BYTES_MIN).sum();
+    let start_of = |bytes: &[u8]| bytes.len().min(FETCH_AHEAD_BYTES);
+    let (mut wanted, mut later) = (stored.iter().peekable(), stored.iter());
+    let (mut copy, mut fetched_bytes, mut shown_bytes) = (Vec::new(), 0, 0);
+    for (position, in_memory) in values.into_iter().enumerate() {
+        let mut value = in_memory.map(Shown::Own);
+        if let Some(wanted) = wanted.next_if(|it| it.position == position) {
+            let frame = view.pages.read(wanted.frame)?;
+            while fetched_bytes < start_of(frame) + FETCH_AHEAD_BYTES
+                && let Some(later) = later.next()
+            {
+                let bytes = view.pages.read(later.frame)?;
+                prefetch_all(&bytes[..start_of(bytes)]);
+                fetched_bytes += start_of(bytes);
+            }
+            fetched_bytes -= start_of(frame);
+            value = if frame.len() < OWN_BYTES_MIN {
+                frame.clone_into(&mut copy);
+                wanted.check(keys[position], &copy)?.map(Shown::Brief)
+            } else {
+                let copy = Bytes::copy_from_slice(frame);
+                wanted.check(keys[position], &copy)?.map(|it| Shown::Own(copy.slice_ref(it)))
+            };
+            // The key shares a hash with another, or else its frame is damaged, which a search finds too.
+            if value.is_none() {
+                value = view.get(keys[position], wanted.key_hash)?.map(Shown::Own);
+            }
         }
-        copies.extend_from_slice(view.pages.read(*frame)?);
-    }
-    let (mut copies, mut misplaced) = (Bytes::from(copies), Vec::new());
-    for &one @ Wanted { frame, checksum, key_hash, position } in wanted {
-        let copy = copies.split_to(frame.bytes());
-        let frame = Frame::parse(&copy)?;
-        if frame.is_of(keys[position]) {
-            let (value, found) = Entry::check(key_hash, frame.stored)?.plain()?;
-            require(found == checksum, "an old value is in the place of a newer one")?;
-            values[position] = Some(copy.slice_ref(value));
-        } else {
-            misplaced.push(one);
+        // Such a key was counted at the wrong size.
+        shown_bytes += value.as_deref().map_or(0, <[u8]>::len);
+        take(value, short_bytes);
+        if shown_bytes >= bytes_max {
+            break;
         }
     }
-    Ok(misplaced)
+    Ok(())
 }
 
-/// Searches the tree for keys that share a hash with another, or else have a damaged frame, which
-/// this finds too. They were counted at the wrong size, so it cuts the batch at `bytes_max` anew.
-fn copy_misplaced(
-    view: &View,
-    keys: &[&[u8]],
-    mut misplaced: Vec<Wanted>,
-    values: &mut Vec<Option<Bytes>>,
-    bytes_max: usize,
-) -> Result<(), DiskError> {
-    misplaced.sort_unstable_by_key(|wanted| wanted.position);
-    let mut misplaced = misplaced.into_iter().peekable();
-    let (mut position, mut bytes) = (0, 0);
-    while position < values.len() && bytes < bytes_max {
-        if let Some(wanted) = misplaced.next_if(|wanted| wanted.position == position) {
-            values[position] = view.get(keys[position], wanted.key_hash)?;
+impl Wanted {
+    /// The value in a copy of its frame, unless that is another key's.
+    #[inline]
+    fn check<'a>(&self, key: &[u8], copy: &'a [u8]) -> Result<Option<&'a [u8]>, DiskError> {
+        let frame = Frame::parse(copy)?;
+        if !frame.is_of(key) {
+            return Ok(None);
         }
-        bytes += values[position].as_ref().map_or(0, Bytes::len);
-        position += 1;
+        let (value, found) = Entry::check(self.key_hash, frame.stored)?.plain()?;
+        require(found == self.checksum, "an old value is in the place of a newer one")?;
+        Ok(Some(value))
     }
-    values.truncate(position);
-    Ok(())
 }

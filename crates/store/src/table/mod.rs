@@ -69,8 +69,8 @@ use crate::context::{Commits, Context};
 use crate::manifest::Manifest;
 use crate::worker::Worker;
 use crate::{
-    DiskError, Fetch, FrozenTable, Head, KEY_BYTES_MAX, LazyKeys, Lookup, Snapshot, Table, Ticket,
-    Visitor,
+    DiskError, Fetch, FrozenTable, Head, KEY_BYTES_MAX, LazyKeys, Lookup, Snapshot, Table, Taker,
+    Ticket, Visitor,
 };
 
 /// Groups wait this long for others to share their syncs, if no checkpoint is coming. Guessed.
@@ -253,8 +253,8 @@ impl Lookup for FileTable {
         self.lender().head(key)
     }
 
-    fn lend(&self, keys: &[&[u8]], bytes_max: usize) -> Vec<Option<Bytes>> {
-        self.lender().lend(keys, bytes_max)
+    fn show(&self, keys: &[&[u8]], bytes_max: usize, take: Taker<'_>) {
+        self.lender().show(keys, bytes_max, take);
     }
 
     fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {

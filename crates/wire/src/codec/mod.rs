@@ -35,10 +35,8 @@ pub trait Message: Sized {
     /// Writes everything but the attachments.
     fn encode_head(&self, head: &mut BytesMut);
 
-    /// Bytes that follow the head as they are.
-    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
-        std::iter::empty()
-    }
+    /// Gives the bytes that follow the head as they are, piece by piece.
+    fn attach(&self, _attach: impl FnMut(Bytes)) {}
 
     /// Reads a frame, given without its length.
     fn decode(frame: Bytes) -> Result<Self, Malformed>;
@@ -47,8 +45,10 @@ pub trait Message: Sized {
     fn to_bytes(&self) -> Bytes {
         let mut frame = BytesMut::new();
         self.encode_head(&mut frame);
-        frame.reserve(self.attachments().map(Bytes::len).sum());
-        self.attachments().for_each(|attachment| frame.extend_from_slice(attachment));
+        let mut pieces = Vec::new();
+        self.attach(|piece| pieces.push(piece));
+        frame.reserve(pieces.iter().map(Bytes::len).sum());
+        pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
         frame.freeze()
     }
 }
@@ -60,8 +60,8 @@ pub struct Encoded(pub Bytes);
 impl Message for Encoded {
     fn encode_head(&self, _: &mut BytesMut) {}
 
-    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
-        std::iter::once(&self.0)
+    fn attach(&self, mut attach: impl FnMut(Bytes)) {
+        attach(self.0.clone());
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {

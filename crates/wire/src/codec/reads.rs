@@ -4,9 +4,9 @@
 //! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow), count: u32,
 //!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
 //! reply    1, postcard(id, term, leader, load, news, dates, word, lent),
-//!          count: u32, bytes of all values: u32,
+//!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
-//!          then all the values, end to end
+//!          then the block: all the values, as `framed` describes
 //! ```
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use super::mirror_reads::{self, MIRROR_READ};
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
+use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
 
 const POSTCARD: u8 = 0;
 const READ: u8 = 1;
@@ -115,7 +116,7 @@ impl Message for Reply {
         if let ReplyBody::Mirror(body) = &self.body {
             return mirror_reads::put_reply(head, self, body);
         }
-        let ReplyBody::Read { answers, news, dates, word, lent } = &self.body else {
+        let ReplyBody::Read { answers, news, dates, word, lent, .. } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
         };
@@ -123,20 +124,17 @@ impl Message for Reply {
         head.put_u8(READ);
         put_postcard(head, &(self.id, self.term, self.leader, self.load, news, dates, word, lent));
         head.put_u32_le(answers.len() as u32);
-        head.put_u32_le(self.attachments().map(Bytes::len).sum::<usize>() as u32);
+        head.put_u32_le(
+            answers.iter().filter_map(Answer::value_bytes).map(framed_bytes).sum::<usize>() as u32,
+        );
         answers.iter().for_each(|answer| put_answer(head, answer));
     }
 
-    fn attachments(&self) -> impl Iterator<Item = &Bytes> {
-        let answers = match &self.body {
-            ReplyBody::Read { answers, .. } => &answers[..],
-            _ => &[],
-        };
-        let values = answers.iter().filter_map(|answer| match answer {
-            Answer::Value { value, .. } => Some(value),
-            _ => None,
-        });
-        values.chain(mirror_reads::values(&self.body))
+    fn attach(&self, attach: impl FnMut(Bytes)) {
+        match &self.body {
+            ReplyBody::Read { answers, framed, .. } => attach_values(answers, framed, attach),
+            body => mirror_reads::values(body).cloned().for_each(attach),
+        }
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
@@ -149,34 +147,83 @@ impl Message for Reply {
         }
         let (id, term, leader, load, news, dates, word, lent) = cursor.postcard()?;
         let count = cursor.count()?;
-        let value_bytes = cursor.length()?;
-        let head_bytes = cursor.0.len().checked_sub(value_bytes).ok_or(Malformed)?;
+        let block_bytes = cursor.length()?;
+        let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
         let mut head = Cursor(cursor.take(head_bytes)?);
-        let mut answers = Vec::with_capacity(count);
+        let (mut answers, mut unread) = (Vec::with_capacity(count), 0..block_bytes);
         for _ in 0..count {
-            answers.push(take_answer(&frame, &mut head, &mut cursor)?);
+            match head.0 {
+                &[kind @ (VALUE | VALUE_COPY_ADVISED), ref rest @ ..] => {
+                    head.0 = rest;
+                    let span =
+                        Span::at(unread.start, head.length()?, unread.end).ok_or(Malformed)?;
+                    let copy = if kind == VALUE { CopyOffer::None } else { CopyOffer::Advised };
+                    unread.start = span.framed().end;
+                    answers.push(Answer::Framed { span, copy });
+                }
+                _ => answers.push(take_other_answer(&mut head)?),
+            }
         }
         head.finish()?;
-        cursor.finish()?;
+        unread.is_empty().then_some(()).ok_or(Malformed)?;
+        let framed = frame.slice_ref(cursor.0);
         Ok(Self {
             id,
             term,
             leader,
             load,
-            body: ReplyBody::Read { answers, news, dates, word, lent },
+            body: ReplyBody::Read { answers, framed, news, dates, word, lent },
         })
     }
 }
 
-fn put_answer(head: &mut BytesMut, answer: &Answer) {
-    match answer {
-        Answer::Value { value, copy } => {
-            head.put_u8(match copy {
-                CopyOffer::None => VALUE,
-                CopyOffer::Advised => VALUE_COPY_ADVISED,
-            });
-            head.put_u32_le(value.len() as u32);
+/// Values that lie end to end in `framed` make one piece, and so do short ones that have yet to be framed.
+fn attach_values(answers: &[Answer], framed: &Bytes, mut attach: impl FnMut(Bytes)) {
+    let mut values = answers.iter().filter(|it| it.value_bytes().is_some()).peekable();
+    while let Some(first) = values.peek() {
+        match first {
+            Answer::Framed { span, .. } => {
+                let mut run = span.framed().start..span.framed().start;
+                while let Some(Answer::Framed { span, .. }) = values.peek()
+                    && span.framed().start == run.end
+                {
+                    run.end = span.framed().end;
+                    values.next();
+                }
+                attach(framed.slice(run));
+            }
+            Answer::Value { value, .. } if value.len() >= UNCOPIED_BYTES_MIN => {
+                let mut header = Vec::new();
+                framed::put_header(&mut header, value.len());
+                [header.into(), value.clone(), framed::ENDING.into()]
+                    .into_iter()
+                    .for_each(&mut attach);
+                values.next();
+            }
+            _ => {
+                let short = values.clone().map_while(|answer| match answer {
+                    Answer::Value { value, .. } if value.len() < UNCOPIED_BYTES_MIN => Some(value),
+                    _ => None,
+                });
+                let mut block =
+                    Vec::with_capacity(short.clone().map(|it| framed_bytes(it.len())).sum());
+                short.zip(&mut values).for_each(|(value, _)| _ = Span::append(&mut block, value));
+                attach(block.into());
+            }
         }
+    }
+}
+
+#[inline]
+fn put_answer(head: &mut BytesMut, answer: &Answer) {
+    let mut put_value = |copy, value_bytes: usize| {
+        let mut entry = [if copy == CopyOffer::None { VALUE } else { VALUE_COPY_ADVISED }; 5];
+        entry[1..].copy_from_slice(&(value_bytes as u32).to_le_bytes());
+        head.extend_from_slice(&entry);
+    };
+    match answer {
+        Answer::Value { value, copy } => put_value(*copy, value.len()),
+        Answer::Framed { span, copy } => put_value(*copy, span.value_bytes()),
         Answer::Present => head.put_u8(PRESENT),
         Answer::NotAString => head.put_u8(NOT_A_STRING),
         Answer::Told { exists, told } => {
@@ -195,23 +242,19 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
     }
 }
 
-#[inline]
-fn take_answer(frame: &Bytes, head: &mut Cursor, values: &mut Cursor) -> Result<Answer, Malformed> {
-    let copy = match head.byte()? {
-        VALUE => CopyOffer::None,
-        VALUE_COPY_ADVISED => CopyOffer::Advised,
-        PRESENT => return Ok(Answer::Present),
-        NOT_A_STRING => return Ok(Answer::NotAString),
-        TOLD => return head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
-        ABSENT => return Ok(Answer::Absent),
-        REDIRECT => return head.postcard().map(Answer::Redirect),
-        UNCHANGED => return Ok(Answer::Unchanged),
-        AGAIN => return Ok(Answer::Again),
-        ASK_LEADER => return Ok(Answer::AskLeader),
-        IN_DOUBT => return Ok(Answer::InDoubt),
-        _ => return Err(Malformed),
-    };
-    Ok(Answer::Value { value: frame.slice_ref(values.take(head.length()?)?), copy })
+fn take_other_answer(head: &mut Cursor) -> Result<Answer, Malformed> {
+    match head.byte()? {
+        PRESENT => Ok(Answer::Present),
+        NOT_A_STRING => Ok(Answer::NotAString),
+        TOLD => head.postcard().map(|(exists, told)| Answer::Told { exists, told }),
+        ABSENT => Ok(Answer::Absent),
+        REDIRECT => head.postcard().map(Answer::Redirect),
+        UNCHANGED => Ok(Answer::Unchanged),
+        AGAIN => Ok(Answer::Again),
+        ASK_LEADER => Ok(Answer::AskLeader),
+        IN_DOUBT => Ok(Answer::InDoubt),
+        _ => Err(Malformed),
+    }
 }
 
 /// The part of a frame that hasn't been read yet.

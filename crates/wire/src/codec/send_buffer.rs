@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -53,15 +54,14 @@ impl SendBuffer {
 
     /// Appends a message as one frame. Its long attachments are shared.
     pub fn push(&mut self, message: &impl Message) {
-        let start = self.copied.len();
+        let (start, queued_bytes) = (self.copied.len(), self.len());
         self.copied.reserve(256);
         self.put(&[0; LENGTH_BYTES]);
         message.encode_head(&mut self.copied);
-        let attached_bytes: usize = message.attachments().map(Bytes::len).sum();
-        let frame_bytes = self.copied.len() - start - LENGTH_BYTES + attached_bytes;
+        message.attach(|piece| self.put_value(piece));
+        let frame_bytes = self.len() - queued_bytes - LENGTH_BYTES;
         let length = u32::try_from(frame_bytes).expect("no message comes near 4 GiB");
         self.copied[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        message.attachments().for_each(|attachment| self.attach(attachment));
     }
 
     /// Takes the last `count` bytes out without copying them, unless any of them is shared.
@@ -122,13 +122,13 @@ impl SendBuffer {
         self.peak_copied_bytes.saturating_sub(self.copied.len())
     }
 
-    /// Like [`Self::put_value`], but a short value isn't cloned, which is an atomic operation.
+    /// Like [`Self::put_value`], for a part of a block. A short one counts no reference.
     #[inline]
-    fn attach(&mut self, value: &Bytes) {
-        if value.len() < Self::SHARED_BYTES_MIN {
-            self.put(value)
+    pub fn put_part(&mut self, block: &Bytes, part: Range<usize>) {
+        if part.len() < Self::SHARED_BYTES_MIN {
+            self.put(&block[part])
         } else {
-            self.share(value.clone())
+            self.share(block.slice(part))
         }
     }
 

@@ -13,6 +13,7 @@ use super::Query;
 use super::loans::{Lent, Loan, Witnesses};
 use super::planning::Visit;
 use super::rounds::Round;
+use crate::Found;
 use crate::holders::Fitness;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{Reason, Stage};
@@ -89,8 +90,10 @@ impl Query {
         for (at, origin) in copies {
             let Some(answer) = answers.get_mut(usize::from(at)) else { continue };
             // That leaves the key as it is.
-            let Answer::Value { value, .. } = std::mem::replace(answer, Answer::Again) else {
-                continue;
+            let value = match std::mem::replace(answer, Answer::Again) {
+                Answer::Framed { span, .. } => Found::Framed { block: self.last_block(), span },
+                Answer::Value { value, .. } => Found::Value(value),
+                _ => continue,
             };
             let position = sent.positions[usize::from(at)] as usize;
             let key_search = &mut self.search.per_key[position];

@@ -16,10 +16,10 @@ use huddle_placement::CopyChooser;
 
 use super::loans::{Lent, Loan};
 use super::{Query, asks_of};
-use crate::Want;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
+use crate::{Found, Want};
 
 /// After this long the owner is asked. Guessed: a little more than a follower would wait.
 const REFILL_WAIT: Duration = Duration::from_millis(30);
@@ -154,7 +154,8 @@ fn lend(
     (position, key): (usize, &[u8]),
 ) -> bool {
     let Some(copy) = held.get(key_search.hash, key) else { return false };
-    let (value, origin, expires_at) = (copy.value.clone(), copy.origin, copy.expires_at);
+    let (value, origin, expires_at) =
+        (Found::Value(copy.value.clone()), copy.origin, copy.expires_at);
     loan.add(key_search, Lent { position, value, origin, expires_at });
     true
 }

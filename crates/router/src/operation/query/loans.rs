@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, probe};
 use huddle_copies::Grantor;
@@ -42,7 +41,7 @@ pub(super) struct Loan {
 
 pub(super) struct Lent {
     pub position: usize,
-    pub value: Bytes,
+    pub value: Found,
     pub origin: Origin,
     pub expires_at: UnixMillis,
 }
@@ -249,7 +248,7 @@ impl Query {
             self.unanswered -= 1;
             shared.counters.copy_hits += u64::from(is_own);
             // The router's own copy takes no more memory.
-            self.keep(position, if is_own { 0 } else { value.len() }, Found::Value(value), shared);
+            self.keep(position, if is_own { 0 } else { value.value_bytes() }, value, shared);
         }
         if !is_own {
             self.check_size(shared);

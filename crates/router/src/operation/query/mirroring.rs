@@ -14,6 +14,7 @@ use huddle_wire::{CellId, KeyHash, ServerId};
 use super::loans::{Lent, Loan, Witnesses};
 use super::rounds::Round;
 use super::{Query, asks_of};
+use crate::Found;
 use crate::Want;
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::key_search::{KeySearch, Stage};
@@ -134,7 +135,12 @@ impl Query {
                     shared.mirrors.answered(key_search.hash, digest_of(&value));
                     loan.add(
                         key_search,
-                        Lent { position: position as usize, value, origin, expires_at },
+                        Lent {
+                            position: position as usize,
+                            value: Found::Value(value),
+                            origin,
+                            expires_at,
+                        },
                     );
                 }
                 MirrorAnswer::Declined => shared.mirrors.declined(key_search.hash),

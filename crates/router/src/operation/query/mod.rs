@@ -52,6 +52,9 @@ pub(crate) struct Query {
     pub(super) search: Search,
     keys: Vec<Bytes>,
     found: Vec<Found>,
+    /// What the framed ones of those lie in.
+    blocks: Vec<Bytes>,
+    keeps_framing: bool,
     want: Want,
     /// None if every key is read as a string, or only for its presence.
     asks: Option<Asks>,
@@ -97,7 +100,8 @@ impl Query {
         request: QueryRequest,
         shared: &mut Shared,
     ) -> Option<Self> {
-        let QueryRequest { keys, asks, want, is_snapshot, value_bytes_max, .. } = request;
+        let QueryRequest { keys, asks, want, is_snapshot, keeps_framing, value_bytes_max, .. } =
+            request;
         let mut search = Search::new(now, ticket, keys.len(), |position| &keys[position], shared);
         let hashed_fanout = count_cells(&search.per_key, shared.cluster.map().cells.len());
         let found = vec![Found::Unreachable; keys.len()];
@@ -113,6 +117,8 @@ impl Query {
             kept_bytes: vec![0; keys.len()],
             keys,
             found,
+            blocks: Vec::new(),
+            keeps_framing,
             want,
             asks,
             unanswered: 0,
@@ -220,6 +226,7 @@ impl Query {
         QueryRequest {
             asks: self.asks.map(Asks::into_asks).unwrap_or_default(),
             is_snapshot: self.rounds.is_snapshot,
+            keeps_framing: self.keeps_framing,
             value_bytes_max: self.value_bytes_max,
             ..QueryRequest::new(self.keys, self.want)
         }
@@ -242,6 +249,9 @@ impl Query {
                 self.found[position] = self.found[earlier as usize].clone();
             }
         }
+        if !self.keeps_framing {
+            self.unframe(|_| {});
+        }
         if let Some(asks) = self.asks.take().filter(|_| !self.too_large) {
             let age = now - self.search.began_at;
             asks.distribute(&mut self.found, |position| self.rounds.time_of(position, age));
@@ -260,6 +270,7 @@ impl Query {
         let answered = Answered {
             keys: self.keys,
             found: self.found,
+            blocks: self.blocks,
             fanout,
             servers,
             hashed_fanout,

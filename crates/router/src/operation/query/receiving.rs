@@ -3,6 +3,7 @@
 //! Replies may come in any order, and a key may be in several. The first answer of its latest
 //! round counts.
 
+use bytes::Bytes;
 use huddle_base::{Time, probe};
 use huddle_wire::RequestId;
 use huddle_wire::ask::Told;
@@ -29,7 +30,10 @@ impl Query {
         self.waits.note_ended(now, &sent);
         let round = self.rounds.round_of(reply.id);
         let (mut answers, dates, lent) = match (reply.body, &sent.purpose) {
-            (ReplyBody::Read { answers, dates, lent, .. }, _) => (answers, dates, lent),
+            (ReplyBody::Read { answers, framed, dates, lent, .. }, _) => {
+                self.blocks.extend((!framed.is_empty()).then_some(framed));
+                (answers, dates, lent)
+            }
             (ReplyBody::Mirror(body), Purpose::Mirror)
                 if body.answers.len() == sent.positions.len() =>
             {
@@ -66,24 +70,28 @@ impl Query {
     fn take_advice(&self, sent: &SentRequest, answers: &[Answer], shared: &mut Shared) {
         let mut copies = None;
         for (&position, answer) in sent.positions.iter().zip(answers) {
-            let Answer::Value { value, copy: offer } = answer else { continue };
+            let (Answer::Value { copy: CopyOffer::Advised, .. }
+            | Answer::Framed { copy: CopyOffer::Advised, .. }) = answer
+            else {
+                continue;
+            };
             let position = position as usize;
             let KeySearch { hash, stage, .. } = self.search.per_key[position];
-            let is_wanted = || {
-                self.want == Want::Values
-                    && stage != Stage::Done
-                    && asks_of(&self.asks, position).is_empty()
-            };
-            if *offer == CopyOffer::None || !is_wanted() {
+            if self.want != Want::Values
+                || stage == Stage::Done
+                || !asks_of(&self.asks, position).is_empty()
+            {
                 continue;
             }
             // Advice that is left out is soon given again.
             if let Some(copies) = copies.get_or_insert_with(|| shared.common.copies_if_free()) {
                 copies.advised(sent.cell, hash);
             }
-            if shared.may_use_mirrors() {
+            if shared.may_use_mirrors()
+                && let Some(value) = answer.value(self.blocks.last().unwrap_or(&Bytes::new()))
+            {
                 shared.mirrors.advised(hash);
-                shared.mirrors.answered(hash, mirroring::digest_of(value));
+                shared.mirrors.answered(hash, mirroring::digest_of(&value));
             }
         }
     }
@@ -95,7 +103,7 @@ impl Query {
         answers: Vec<Answer>,
         shared: &mut Shared,
     ) {
-        let cell = sent.cell;
+        let (cell, block) = (sent.cell, self.last_block());
         for (&position, answer) in sent.positions.iter().zip(answers) {
             let position = position as usize;
             let key_search = &mut self.search.per_key[position];
@@ -107,6 +115,9 @@ impl Query {
             let still_here = key_search.is_under_way() && key_search.cell == cell;
             let asked = asks_of(&self.asks, position).len();
             let found = match (answer, self.want) {
+                (Answer::Framed { span, .. }, Want::Values) if asked == 0 => {
+                    Some((span.value_bytes(), Found::Framed { block, span }))
+                }
                 (Answer::Unchanged, _) if self.rounds.is_withdrawn(position) => None,
                 (Answer::Told { exists, told }, _) if asked > 0 && told.len() == asked => {
                     let value_bytes: usize = told.iter().map(Told::size_bytes).sum();
@@ -120,9 +131,10 @@ impl Query {
                 (Answer::Value { value, .. }, Want::Values) if asked == 0 => {
                     Some((value.len(), Found::Value(value)))
                 }
-                (Answer::Value { .. } | Answer::Present, Want::Presence) if asked == 0 => {
-                    Some((0, Found::Present(cell)))
-                }
+                (
+                    Answer::Value { .. } | Answer::Framed { .. } | Answer::Present,
+                    Want::Presence,
+                ) if asked == 0 => Some((0, Found::Present(cell))),
                 (Answer::Absent, _) => Some((0, Found::Absent(cell))),
                 (other, _) => {
                     match other {
@@ -153,7 +165,6 @@ impl Query {
                 Some((bytes, found)) => {
                     self.rounds.take(position);
                     self.keep(position, bytes, found, shared);
-                    self.search.sharing.push(position as u32);
                 }
                 None => self.rounds.take_unchanged(position),
             }
@@ -178,11 +189,26 @@ impl Query {
         self.found[position] = found;
     }
 
+    /// That of the reply which is being taken, if it has any framed value.
+    pub(super) fn last_block(&self) -> u32 {
+        self.blocks.len().saturating_sub(1) as u32
+    }
+
+    /// A loan needs its block until it is settled, which takes a moment at most.
     pub fn unshare(&mut self, now: Time) {
-        for position in self.search.take_sharing(now) {
-            // What an ask is told has its own memory already.
-            if let Found::Value(value) = &mut self.found[position as usize] {
-                unshare(value);
+        if self.search.should_unshare(now) && self.loans.is_empty() {
+            self.unframe(unshare);
+        }
+    }
+
+    /// Gives each framed value a view of its own, and lets go of the blocks.
+    pub(super) fn unframe(&mut self, then: impl Fn(&mut Bytes)) {
+        let blocks = std::mem::take(&mut self.blocks);
+        for found in self.found.iter_mut().take_while(|_| !blocks.is_empty()) {
+            if let Found::Framed { block, span } = *found {
+                let mut value = span.value(&blocks[block as usize]);
+                then(&mut value);
+                *found = Found::Value(value);
             }
         }
     }

@@ -51,7 +51,14 @@ impl FakeCluster {
                     let lent = self.lend(server, &read, &mut answers);
                     let news = self.news.get(&cell).cloned().unwrap_or_default();
                     let word = Word { is_checked: mode == ReadMode::Checked, ..self.word(server) };
-                    ReplyBody::Read { answers, news, word, dates: Default::default(), lent }
+                    ReplyBody::Read {
+                        answers,
+                        framed: Default::default(),
+                        news,
+                        word,
+                        dates: Default::default(),
+                        lent,
+                    }
                 }
             },
             RequestBody::List(_) => ReplyBody::Refused(Refusal::Invalid),
