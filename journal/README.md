@@ -30,6 +30,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [loud-copies](loud-copies.md) | What sets the p99 when a set turns loud, and how do gateways' copies carry it? |
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |
 | [loud-onset](loud-onset.md) | Why did reads fail in a loud set's first seconds, and stall when a gateway died? |
+| [the-tail-of-bazaar](the-tail-of-bazaar.md) | Why did queries wait 200 ms on a cluster that was nearly idle? |
 | [rivals](rivals.md) | Would another design do better, and what traffic hurts? |
 | [query-logs](query-logs.md) | How is a user's log read without guessing? |
 | [verdicts](verdicts.md) | How does a `MONITOR` capture become a prediction, and when can't it? |

@@ -139,6 +139,12 @@ impl Cluster {
         self.workload.0
     }
 
+    /// Whether the cell shows signs of having no room for more reads. One server may lag for reasons of its own.
+    pub fn is_pressed(&self, now: Time, cell: CellId) -> bool {
+        let servers = self.seats(cell).into_iter().flatten().filter_map(|id| self.servers.get(&id));
+        servers.clone().any(|it| it.is_busy(now)) || servers.filter(|it| it.lags(now)).count() > 1
+    }
+
     pub fn set_map(&mut self, map: Arc<Map>) {
         self.homes = vec![None; (1 << 16) / usize::from(SLOTS_PER_RUN)];
         for (slots, cell) in map.homes.runs() {

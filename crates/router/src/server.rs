@@ -40,6 +40,8 @@ const AVOIDANCE_MAX: Duration = Duration::from_secs(3);
 /// that a leader, which alone advises copies, still gets reads. Guessed.
 const LOAD_FLOOR: u32 = 150;
 const LOAD_MAX: u32 = 1000;
+/// From this load on, a few more reads may make a queue. Guessed: a report is an average over a second.
+const BUSY_LOAD_MIN: u32 = 600;
 /// A leader's weight is raised by as many thousandths as its cell's load, up to this many. Routers
 /// that went by loads alone would stop avoiding it before it was as idle as its followers.
 const LEADER_HANDICAP_MAX: u32 = 500;
@@ -239,6 +241,17 @@ impl Server {
     /// The part of its CPU that it last said was in use. That halves with each second of age.
     pub fn utilization(&self, now: Time) -> f32 {
         (self.load.min(LOAD_MAX) >> (now - self.replied_at).as_secs().min(31)) as f32 / 1000.0
+    }
+
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.utilization(now) >= BUSY_LOAD_MIN as f32 / 1000.0
+    }
+
+    /// Whether its latest reads were slow, refused or unanswered.
+    pub fn lags(&self, now: Time) -> bool {
+        self.slowness.is_avoided(now)
+            || self.refused_within(now, STALL_DURATION)
+            || self.is_stalled(now)
     }
 
     pub fn replied(&mut self, now: Time, load: u32) {

@@ -129,9 +129,13 @@ fn copies_that_nobody_uses_are_let_go() {
     assert_eq!(cluster.router.counters().copies, 0);
 }
 
-fn make_busy(cluster: &mut FakeCluster) {
-    cluster.loads.extend((0..3).map(|server| (ServerId(server), 900)));
+fn report_load(cluster: &mut FakeCluster, load: u32) {
+    cluster.loads.extend((0..3).map(|server| (ServerId(server), load)));
     (0..20).for_each(|_| _ = cluster.read(&keys("other", 1)));
+}
+
+fn make_busy(cluster: &mut FakeCluster) {
+    report_load(cluster, 900);
     cluster.wait(millis(100));
 }
 
@@ -170,11 +174,12 @@ fn a_read_goes_to_the_owner_if_the_refill_does_not_come() {
 }
 
 /// Sixteen copies that have paid, of which some are then revoked.
-fn set_with_revoked(count: usize, crowds_owner: bool) -> (FakeCluster, Vec<Bytes>) {
+fn set_with_revoked(count: usize, loud_at_load: Option<u32>) -> (FakeCluster, Vec<Bytes>) {
     let (mut cluster, set) = holding_copies(16, 100);
     (0..5).for_each(|_| _ = cluster.read(&set));
-    if crowds_owner {
-        make_busy(&mut cluster);
+    if let Some(load) = loud_at_load {
+        report_load(&mut cluster, load);
+        cluster.wait(millis(100));
         (0..100).for_each(|_| _ = cluster.read(&set));
     }
     cluster.answers_refills = false;
@@ -185,7 +190,7 @@ fn set_with_revoked(count: usize, crowds_owner: bool) -> (FakeCluster, Vec<Bytes
 #[test]
 fn a_query_waits_for_several_refills_but_not_for_one() {
     for (revoked, fanout) in [(3, 0), (1, 1)] {
-        let (mut cluster, set) = set_with_revoked(revoked, true);
+        let (mut cluster, set) = set_with_revoked(revoked, Some(900));
         let ticket = cluster.begin_read(&set, Want::Values);
         cluster.wait(millis(50));
         set[..revoked].iter().for_each(|key| refill(&mut cluster, key, 3));
@@ -195,14 +200,35 @@ fn a_query_waits_for_several_refills_but_not_for_one() {
 
 #[test]
 fn a_query_goes_to_the_owner_if_several_refills_do_not_come() {
-    let (mut cluster, set) = set_with_revoked(3, true);
+    let (mut cluster, set) = set_with_revoked(3, Some(900));
     assert_eq!(cluster.read(&set).fanout, 1);
+}
+
+#[test]
+fn even_a_loud_set_waits_for_no_refill_while_its_cell_has_room() {
+    let (mut cluster, set) = set_with_revoked(3, Some(500));
+    let ticket = cluster.begin_read(&set, Want::Values);
+    cluster.wait(millis(1));
+    set[..3].iter().for_each(|key| refill(&mut cluster, key, 3));
+    assert_eq!(cluster.end_read(ticket).fanout, 1);
+}
+
+#[test]
+fn a_loud_set_waits_for_its_refills_if_its_cell_is_slow_for_want_of_anything_but_cpu() {
+    let (mut cluster, set) = set_with_revoked(3, Some(500));
+    cluster.delays.extend((0..3).map(|server| (ServerId(server), millis(20))));
+    (0..2).for_each(|_| _ = cluster.read(&keys("other", 1)));
+    let ticket = cluster.begin_read(&set, Want::Values);
+    cluster.wait(millis(10));
+    set[..3].iter().for_each(|key| refill(&mut cluster, key, 3));
+    assert_eq!(cluster.end_read(ticket).fanout, 0);
 }
 
 #[test]
 fn a_set_that_its_owner_could_serve_waits_only_briefly_for_refills() {
     for (refilled_after_millis, fanout) in [(10, 0), (50, 1)] {
-        let (mut cluster, set) = set_with_revoked(3, false);
+        let (mut cluster, set) = set_with_revoked(3, None);
+        report_load(&mut cluster, 900);
         let ticket = cluster.begin_read(&set, Want::Values);
         cluster.wait(millis(refilled_after_millis));
         set[..3].iter().for_each(|key| refill(&mut cluster, key, 3));

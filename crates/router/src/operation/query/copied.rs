@@ -5,6 +5,9 @@
 //! the keys of a query that finds several such. If its set would crowd its owner, it waits longer, and
 //! for first fills too, or its readers would fill the links that those need. None waits past half its deadline.
 //!
+//! Those are forecasts, and a write takes many times as long as a visit. So no key waits until its cell
+//! is seen to be [pressed](Cluster::is_pressed).
+//!
 //! What it finds is held aside (`loans`), while the query's other keys are asked for.
 
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use huddle_placement::CopyChooser;
 
 use super::loans::{Lent, Loan};
 use super::{Query, asks_of};
+use crate::cluster::Cluster;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::shared::Shared;
@@ -56,7 +60,7 @@ impl Query {
         let Some(mut copies) = copies else { return };
         shared.uncounted.count(now, workload, &mut copies);
         if may_wait || self.meets_fill(now, &copies) {
-            self.await_refills(now, &mut copies, &shared.signal);
+            self.await_refills(now, &mut copies, &shared.cluster, &shared.signal);
         }
     }
 
@@ -88,9 +92,16 @@ impl Query {
             || missing >= SEVERAL_REFILLS && copied * COPIED_SET_PART_MIN >= self.keys.len()
     }
 
-    fn await_refills(&mut self, now: Time, copies: &mut Copies, signal: &Arc<Signal>) {
+    fn await_refills(
+        &mut self,
+        now: Time,
+        copies: &mut Copies,
+        cluster: &Cluster,
+        signal: &Arc<Signal>,
+    ) {
         let mut awaited: Vec<_> = copyable(&mut self.search.per_key, &self.asks)
             .filter(|(_, it)| copies.is_refilling(now, it.cell, it.hash))
+            .filter(|(_, it)| cluster.is_pressed(now, it.cell))
             .collect();
         let mut wait = REFILL_WAIT;
         // A write can wait 0.2 s for a dead holder, and a fill for a slow leader. That must
