@@ -1,5 +1,6 @@
 """A fixed set of items of every kind, in two databases of their own, and a reader of backup files."""
 
+import ctypes
 import io
 import struct
 import time
@@ -84,6 +85,14 @@ class Catalogue:
         return shuffler
 
 
+def unpack(frame):
+    """The entries of a frame 'C', from its payload."""
+    size, length = struct.unpack_from("<II", frame)
+    entries = ctypes.create_string_buffer(size)
+    assert ctypes.CDLL("libzstd.so.1").ZSTD_decompress(entries, size, frame[8:], length) == size
+    return entries.raw
+
+
 def entries_of(path):
     """((database, key), (value, expiry)) for each entry of a backup, by its documented format."""
 
@@ -96,8 +105,9 @@ def entries_of(path):
     file = io.BytesIO(path.read_bytes()[16:])
     while (kind := file.read(1)) != b"Z":
         size = number(file, "<I")
-        frame, _checksum = io.BytesIO(file.read(size)), file.read(8)
-        while kind == b"E" and frame.tell() < size:
+        payload, _checksum = file.read(size), file.read(8)
+        frame = io.BytesIO(entries := unpack(payload) if kind == b"C" else b"")
+        while frame.tell() < len(entries):
             database, flags, key = number(frame, "B"), number(frame, "B"), text(frame)
             expiry = number(frame, "<q") if flags & 2 else -1
             value = dict((text(frame), text(frame)) for _ in range(number(frame, "<I"))) if flags & 1 else text(frame)

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use huddle_base::{Time, UnixMillis};
-use huddle_wire::backup::{BackupId, BackupReply, BackupRequest, Lapse, PAUSE_MAX, SILENCE_MAX};
+use huddle_wire::backup::{
+    BackupId, BackupReply, BackupRequest, GRACE_MAX, Lapse, PAUSE_MAX, SILENCE_MAX,
+};
 use huddle_wire::control::Notice;
 use huddle_wire::keyspace::{Cursor, is_within_limit};
 
@@ -26,6 +28,8 @@ pub(crate) struct BackingUp {
     /// Its last entry. It proposes one at a time.
     proposed: u64,
     heard_at: Time,
+    /// The silence that the backup outlasts while nothing waits for it.
+    grace: Duration,
     /// Until when it holds commits back.
     pause_ends_at: Option<Time>,
     due: Time,
@@ -42,7 +46,14 @@ struct Waiting {
 
 impl BackingUp {
     pub fn new(now: Time) -> Self {
-        Self { waiting: Vec::new(), proposed: 0, heard_at: now, pause_ends_at: None, due: now }
+        Self {
+            waiting: Vec::new(),
+            proposed: 0,
+            heard_at: now,
+            grace: SILENCE_MAX,
+            pause_ends_at: None,
+            due: now,
+        }
     }
 
     /// This replica's time as leader has ended.
@@ -86,13 +97,16 @@ impl BackingUp {
                 _ => self.waiting.push(waiting),
             }
         }
+        if context.state.backup.is_none() || context.is_draining() {
+            self.grace = SILENCE_MAX;
+        }
         self.due = match context.state.backup {
             None => Time::NEVER,
             Some(backup) if self.is_over(now, backup.stage) => {
                 self.propose(context, backup.id, BackupCommand::End);
                 now + INTERVAL
             }
-            Some(_) => self.pause_ends_at.unwrap_or(self.heard_at + SILENCE_MAX),
+            Some(_) => self.pause_ends_at.unwrap_or(self.heard_at + self.grace),
         };
         if !self.waiting.is_empty() {
             self.due = if has_paged { now } else { now + INTERVAL };
@@ -107,7 +121,7 @@ impl BackingUp {
         match stage {
             BackupStage::Ended(_) => true,
             BackupStage::Cut(_) => self.pause_ends_at.is_none(),
-            _ => now - self.heard_at >= SILENCE_MAX,
+            _ => now - self.heard_at >= self.grace,
         }
     }
 
@@ -137,6 +151,10 @@ impl BackingUp {
             (Request::Still, _) if is_recovering => BackupReply::Refused(Lapse::Recovering),
             (Request::Still, None) => match context.state.backup.map(|it| it.stage) {
                 Some(Stage::Ended(_)) => BackupReply::NotYet,
+                Some(_) if now - self.heard_at >= SILENCE_MAX => {
+                    self.grace = SILENCE_MAX;
+                    BackupReply::NotYet
+                }
                 Some(_) => BackupReply::Refused(Lapse::Busy),
                 None => {
                     self.propose(context, id, BackupCommand::Still);
@@ -175,6 +193,10 @@ impl BackingUp {
                     fetch.is_none().then_some(())?;
                 }
                 read_page(context, plan)
+            }
+            (&Request::KeepFor { seconds }, Some(Stage::Confirmed(_))) => {
+                self.grace = Duration::from_secs(seconds.into()).clamp(SILENCE_MAX, GRACE_MAX);
+                BackupReply::Done
             }
             (Request::Still, Some(_)) | (Request::Keep, Some(Stage::Confirmed(_))) => {
                 BackupReply::Done

@@ -81,21 +81,24 @@ impl Client {
         cell: CellId,
         Range { start: from, end: to }: Range<Cursor>,
         after: Option<Bytes>,
-    ) -> Result<(Vec<Entry>, Option<Bytes>), BackupError> {
+    ) -> Result<(impl Iterator<Item = Entry> + use<>, Option<Bytes>), BackupError> {
         let entry = |(key, stored): (Bytes, Bytes)| Entry {
             database: Database::of(&key),
             key: unqualified(&key),
             item: item_of(&stored),
         };
         match self.ask_cell(id, cell, BackupRequest::Page { from, to, after }).await? {
-            BackupReply::Page { items, last } => Ok((items.into_iter().map(entry).collect(), last)),
+            BackupReply::Page { items, last } => Ok((items.into_iter().map(entry), last)),
             _ => Err(BackupError::Unavailable(cell)),
         }
     }
 
-    /// Tells the cells that it can reach that the backup is still wanted.
-    pub async fn keep_backup(&self, id: BackupId) {
-        self.tell_cells(id, &BackupRequest::Keep).await;
+    /// Tells the cells that it can reach that the backup is still wanted, and that it may be resumed after
+    /// a silence of so many `seconds`.
+    pub async fn keep_backup(&self, id: BackupId, seconds: u32) {
+        let request =
+            if seconds == 0 { BackupRequest::Keep } else { BackupRequest::KeepFor { seconds } };
+        self.tell_cells(id, &request).await;
     }
 
     /// Tells them that it isn't. The others give it up by themselves.

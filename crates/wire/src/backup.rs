@@ -23,6 +23,8 @@ pub const PAUSE_MAX: Duration = Duration::from_millis(750);
 /// A cell gives a backup up when it has heard nothing of it for this long. Guessed: longer than a
 /// gateway takes to restart.
 pub const SILENCE_MAX: Duration = Duration::from_secs(12);
+/// The longest silence that a backup may ask to outlast. Guessed.
+pub const GRACE_MAX: Duration = Duration::from_secs(3600);
 
 /// Names one attempt at a backup. It is random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub enum BackupRequest {
     Keep,
     /// It isn't.
     End,
+    /// As `Keep`, but it outlasts a silence of this long, unless another backup or a drain waits.
+    KeepFor { seconds: u32 },
 }
 
 /// A leader's answer.

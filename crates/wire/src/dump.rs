@@ -175,9 +175,17 @@ impl Entry {
 
 /// Whether `input` is exactly one entry, and that is a string. Unlike a hash or a set, it takes no memory to decode.
 pub fn is_one_string(input: &Bytes) -> bool {
-    let mut rest = input.clone();
-    let is_string = input.get(1).is_some_and(|flags| flags & !HAS_EXPIRY == 0);
-    is_string && Entry::decode(&mut rest).is_ok() && rest.is_empty()
+    count_strings(input) == Some(1)
+}
+
+/// How many entries `input` has, if all are strings, and they fit in one `HUDDLE.LOAD`.
+pub fn count_strings(input: &Bytes) -> Option<usize> {
+    let (mut rest, mut count) = (input.clone(), 0);
+    while rest.get(1).is_some_and(|flags| flags & !HAS_EXPIRY == 0) && count < LOAD_ENTRIES_MAX {
+        Entry::decode(&mut rest).ok()?;
+        count += 1;
+    }
+    rest.is_empty().then_some(count)
 }
 
 /// The entries that lie end to end in `input`. Nothing follows an error.

@@ -1,49 +1,64 @@
-//! `huddle backup`: every item of a running cluster, into one file.
+//! `huddle backup`: every item of a running cluster, into one file, or one for each of several machines.
 //!
-//! The cells first fix its instant (`huddle_wire::backup`). The order of keys' hashes is cut into
-//! ranges, and each connection reads one range of one cell at a time, page by page. A page that fails
-//! is asked for again, at no risk of a gap.
-//!
-//! Invariant: the file is marked complete only if every range of every cell was read to its end, at
-//! one instant of one cluster, and no cell was lost or salvaged meanwhile.
+//! Invariant: a file is marked complete only if each of its parts was read to its end, at one instant
+//! of one cluster, and no cell was lost or salvaged meanwhile.
 
 use std::fmt::{self, Display};
 use std::fs::File;
-use std::hash::{BuildHasher, RandomState};
-use std::io::Seek;
-use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, RecvTimeoutError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use huddle_net::clock;
-use huddle_wire::backup::SILENCE_MAX;
 use huddle_wire::dump::entries;
-use huddle_wire::keyspace::Cursor;
-use indicatif::{HumanBytes, ProgressBar};
+use indicatif::HumanBytes;
 
-use crate::file::{Draft, Origin, Writer};
-use crate::link::{Cluster, Lapsed, Link, Options, Tried};
+use crate::file::{Draft, Origin, Page, Writer};
+use crate::link::{Cluster, Lapsed, Link, Options};
 use crate::progress;
+use crate::shard::Shard;
+use crate::snapshot::{ATTEMPT_GAP, Bookmark, Plan, Snapshot, repeat_during};
 
-/// There are 2 to this power of ranges. Guessed: several for each connection, so that all end together.
-const RANGE_BITS: u32 = 6;
-/// Derived: a cell may miss several before it gives the backup up.
-const KEEP_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 6);
-/// The least time between two attempts. Derived: longer than one makes writes wait.
-const ATTEMPT_GAP: Duration = Duration::from_secs(1);
+/// An interrupted backup can be resumed for this much longer than it has run. Guessed.
+const GRACE_MIN: Duration = Duration::from_secs(120);
+/// How often the file is synced, so that the disk works beside the reading. Guessed.
+const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+const SNAPSHOT_VARIABLE: &str = "HUDDLE_SNAPSHOT";
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle backup --gateway shop.example:6379 --to shop.backup
+  huddle backup --gateway a.example:6379,b.example:6379 --to shop.backup --resume
+  huddle backup --run 'seq 8 | xargs -P 8 -I % ssh host% huddle backup \\
+      --snapshot $HUDDLE_SNAPSHOT --shard %/8 --to monday'";
 
 /// The options of `huddle backup`.
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  huddle backup --gateway shop.example:6379 --to shop.backup")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The file to write; an earlier one is replaced only once the new one is complete
-    #[arg(long, value_name = "PATH")]
-    to: PathBuf,
+    /// The file to write, or a folder for it; an earlier one is replaced only once the new one is
+    /// complete
+    #[arg(long, value_name = "PATH", required_unless_present = "run")]
+    to: Option<PathBuf>,
+    // Gains all that an interrupted run had copied. Off because the file is then of that run's
+    // instant, and lacks later writes. Turn it on to finish a long backup. See journal/backups.md.
+    /// Finish an interrupted backup, at its own instant, if the cells still keep that
+    #[arg(long)]
+    resume: bool,
+    /// Write no file: hold one instant while this shell command starts the shards, and give it
+    /// that instant as $HUDDLE_SNAPSHOT
+    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["to", "resume", "shard"])]
+    run: Option<String>,
+    /// Write only this share of the backup; other machines write the others
+    #[arg(long, value_name = "K/N", requires = "snapshot")]
+    shard: Option<Shard>,
+    /// The instant that --run holds
+    #[arg(long, env = SNAPSHOT_VARIABLE, value_parser = parse_snapshot)]
+    snapshot: Option<Origin>,
     #[command(flatten)]
     options: Options,
 }
@@ -51,42 +66,20 @@ pub struct Args {
 #[derive(serde::Serialize)]
 struct Report {
     path: String,
-    items: u64,
+    #[serde(flatten)]
+    copied: Copied,
     bytes: u64,
     seconds: f64,
-    #[serde(flatten)]
-    origin: Origin,
     earlier_backup_kept_as: Option<String>,
 }
 
-/// Makes the backup, and returns once it is on the disk.
-pub fn run(args: Args) -> anyhow::Result<()> {
-    let report = make(&args).with_context(|| format!("no backup to {}", args.to.display()))?;
-    progress::print(&report, args.options.json)
-}
-
-fn make(Args { to, options }: &Args) -> anyhow::Result<Report> {
-    let (started, cluster) = (Instant::now(), Cluster::find(options)?);
-    let draft = Draft::create(to)?;
-    let Losses { lost_cells, generation, .. } = cluster.link().status()?;
-    let origin = Origin {
-        cluster_id: cluster.id.clone(),
-        lost_cells,
-        generation: Some(generation),
-        started_unix_millis: clock::wall_clock().at(clock::now()).0,
-    };
-    let items = copy_one_instant(&cluster, &draft.file, &origin)?;
-    check_nothing_was_lost(&mut cluster.link(), &origin)?;
-    let bytes = draft.file.metadata()?.len();
-    let kept = draft.commit(&origin)?;
-    Ok(Report {
-        path: to.display().to_string(),
-        items,
-        bytes,
-        seconds: started.elapsed().as_secs_f64(),
-        origin,
-        earlier_backup_kept_as: kept.map(|path| path.display().to_string()),
-    })
+#[derive(serde::Serialize)]
+struct Copied {
+    items: u64,
+    /// Those that an interrupted run had copied.
+    resumed_items: u64,
+    #[serde(flatten)]
+    origin: Origin,
 }
 
 /// A part of the status.
@@ -97,6 +90,145 @@ struct Losses {
     may_miss_losses: bool,
 }
 
+/// Makes the backup, and returns once it is on the disk.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Some(to) = &args.to else {
+        return hold_for(args.run.as_deref().expect("clap requires one"), &args.options);
+    };
+    let name = args.shard.map_or("huddle".into(), |it| it.to_string().replace('/', "-of-"));
+    let to = &if to.is_dir() { to.join(name + ".backup") } else { to.clone() };
+    let report = make(to, &args).with_context(|| format!("no backup to {}", to.display()))?;
+    progress::print(&report, args.options.json)
+}
+
+fn hold_for(script: &str, options: &Options) -> anyhow::Result<()> {
+    let cluster = Cluster::find(options)?;
+    let (origin, snapshot) = (origin_now(&cluster)?, Snapshot::take(&cluster)?);
+    let origin = serde_json::to_vec(&Origin { snapshot: Some(snapshot.clone()), ..origin })?;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).env(SNAPSHOT_VARIABLE, hex::encode(origin));
+    let status = snapshot.keep_during(&cluster, |_| Duration::ZERO, || shell.status());
+    snapshot.end(&cluster);
+    let status = status.context("can't run sh")?;
+    ensure!(status.success(), "the backup is incomplete: the command of --run ended with {status}");
+    Ok(())
+}
+
+fn parse_snapshot(text: &str) -> Result<Origin, &'static str> {
+    let origin = hex::decode(text).ok().and_then(|it| serde_json::from_slice::<Origin>(&it).ok());
+    origin.filter(|it| it.snapshot.is_some()).ok_or("it must be the $HUDDLE_SNAPSHOT of --run")
+}
+
+fn origin_now(cluster: &Cluster) -> anyhow::Result<Origin> {
+    let Losses { lost_cells, generation, .. } = cluster.link().status()?;
+    Ok(Origin {
+        cluster_id: cluster.id.clone(),
+        lost_cells,
+        generation: Some(generation),
+        started_unix_millis: clock::wall_clock().at(clock::now()).0,
+        ..Origin::default()
+    })
+}
+
+fn make(to: &Path, args: &Args) -> anyhow::Result<Report> {
+    let (started, cluster) = (Instant::now(), Cluster::find(&args.options)?);
+    let mut draft = if args.resume { Draft::reopen(to)? } else { Draft::create(to)? };
+    let copied = match fill(&cluster, &draft, args) {
+        Ok(copied) => copied,
+        Err(error) if error.is::<Lapsed>() || error.is::<Unwritten>() || !draft.has_pages() => {
+            return Err(error);
+        }
+        Err(error) => {
+            draft.is_kept = true;
+            return Err(error.context("it was interrupted, and --resume may finish it"));
+        }
+    };
+    let bytes = draft.file.metadata()?.len();
+    let kept = draft.commit(&copied.origin)?;
+    Ok(Report {
+        path: to.display().to_string(),
+        copied,
+        bytes,
+        seconds: started.elapsed().as_secs_f64(),
+        earlier_backup_kept_as: kept.map(|path| path.display().to_string()),
+    })
+}
+
+/// Writes the whole draft. It begins again whenever a cell has given its own snapshot up.
+fn fill(cluster: &Cluster, draft: &Draft, args: &Args) -> anyhow::Result<Copied> {
+    let given = args.snapshot.clone().map(|origin| Origin { shard: args.shard, ..origin });
+    let (now, mut first_lapse) = (origin_now(cluster)?, None);
+    let is_wanted = |origin: &Origin| match &given {
+        Some(given) => origin == given,
+        None => origin.is_of_same_history(&now) && origin.shard.is_none(),
+    };
+    let mut begun = draft.progress()?.filter(|(origin, ..)| is_wanted(origin));
+    loop {
+        let (origin, plan, writer) = match (begun.take(), &given) {
+            (Some(begun), _) => begun,
+            (None, Some(given)) => {
+                let plan = Plan { shard: given.shard, ..Plan::default() };
+                (given.clone(), plan, draft.begin(given)?)
+            }
+            (None, None) => {
+                // A disk that can't be written shows before the cluster's writes are made to wait.
+                draft.begin(&now)?;
+                let origin = Origin { snapshot: Some(Snapshot::take(cluster)?), ..now.clone() };
+                (origin.clone(), Plan::default(), draft.begin(&origin)?)
+            }
+        };
+        let snapshot = origin.snapshot.as_ref().expect("all three have one");
+        let resumed_items = writer.items();
+        let copy = || copy(cluster, snapshot, &plan, &draft.file, writer);
+        let copied = snapshot.keep_during(cluster, |taken| taken + GRACE_MIN, copy);
+        let is_resumable =
+            |error: &anyhow::Error| !error.is::<Lapsed>() && !error.is::<Unwritten>();
+        if given.is_none() && !copied.as_ref().is_err_and(is_resumable) {
+            snapshot.end(cluster);
+        }
+        match copied {
+            Ok(items) => {
+                check_nothing_was_lost(&mut cluster.link(), &origin)?;
+                return Ok(Copied { items, resumed_items, origin });
+            }
+            Err(error) if error.is::<Lapsed>() && given.is_none() => {
+                cluster.link().pause(*first_lapse.get_or_insert_with(Instant::now), error)?;
+            }
+            Err(error) => return Err(error),
+        }
+        std::thread::sleep(ATTEMPT_GAP);
+    }
+}
+
+/// Marks an error of the backup's own disk.
+#[derive(Debug, thiserror::Error)]
+#[error("can't write it")]
+struct Unwritten(#[from] io::Error);
+
+/// Writes the rest of the file, and says how many items it has.
+fn copy(
+    cluster: &Cluster,
+    snapshot: &Snapshot,
+    plan: &Plan,
+    file: &File,
+    writer: Writer<&File>,
+) -> anyhow::Result<u64> {
+    let (writer, failed_sync) = (Mutex::new(writer), OnceLock::new());
+    let add = |encoded: Bytes, bookmark: &Bookmark| {
+        let count = entries(encoded.clone()).try_fold(0, |count, entry| {
+            ensure!(entry?.is_within_limits(), "an item is too large to be restored");
+            Ok(count + 1)
+        })?;
+        let page = Page::new(&encoded, count, bookmark)?;
+        Ok(writer.lock().expect("no thread panics").add(&page).map_err(Unwritten)?)
+    };
+    // The kernel reports a failed write to one sync only.
+    let sync = || _ = file.sync_data().map_err(|error| failed_sync.set(error));
+    repeat_during(SYNC_INTERVAL, sync, || snapshot.read(cluster, "backing up", plan, || add))?;
+    let finish = || writer.into_inner().expect("no thread panics").finish();
+    Ok(failed_sync.into_inner().map_or_else(finish, Err).map_err(Unwritten)?)
+}
+
 /// It needs every cell, as the reading did, but not the coordinator.
 fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()> {
     let started = Instant::now();
@@ -104,7 +236,8 @@ fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()
         let Losses { generation, may_miss_losses, .. } = link.status()?;
         ensure!(
             Some(generation) == origin.generation,
-            "the cluster was recovered meanwhile, so some items could be missing or old"
+            anyhow!("the cluster was recovered meanwhile, so some items could be missing or old")
+                .context(Lapsed)
         );
         if !may_miss_losses {
             return Ok(());
@@ -113,144 +246,23 @@ fn check_nothing_was_lost(link: &mut Link, origin: &Origin) -> anyhow::Result<()
     }
 }
 
-/// Begins again whenever a cell has given the backup up. Each attempt makes writes wait a moment, so
-/// they keep apart.
-fn copy_one_instant(cluster: &Cluster, mut file: &File, origin: &Origin) -> anyhow::Result<u64> {
-    let (mut link, mut first_refusal, mut first_lapse) = (cluster.link(), None, None);
-    loop {
-        file.set_len(0)?;
-        file.rewind()?;
-        let (writer, id) = (Writer::new(file, origin)?, RandomState::new().hash_one(0) >> 1);
-        let (copied, since) = match link.try_once::<Vec<u16>>(&command("BEGIN", id)) {
-            Ok(Tried::Done(cells)) => {
-                first_refusal = None;
-                (copy(&cluster.afresh(), id, &cells, writer), &mut first_lapse)
-            }
-            Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
-                (Err(error.context(Lapsed)), &mut first_refusal)
-            }
-            Err(error) => (Err(error), &mut first_refusal),
-        };
-        let _cells_also_end_it_unasked = link.try_once::<()>(&command("END", id));
-        match copied {
-            Err(error) if error.is::<Lapsed>() => {
-                link.pause(*since.get_or_insert_with(Instant::now), error)?;
-            }
-            copied => return copied,
-        }
-        std::thread::sleep(ATTEMPT_GAP);
-    }
-}
-
-fn command(step: &str, id: u64) -> redis::Cmd {
-    redis::cmd("HUDDLE.BACKUP").arg(step).arg(id).clone()
-}
-
-/// Writes the whole file, and says how many items it has.
-fn copy(cluster: &Cluster, id: u64, cells: &[u16], writer: Writer<&File>) -> anyhow::Result<u64> {
-    let job = Job {
-        id,
-        cells,
-        parts_taken: AtomicU64::new(0),
-        writer: Mutex::new(writer),
-        bar: progress::bar("backing up", (cells.len() as u64) << RANGE_BITS),
-    };
-    let (is_copying, has_ended) = mpsc::channel::<()>();
-    std::thread::scope(|scope| {
-        scope.spawn(move || {
-            let mut link = cluster.link();
-            while has_ended.recv_timeout(KEEP_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let _the_next_may_do = link.try_once::<()>(&command("KEEP", id));
-            }
-        });
-        let _until_here = is_copying;
-        cluster.in_parallel(|link| job.copy_parts(link))
-    })?;
-    Ok(job.writer.into_inner().expect("no thread panics").finish()?)
-}
-
-/// What the connections share. A *part* is one cell's items in one range.
-struct Job<'a> {
-    id: u64,
-    cells: &'a [u16],
-    parts_taken: AtomicU64,
-    writer: Mutex<Writer<&'a File>>,
-    bar: ProgressBar,
-}
-
-impl Job<'_> {
-    fn copy_parts(&self, link: &mut Link) -> anyhow::Result<()> {
-        while let Some((cell, range)) = self.take_part() {
-            let mut after = self.copy_page(link, cell, &range, None)?;
-            while after.is_some() {
-                after = self.copy_page(link, cell, &range, after)?;
-            }
-            self.bar.inc(1);
-        }
-        Ok(())
-    }
-
-    /// Parts that are read at the same time are of different cells.
-    fn take_part(&self) -> Option<(u16, Range<u64>)> {
-        let (number, cells) = (self.parts_taken.fetch_add(1, Relaxed), self.cells.len() as u64);
-        let range = nth_range(number.checked_div(cells)?)?;
-        Some((self.cells[(number % cells) as usize], range))
-    }
-
-    /// Gives the key to go on after, unless the part has ended.
-    fn copy_page(
-        &self,
-        link: &mut Link,
-        cell: u16,
-        range: &Range<u64>,
-        after: Option<Vec<u8>>,
-    ) -> anyhow::Result<Option<Vec<u8>>> {
-        let mut command = command("PAGE", self.id);
-        command.arg(cell).arg(range.start).arg(range.end).arg(&after);
-        let (page, last): (Vec<u8>, Option<Vec<u8>>) = link.read(&command)?;
-        ensure!(last.is_none() || last != after, "the gateway gave a wrong cursor");
-        let page = Bytes::from(page);
-        let count = entries(page.clone()).try_fold(0, |count, entry| {
-            ensure!(entry?.is_within_limits(), "an item is too large to be restored");
-            Ok(count + 1)
-        })?;
-        if count > 0 {
-            self.writer.lock().expect("no thread panics").add(&page, count)?;
-        }
-        Ok(last)
-    }
-}
-
-/// Ranges that follow each other lie far apart, so that cells take turns at their own slots.
-fn nth_range(number: u64) -> Option<Range<u64>> {
-    let (place, width) = (number.reverse_bits() >> (64 - RANGE_BITS), Cursor::END.0 >> RANGE_BITS);
-    (number < 1 << RANGE_BITS).then(|| place * width..(place + 1) * width)
-}
-
 impl Display for Report {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { path, items, bytes, seconds, .. } = self;
+        let Self { path, copied: Copied { items, resumed_items, .. }, bytes, seconds, .. } = self;
         write!(output, "saved {items} items to {path}: {}, in {seconds:.1} s", HumanBytes(*bytes))?;
+        if *resumed_items > 0 {
+            write!(
+                output,
+                "\nit is of the interrupted run's instant, and had {resumed_items} items"
+            )?;
+        }
         if let Some(kept) = &self.earlier_backup_kept_as {
             write!(
                 output,
                 "\nthe earlier backup is kept as {kept}: it has many keys that this one lacks, \
-                 or it is of another cluster, from before a recovery, or unreadable"
+                 or it is of another cluster, from before a recovery, a shard, or unreadable"
             )?;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_ranges_cover_every_cursor_once() {
-        let mut ranges: Vec<_> = (0..).map_while(nth_range).collect();
-        ranges.sort_by_key(|range| range.start);
-        let end = ranges.iter().try_fold(0, |end, it| (it.start == end).then_some(it.end));
-        assert_eq!(end, Some(Cursor::END.0));
     }
 }

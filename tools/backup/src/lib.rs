@@ -19,3 +19,5 @@ mod link;
 mod loader;
 mod progress;
 pub mod restore;
+mod shard;
+mod snapshot;

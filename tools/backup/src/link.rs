@@ -3,7 +3,7 @@
 //! Invariants: it never talks to another cluster than the first; and it gives up once it has got
 //! nowhere for `--retry-for` seconds.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -19,15 +19,22 @@ const FIRST_CONTACT_WAIT: Duration = Duration::from_secs(8);
 /// An error is cut to this many characters, since it may name a thousand keys.
 const ERROR_CHARACTERS_MAX: usize = 200;
 
-/// The options that all three commands share.
+/// Guessed: while a cell works for one connection, the others' pages are on their way.
+const CONNECTIONS_PER_CELL: usize = 3;
+const CONNECTIONS_MIN: usize = 8;
+/// Derived: so many pages leave a quarter of a gateway's default buffers to its other clients.
+const CONNECTIONS_PER_GATEWAY_MAX: usize = 48;
+
+/// The options that all the commands share.
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Options {
     #[command(flatten)]
     target: Target,
-    /// Connections to use at once; fewer leave more of the cluster to its users
-    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
-    connections: u8,
+    /// Connections to use at once; fewer leave more of the cluster to its users [default: 3 for each
+    /// cell, at least 8, and at most 48 for each gateway]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=512))]
+    connections: Option<u16>,
     /// Give up on keys that can't be reached for this long. After a minute's outage, a restore or
     /// an import may fail even so, and leave keys missing: run it again with --only-missing
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
@@ -41,12 +48,16 @@ pub struct Options {
 pub struct Cluster<'a> {
     options: &'a Options,
     pub id: String,
-    is_abandoned: AtomicBool,
+    pub connections: usize,
+    /// How many have been opened. Each goes to the next gateway.
+    turn: AtomicUsize,
 }
 
 #[derive(serde::Deserialize)]
 struct Identity {
     cluster_id: String,
+    #[serde(default)]
+    cells: usize,
 }
 
 impl<'a> Cluster<'a> {
@@ -55,9 +66,10 @@ impl<'a> Cluster<'a> {
     pub fn find(options: &'a Options) -> anyhow::Result<Self> {
         let wait = FIRST_CONTACT_WAIT.min(Duration::from_secs(options.retry_for.into()));
         let (deadline, mut has_warned) = (Instant::now() + wait, false);
-        let id = loop {
-            let error = match connect(options) {
-                Ok((_, id)) => break id,
+        let turn = AtomicUsize::new(0);
+        let Identity { cluster_id: id, cells } = loop {
+            let error = match connect(options, &turn) {
+                Ok((_, identity)) => break identity,
                 Err(error) => error,
             };
             if error.is::<Refused>() || Instant::now() >= deadline {
@@ -68,16 +80,13 @@ impl<'a> Cluster<'a> {
             }
             std::thread::sleep(RETRY_PAUSE);
         };
-        Ok(Self { options, id, is_abandoned: AtomicBool::new(false) })
-    }
-
-    /// The same cluster, for work whose failure is to stop no other.
-    pub fn afresh(&self) -> Self {
-        Self { options: self.options, id: self.id.clone(), is_abandoned: AtomicBool::new(false) }
+        let most = CONNECTIONS_PER_GATEWAY_MAX * options.target.gateway_count();
+        let usual = (CONNECTIONS_PER_CELL * cells).clamp(CONNECTIONS_MIN, most);
+        Ok(Self { options, id, connections: options.connections.map_or(usual, usize::from), turn })
     }
 
     pub fn link(&self) -> Link<'_> {
-        Link { cluster: self, connection: None }
+        Link { cluster: self, connection: None, is_abandoned: None }
     }
 
     /// Runs `work` on each of `--connections` threads. The first to fail stops the others' links,
@@ -86,27 +95,28 @@ impl<'a> Cluster<'a> {
         &self,
         work: impl Fn(&mut Link) -> anyhow::Result<T> + Sync,
     ) -> anyhow::Result<Vec<T>> {
-        let work = || match work(&mut self.link()) {
-            Err(_) if self.is_abandoned.swap(true, Relaxed) => None,
+        let is_abandoned = AtomicBool::new(false);
+        let work = || match work(&mut Link { is_abandoned: Some(&is_abandoned), ..self.link() }) {
+            Err(_) if is_abandoned.swap(true, Relaxed) => None,
             result => Some(result),
         };
         std::thread::scope(|scope| {
-            let threads: Vec<_> =
-                (0..self.options.connections).map(|_| scope.spawn(work)).collect();
+            let threads: Vec<_> = (0..self.connections).map(|_| scope.spawn(work)).collect();
             threads.into_iter().filter_map(|it| it.join().expect("no thread panics")).collect()
         })
     }
 }
 
-fn connect(options: &Options) -> anyhow::Result<(Connection, String)> {
-    let mut gateway = options.target.connect()?;
-    let identity: Identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
-    Ok((gateway.into_connection(), identity.cluster_id))
+fn connect(options: &Options, turn: &AtomicUsize) -> anyhow::Result<(Connection, Identity)> {
+    let mut gateway = options.target.connect_from(turn.fetch_add(1, Relaxed))?;
+    let identity = serde_json::from_value(gateway.json(&["HUDDLE.CLUSTER"])?)?;
+    Ok((gateway.into_connection(), identity))
 }
 
 pub struct Link<'a> {
     cluster: &'a Cluster<'a>,
     connection: Option<Connection>,
+    is_abandoned: Option<&'a AtomicBool>,
 }
 
 /// Marks the error of a backup that must begin again.
@@ -146,12 +156,13 @@ impl Link<'_> {
     }
 
     pub fn try_once<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<Tried<T>> {
-        ensure!(!self.cluster.is_abandoned.load(Relaxed), "another connection has failed");
+        let is_abandoned = self.is_abandoned.is_some_and(|it| it.load(Relaxed));
+        ensure!(!is_abandoned, "another connection has failed");
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => match connect(self.cluster.options) {
-                Ok((connection, id)) if id == self.cluster.id => connection,
-                Ok((_, id)) => bail!("the gateway now serves another cluster, {id}"),
+            None => match connect(self.cluster.options, &self.cluster.turn) {
+                Ok((connection, it)) if it.cluster_id == self.cluster.id => connection,
+                Ok((_, it)) => bail!("a gateway serves another cluster, {}", it.cluster_id),
                 Err(error) => return Ok(Tried::Unavailable(error)),
             },
         };

@@ -22,7 +22,7 @@ const WRONG_PORT: &str = "it isn't a gateway's Redis port, or it expects TLS (--
 #[derive(clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Target {
-    /// Any gateway of the cluster
+    /// Any gateway of the cluster, or several with commas between them
     #[arg(long, global = true, env = "HUDDLE_GATEWAY", default_value = "127.0.0.1:6379")]
     #[arg(value_name = "HOST:PORT")]
     gateway: String,
@@ -37,7 +37,22 @@ pub struct Target {
 impl Target {
     /// Connects and logs in.
     pub fn connect(&self) -> anyhow::Result<Gateway> {
-        Gateway::connect(&self.gateway, self.password_file.as_deref(), self.ca.as_deref())
+        self.connect_from(0)
+    }
+
+    /// The same, trying the gateways in a circle from this one.
+    pub fn connect_from(&self, first: usize) -> anyhow::Result<Gateway> {
+        let mut addresses: Vec<_> = self.gateway.split(',').map(str::trim).collect();
+        addresses.rotate_left(first % self.gateway_count());
+        let connect = |it| Gateway::connect(it, self.password_file.as_deref(), self.ca.as_deref());
+        addresses[1..]
+            .iter()
+            .fold(connect(addresses[0]), |so_far, it| so_far.or_else(|_| connect(it)))
+    }
+
+    /// How many gateways are named.
+    pub fn gateway_count(&self) -> usize {
+        self.gateway.split(',').count()
     }
 }
 

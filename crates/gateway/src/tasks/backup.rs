@@ -11,7 +11,7 @@ use huddle_wire::keyspace::{Cursor, is_within_limit};
 
 use super::Replied;
 
-/// `HUDDLE.BACKUP BEGIN|KEEP|END id`, or `HUDDLE.BACKUP PAGE id cell from to [after]`
+/// `HUDDLE.BACKUP BEGIN|END id`, `KEEP id [seconds]`, or `PAGE id cell from to [after]`
 pub async fn run(words: &[Bytes], client: &Client) -> Replied {
     let (step, id) = (&words[0], BackupId(number(&words[1])?));
     match &words[2..] {
@@ -31,11 +31,12 @@ pub async fn run(words: &[Bytes], client: &Client) -> Replied {
             }
             let page = client.backup_page(id, cell, range, after.first().cloned()).await;
             let ((entries, last), mut encoded) = (page.map_err(describe)?, Vec::new());
-            entries.iter().for_each(|entry| entry.encode(&mut encoded));
+            entries.for_each(|entry| entry.encode(&mut encoded));
             let last = last.map_or(Reply::Null, Reply::Bulk);
             return Ok(Reply::Array(vec![Reply::Bulk(encoded.into()), last]));
         }
-        [] if is(step, "keep") => client.keep_backup(id).await,
+        [] if is(step, "keep") => client.keep_backup(id, 0).await,
+        [seconds] if is(step, "keep") => client.keep_backup(id, number(seconds)?).await,
         [] if is(step, "end") => client.end_backup(id).await,
         _ => return Err(Error::Syntax),
     }

@@ -6,8 +6,8 @@ use huddle_client::{Client, Error};
 use huddle_commands::Reply;
 use huddle_commands::words::{is, number};
 use huddle_wire::dump::{
-    Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, decode_versions, encode_versions,
-    entries, is_one_string,
+    Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, count_strings, decode_versions,
+    encode_versions, entries, is_one_string,
 };
 use huddle_wire::keyspace::Cursor;
 
@@ -15,6 +15,16 @@ use super::{Done, Replied, Setting, describe};
 
 /// A page is cut once its values pass this. Derived: one reply of a server.
 const PAGE_BYTES_MAX: usize = huddle_wire::limits::REPLY_BYTES_MAX;
+/// How many times its encoding an item may take. Derived: a set of short members.
+const DECODED_FACTOR: usize = 10;
+/// What an entry takes as a part of a commit, beside its bytes. Guessed.
+const ENTRY_BYTES: usize = 1024;
+
+/// About the memory that loading these entries takes.
+pub fn load_bytes(encoded: &Bytes) -> usize {
+    let most = DECODED_FACTOR * encoded.len();
+    count_strings(encoded).map_or(most, |count| most.min(2 * encoded.len() + count * ENTRY_BYTES))
+}
 
 /// `HUDDLE.DUMP from to count [after]` replies with the next cursor, the entries before it, and perhaps the key to
 /// go on after.

@@ -35,8 +35,6 @@ use crate::records::Record;
 const SEEDS_MAX: usize = 32;
 /// Derived: a listed key is in its page, in a query and in the reply.
 const LISTED_KEY_BYTES: usize = 2 * KEY_BYTES_MAX + 320;
-/// How many times its encoding an item may take. Derived: a set of short members.
-const DECODED_FACTOR: usize = 10;
 
 const TOO_LONG: &str = "it takes too long for a pipeline with writes, which its client might send \
     again: send it alone";
@@ -109,10 +107,12 @@ pub fn work_bytes(task: &Task) -> usize {
         TaskKind::Scan => keyspace::scan_count(task) * LISTED_KEY_BYTES,
         TaskKind::Move | TaskKind::Bundle => task.words.len() * LISTED_KEY_BYTES,
         // The page is there as it came, decoded and encoded.
-        TaskKind::Backup | TaskKind::Dump => 3 * REPLY_BYTES_MAX,
+        TaskKind::Dump => 3 * REPLY_BYTES_MAX,
+        // Its page is a quarter as large, and is decoded an item at a time.
+        TaskKind::Backup => REPLY_BYTES_MAX,
         // It is copied into a step, and then into a frame.
         TaskKind::Load if is_one_string(&task.words[1]) => 2 * task.words[1].len(),
-        TaskKind::Load => DECODED_FACTOR * task.words[1].len(),
+        TaskKind::Load => dump::load_bytes(&task.words[1]),
         _ => 0,
     }
 }
@@ -193,6 +193,7 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
     json!({
         "cluster": client.cluster(),
         "cluster_id": client.cluster_id().to_string(),
+        "cells": map.live_cells().count(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,
         "mirrors": gateway.args.mirrors.to_string(),

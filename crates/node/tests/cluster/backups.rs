@@ -156,6 +156,28 @@ fn one_that_nobody_reads_keeps_others_and_a_drain_waiting_only_for_a_while() {
     shop.trade_until("the cell is removed", |shop| shop.is_removed(CELLS[2]));
 }
 
+#[test]
+fn one_that_may_be_resumed_outlasts_a_long_silence_unless_something_waits_for_it() {
+    let mut shop = Shop::open(9, 9);
+    begin(&mut shop);
+    let (before, keep) = (read(&mut shop, |_| {}), BackupRequest::KeepFor { seconds: 60 });
+    CELLS.iter().for_each(|&it| assert_eq!(ask(&mut shop, it, keep.clone()), BackupReply::Done));
+    shop.write(ITEMS);
+    shop.run(seconds(40));
+    assert_eq!(read(&mut shop, |_| {}), before);
+
+    shop.order(Order::DrainCell(CELLS[2])).unwrap();
+    shop.run(SILENCE_MAX + seconds(1));
+    let another = |shop: &mut Shop| ask_of(shop, CELLS[0], BackupId(8), BackupRequest::Still);
+    assert_eq!(another(&mut shop), BackupReply::NotYet);
+    shop.run(seconds(2));
+    assert!(!matches!(another(&mut shop), BackupReply::Refused(_)));
+    let ended = BackupReply::Refused(Lapse::Ended);
+    assert!(shop.is_removed(CELLS[2]) || ask(&mut shop, CELLS[2], page(None)) == ended);
+    shop.run(seconds(50));
+    assert_eq!(ask(&mut shop, CELLS[1], page(None)), ended);
+}
+
 /// A backup keeps a cell from sealing itself, but it may have done so already.
 #[test]
 fn a_cell_that_is_removed_during_one_had_nothing_at_its_instant() {

@@ -7,6 +7,8 @@ mod late_writes;
 mod losing_a_cell;
 mod lost_replies;
 mod removed_cells;
+mod resuming;
+mod shards;
 mod unseen_losses;
 
 use std::collections::BTreeMap;
@@ -49,7 +51,12 @@ fn entries_of(path: &Path) -> BTreeMap<(usize, Bytes), Entry> {
     while !rest.is_empty() {
         let length = u32::from_le_bytes(rest[1..5].try_into().unwrap()) as usize;
         let frame = rest.split_to(5 + length + 8);
-        for entry in entries(frame.slice(5..5 + length)).filter(|_| frame[0] == b'E') {
+        if frame[0] != b'C' {
+            continue;
+        }
+        let compressed =
+            &frame[13..][..u32::from_le_bytes(frame[9..13].try_into().unwrap()) as usize];
+        for entry in entries(zstd::decode_all(compressed).unwrap().into()) {
             let entry = entry.unwrap();
             assert!(all.insert((entry.database.number(), entry.key.clone()), entry).is_none());
         }

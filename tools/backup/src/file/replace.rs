@@ -2,46 +2,93 @@
 //!
 //! Invariant: at every instant, and after any crash, the path has the earlier backup or the whole new
 //! one. The new one is written to `PATH.partial`, synced, and renamed. A lock keeps a second run out
-//! of that file, and ends with its process, so the file of a killed run is just removed.
+//! of that file, and ends with its process, so the file of a killed run is just removed, or resumed.
 //!
-//! Others may be able to write to the folder. So data goes only into files that this run created:
+//! Others may be able to write to the folder. So data goes only into files that this user created:
 //! whoever planted one could keep it open, or have another name for it.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufReader, ErrorKind, Seek};
+use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 
-use super::sample::Sample;
-use super::{Origin, Reader};
+use super::sample::{Key, Sample};
+use super::{Origin, Reader, Writer};
+use crate::snapshot::Plan;
 
 /// Only its owner may read a backup: it has everything that the cluster's password guards.
 const FILE_MODE: u32 = 0o600;
 /// How many names are tried for a backup that is kept. Guessed.
 const KEPT_NAMES_TRIED: i64 = 1000;
 
-/// A backup that is being written. Unless it is committed, dropping it deletes it.
+/// A backup that is being written.
 pub struct Draft {
     pub file: File,
+    /// Unless it is kept or committed, dropping it deletes it.
+    pub is_kept: bool,
     destination: PathBuf,
     path: PathBuf,
 }
 
 impl Draft {
     pub fn create(destination: &Path) -> anyhow::Result<Self> {
-        // A symbolic link is followed, not replaced.
-        let destination =
-            destination.canonicalize().or_else(|_| std::path::absolute(destination))?;
-        ensure!(destination.is_file() || !destination.exists(), "it is not an ordinary file");
-        let is_like_a_draft = destination.extension().is_some_and(|it| it == "partial");
-        ensure!(!is_like_a_draft, "a later backup would take that name for a leftover");
-        let path = with_suffix(&destination, ".partial");
+        let (destination, path) = paths(destination)?;
         remove_leftover(&path).with_context(|| format!("{} is in the way", path.display()))?;
         let file = create_private(&path)?;
         lock(&file, &path)?;
-        Ok(Self { file, destination, path })
+        Ok(Self { file, is_kept: false, destination, path })
+    }
+
+    /// The draft that an interrupted run of this user has left, or else a new one.
+    pub fn reopen(destination: &Path) -> anyhow::Result<Self> {
+        let (destination, path) = paths(destination)?;
+        let is_own = |it: fs::Metadata| {
+            let is_private = it.mode() & 0o777 == FILE_MODE && it.nlink() == 1;
+            it.is_file() && is_private && it.uid() == rustix::process::geteuid().as_raw()
+        };
+        if !fs::symlink_metadata(&path).is_ok_and(is_own) {
+            return Self::create(&destination);
+        }
+        let file = File::options().read(true).write(true).open(&path)?;
+        lock(&file, &path)?;
+        ensure!(is_own(file.metadata()?), "{} has just been replaced", path.display());
+        Ok(Self { file, is_kept: false, destination, path })
+    }
+
+    /// Empties it, and writes its start.
+    pub fn begin(&self, origin: &Origin) -> io::Result<Writer<&File>> {
+        self.truncate(0)?;
+        Writer::new(&self.file, origin)
+    }
+
+    /// What it has so far, and a writer that goes on after its last sound page.
+    pub fn progress(&self) -> io::Result<Option<(Origin, Plan, Writer<&File>)>> {
+        let Ok((reader, origin @ Origin { snapshot: Some(_), .. })) = self.reader() else {
+            return Ok(None);
+        };
+        let mut plan = Plan { shard: origin.shard, ..Plan::default() };
+        while let Ok(Some((_, page))) = reader.next_page() {
+            plan.bookmarks.extend(page.bookmark.map(|it| (it.part, it.after)));
+        }
+        self.truncate(reader.position().bytes)?;
+        Ok(Some((origin, plan, Writer::resume(&self.file, reader.position()))))
+    }
+
+    pub fn has_pages(&self) -> bool {
+        self.reader().is_ok_and(|(reader, _)| matches!(reader.next_page(), Ok(Some(_))))
+    }
+
+    fn reader(&self) -> anyhow::Result<(Reader<BufReader<&File>>, Origin)> {
+        (&self.file).rewind()?;
+        Reader::new(BufReader::new(&self.file))
+    }
+
+    fn truncate(&self, bytes: u64) -> io::Result<()> {
+        self.file.set_len(bytes)?;
+        (&self.file).seek(SeekFrom::Start(bytes)).map(drop)
     }
 
     /// Puts the backup in place, durably. If the earlier one was kept, this says where.
@@ -63,8 +110,9 @@ impl Draft {
         };
         let started = match Reader::new(BufReader::new(&earlier)) {
             Ok((entries, old)) => {
-                let is_alike = old.cluster_id == new.cluster_id && old.generation == new.generation;
-                if is_alike && self.supersedes(entries, new)? {
+                // A shard's successor is of no use until all the others are complete too.
+                let are_whole = old.shard.is_none() && new.shard.is_none();
+                if are_whole && old.is_of_same_history(new) && self.supersedes(entries, new)? {
                     return Ok(None);
                 }
                 old.started_unix_millis
@@ -90,22 +138,20 @@ impl Draft {
     }
 
     /// Whether this backup has most of what the earlier one would still restore. It reads both whole.
-    fn supersedes(&self, earlier: Reader<impl io::Read>, new: &Origin) -> anyhow::Result<bool> {
-        let mut sample = Sample::default();
-        let is_whole = earlier.for_each(|entry| {
-            if entry.item.expires_at.is_none_or(|at| at.0 > new.started_unix_millis) {
-                sample.add_earlier(&entry);
-            }
-            Ok(())
+    fn supersedes(&self, earlier: Reader<BufReader<&File>>, new: &Origin) -> anyhow::Result<bool> {
+        let sample = Mutex::new(Sample::default());
+        let lock = || sample.lock().expect("no thread panics");
+        let is_whole = earlier.for_each(|mut entries| {
+            entries.retain(|it| it.item.expires_at.is_none_or(|at| at.0 > new.started_unix_millis));
+            let keys = Vec::from_iter(entries.iter().map(Key::of));
+            lock().add_earlier(keys);
         });
-        (&self.file).rewind()?;
-        let (entries, _) = Reader::new(BufReader::new(&self.file))?;
-        let read_back = entries.for_each(|entry| {
-            sample.add_new(&entry);
-            Ok(())
+        let read_back = self.reader()?.0.for_each(|entries| {
+            let keys = Vec::from_iter(entries.iter().map(Key::of));
+            lock().add_new(keys);
         });
         read_back.context("the new backup doesn't read back")?;
-        Ok(is_whole.is_ok() && !sample.has_lost_much())
+        Ok(is_whole.is_ok() && !lock().has_lost_much())
     }
 
     fn sync_folder(&self) -> anyhow::Result<()> {
@@ -121,10 +167,21 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        if is_at(&self.file, &self.path) {
+        if !self.is_kept && is_at(&self.file, &self.path) {
             _ = fs::remove_file(&self.path);
         }
     }
+}
+
+/// Where the backup goes, and where its draft does.
+fn paths(destination: &Path) -> anyhow::Result<(PathBuf, PathBuf)> {
+    // A symbolic link is followed, not replaced.
+    let destination = destination.canonicalize().or_else(|_| std::path::absolute(destination))?;
+    ensure!(destination.is_file() || !destination.exists(), "it is not an ordinary file");
+    let is_like_a_draft = destination.extension().is_some_and(|it| it == "partial");
+    ensure!(!is_like_a_draft, "a later backup would take that name for a leftover");
+    let path = with_suffix(&destination, ".partial");
+    Ok((destination, path))
 }
 
 fn create_private(path: &Path) -> io::Result<File> {

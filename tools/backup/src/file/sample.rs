@@ -19,20 +19,39 @@ const LOSS_PERCENT_MAX: usize = 20;
 #[derive(Default)]
 pub struct Sample([BTreeMap<u64, (usize, usize)>; DATABASES]);
 
+/// What a sample needs of an entry.
+pub struct Key {
+    database: usize,
+    hash: u64,
+    bytes: usize,
+}
+
+impl Key {
+    pub fn of(entry: &Entry) -> Self {
+        let mut encoded = Vec::new();
+        entry.encode(&mut encoded);
+        Self { database: entry.database.number(), hash: xxh3_64(&entry.key), bytes: encoded.len() }
+    }
+}
+
 impl Sample {
-    pub fn add_earlier(&mut self, entry: &Entry) {
-        let (keys, hash) = (&mut self.0[entry.database.number()], xxh3_64(&entry.key));
-        if keys.len() < KEYS_MAX || keys.last_key_value().is_some_and(|(last, _)| hash < *last) {
-            keys.insert(hash, (encoded_bytes(entry), 0));
-        }
-        if keys.len() > KEYS_MAX {
-            keys.pop_last();
+    pub fn add_earlier(&mut self, all: Vec<Key>) {
+        for Key { database, hash, bytes } in all {
+            let keys = &mut self.0[database];
+            if keys.len() < KEYS_MAX || keys.last_key_value().is_some_and(|it| hash < *it.0) {
+                keys.insert(hash, (bytes, 0));
+            }
+            if keys.len() > KEYS_MAX {
+                keys.pop_last();
+            }
         }
     }
 
-    pub fn add_new(&mut self, entry: &Entry) {
-        if let Some((_, new)) = self.0[entry.database.number()].get_mut(&xxh3_64(&entry.key)) {
-            *new = encoded_bytes(entry);
+    pub fn add_new(&mut self, all: Vec<Key>) {
+        for Key { database, hash, bytes } in all {
+            if let Some((_, new)) = self.0[database].get_mut(&hash) {
+                *new = bytes;
+            }
         }
     }
 
@@ -44,10 +63,4 @@ impl Sample {
             is_much(gone, keys.len()) || is_much(usize::saturating_sub(earlier, new), earlier)
         })
     }
-}
-
-fn encoded_bytes(entry: &Entry) -> usize {
-    let mut encoded = Vec::new();
-    entry.encode(&mut encoded);
-    encoded.len()
 }

@@ -8,11 +8,13 @@ use huddle_wire::item::{Contents, Item};
 use huddle_wire::keyspace::Database;
 
 use super::*;
+use crate::snapshot::Bookmark;
 
 fn origin(cluster_id: &str, lost_cells: &[u16], started_unix_millis: i64) -> Origin {
     let lost_count = lost_cells.len();
     let (cluster_id, lost_cells) = (cluster_id.into(), lost_cells.into());
-    Origin { cluster_id, lost_cells, generation: Some(lost_count.to_string()), started_unix_millis }
+    let generation = Some(lost_count.to_string());
+    Origin { cluster_id, lost_cells, generation, started_unix_millis, ..Origin::default() }
 }
 
 fn sample() -> Vec<Entry> {
@@ -35,21 +37,24 @@ fn encoded(entry: &Entry) -> Vec<u8> {
     bytes
 }
 
+fn page(encoded: &[u8], count: usize) -> Page {
+    Page::new(encoded, count, &Bookmark { part: 3, after: Some(b"tea".into()) }).unwrap()
+}
+
 /// A backup of the sample, with one frame for each entry.
 fn backup(origin: &Origin) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut writer = Writer::new(&mut bytes, origin).unwrap();
-    sample().iter().for_each(|entry| writer.add(&encoded(entry), 1).unwrap());
+    sample().iter().for_each(|entry| writer.add(&page(&encoded(entry), 1)).unwrap());
     writer.finish().unwrap();
     bytes
 }
 
 fn read(bytes: &[u8]) -> anyhow::Result<Vec<Entry>> {
-    let mut all = Vec::new();
-    Reader::new(bytes)?.0.for_each(|entry| {
-        all.push(entry);
-        Ok(())
-    })?;
+    let (reader, mut all) = (Reader::new(bytes)?.0, Vec::new());
+    while let Some((_, page)) = reader.next_page()? {
+        all.extend(page.entries()?);
+    }
     Ok(all)
 }
 
@@ -104,6 +109,51 @@ fn fuzz_entries() {
     });
 }
 
+#[test]
+fn fuzz_pages() {
+    let examples = Vec::from_iter(sample().iter().map(|it| page(&encoded(it), 1).payload.to_vec()));
+    huddle_fuzz::fuzz("backup pages", &examples, |bytes| {
+        let page = Page::parse(COMPRESSED_FRAME, Bytes::copy_from_slice(bytes));
+        page.is_some_and(|page| page.entries().is_ok())
+    });
+}
+
+#[test]
+fn a_draft_that_is_cut_anywhere_goes_on_from_its_last_whole_page() {
+    let folder = tempfile::tempdir().unwrap();
+    let snapshot = serde_json::from_str(r#"{"id": 1, "cells": [0]}"#).ok();
+    let (path, origin) = (folder.path().join("shop"), Origin { snapshot, ..origin("a", &[], 1) });
+    let good = backup(&origin);
+    for at in 0..=good.len() {
+        let mut draft = Draft::create(&path).unwrap();
+        draft.file.write_all(&good[..at]).unwrap();
+        draft.is_kept = true;
+        // Another test's child process may share the descriptor for a moment.
+        draft.file.unlock().unwrap();
+        drop(draft);
+        let draft = Draft::reopen(&path).unwrap();
+        let Some((found, plan, mut writer)) = draft.progress().unwrap() else {
+            assert!(at < parts(&good)[..2].concat().len());
+            continue;
+        };
+        let done = writer.items() as usize;
+        assert_eq!((&found, plan.bookmarks.len()), (&origin, done.min(1)));
+        assert!(done == 3 || at < parts(&good)[..3 + done].concat().len(), "a page was dropped");
+        sample()[done..].iter().for_each(|it| writer.add(&page(&encoded(it), 1)).unwrap());
+        writer.finish().unwrap();
+        assert_eq!(fs::read(folder.path().join("shop.partial")).unwrap(), good);
+    }
+}
+
+#[test]
+fn a_shard_never_replaces_anything_and_is_never_replaced() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, whole) = (folder.path().join("shop"), origin("a", &[], 1));
+    let shard = Origin { shard: "1/2".parse().ok(), ..whole.clone() };
+    save(&path, &whole);
+    assert!([&shard, &shard, &whole].iter().all(|origin| save(&path, origin).is_some()));
+}
+
 fn save(path: &Path, origin: &Origin) -> Option<std::path::PathBuf> {
     let mut draft = Draft::create(path).unwrap();
     draft.file.write_all(&backup(origin)).unwrap();
@@ -135,6 +185,8 @@ fn a_backup_is_never_written_into_a_file_that_somebody_planted() {
     for plant in plants {
         fs::write(&stolen, "").unwrap();
         fs::set_permissions(&stolen, fs::Permissions::from_mode(0o666)).unwrap();
+        plant(&stolen, &partial).unwrap();
+        Draft::reopen(&path).unwrap().file.write_all(b"secret").unwrap();
         plant(&stolen, &partial).unwrap();
         save(&path, &origin("a", &[], 1));
         assert_eq!(fs::read(&stolen).unwrap(), b"");
@@ -208,7 +260,9 @@ fn a_backup_with_much_that_the_new_one_lacks_is_kept() {
                 let entry = |key: u32| {
                     encoded(&Entry { database, key: key.to_string().into(), item: item.clone() })
                 };
-                writer.add(&keys.clone().flat_map(entry).collect::<Vec<_>>(), keys.len()).unwrap();
+                writer
+                    .add(&page(&Vec::from_iter(keys.clone().flat_map(entry)), keys.len()))
+                    .unwrap();
             }
             writer.finish().unwrap();
             draft.commit(&origin).unwrap().is_some()

@@ -16,6 +16,7 @@ mod doubt;
 mod sending;
 
 use std::fmt::{self, Display};
+use std::iter::from_fn;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Mutex, RwLock};
 use std::time::Instant;
@@ -29,8 +30,8 @@ use self::doubt::Named;
 use self::sending::{Outcome, digests, send};
 use crate::link::{Cluster, Link};
 
-/// A batch is sent once it has this many bytes. Derived: one write request.
-const BATCH_BYTES: usize = huddle_wire::commit::shares::SHARE_BYTES_MAX;
+/// A batch is sent once it has this many bytes. Derived: it holds a backup's usual page.
+const BATCH_BYTES: usize = huddle_wire::commit::shares::SHARE_BYTES_MAX * 9 / 8;
 /// Batches that wait for a connection. Guessed.
 const BATCHES_QUEUED_MAX: usize = 4;
 
@@ -68,6 +69,7 @@ pub struct Totals {
 }
 
 /// Each entry is encoded apart, so that any of them can be sent again.
+#[derive(Default)]
 struct Unsaved {
     encoded: Vec<u8>,
     /// The same without its value.
@@ -100,34 +102,39 @@ enum Effort {
 /// Takes the entries to write.
 pub struct Sink {
     queue: SyncSender<Batch>,
+    open: OpenBatch,
+}
+
+#[derive(Default)]
+struct OpenBatch {
     batch: Batch,
-    batch_bytes: usize,
+    bytes: usize,
+}
+
+impl OpenBatch {
+    /// Returns the entries before this one, if they fill a batch.
+    fn push(&mut self, entry: &Entry) -> Option<Batch> {
+        let (mut encoded, mut stub) = (Vec::new(), Vec::new());
+        entry.encode(&mut encoded);
+        let item = Item { contents: Contents::String("".into()), ..entry.item };
+        Entry { database: entry.database, key: entry.key.clone(), item }.encode(&mut stub);
+        let is_full =
+            self.batch.len() == LOAD_ENTRIES_MAX || self.bytes + encoded.len() > BATCH_BYTES;
+        let full = is_full.then(|| std::mem::take(self).batch);
+        self.bytes += encoded.len();
+        self.batch.push(Unsaved { encoded, stub, ..Unsaved::default() });
+        full
+    }
 }
 
 impl Sink {
     /// It waits while the cluster is behind. The entry must be within Huddle's limits.
     pub fn push(&mut self, entry: &Entry) -> anyhow::Result<()> {
-        let (mut encoded, mut stub) = (Vec::new(), Vec::new());
-        entry.encode(&mut encoded);
-        let item = Item { contents: Contents::String("".into()), ..entry.item };
-        Entry { database: entry.database, key: entry.key.clone(), item }.encode(&mut stub);
-        if self.batch.len() == LOAD_ENTRIES_MAX || self.batch_bytes + encoded.len() > BATCH_BYTES {
-            self.flush()?;
-        }
-        self.batch_bytes += encoded.len();
-        self.batch.push(Unsaved {
-            encoded,
-            stub,
-            races_lost: 0,
-            version: None,
-            is_in_doubt: false,
-        });
-        Ok(())
+        self.open.push(entry).map_or(Ok(()), |batch| self.send(batch))
     }
 
-    fn flush(&mut self) -> anyhow::Result<()> {
-        self.batch_bytes = 0;
-        self.queue.send(std::mem::take(&mut self.batch)).ok().context("the writers have stopped")
+    fn send(&self, batch: Batch) -> anyhow::Result<()> {
+        self.queue.send(batch).ok().context("the writers have stopped")
     }
 }
 
@@ -137,15 +144,50 @@ pub fn load<T>(
     mode: &Mode,
     produce: impl FnOnce(&mut Sink) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Totals)> {
-    let (queue, batches) = sync_channel(BATCHES_QUEUED_MAX);
-    std::thread::scope(|scope| {
+    let ((queue, batches), loader) = (sync_channel(BATCHES_QUEUED_MAX), Loader::new(mode));
+    let produced = std::thread::scope(|scope| {
         // The receiver ends with this thread, which is how the sink learns of a failure.
-        let writers = scope.spawn(move || write_all(cluster, batches, mode));
-        let mut sink = Sink { queue, batch: Batch::new(), batch_bytes: 0 };
-        let produced = produce(&mut sink).and_then(|result| sink.flush().map(|()| result));
+        let writers = scope.spawn(|| loader.write_all(cluster, batches));
+        let mut sink = Sink { queue, open: OpenBatch::default() };
+        let produced = produce(&mut sink);
+        let last = std::mem::take(&mut sink.open.batch);
+        let produced = produced.and_then(|result| sink.send(last).map(|()| result));
         drop(sink);
-        let totals = writers.join().expect("no thread panics")?;
-        let produced = produced?;
+        writers.join().expect("no thread panics").and(produced)
+    })?;
+    Ok((produced, loader.finish()?))
+}
+
+/// What the connections of one load share.
+pub struct Loader<'a> {
+    mode: &'a Mode,
+    totals: Mutex<Totals>,
+    turns: RwLock<()>,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(mode: &'a Mode) -> Self {
+        Self { mode, totals: Mutex::default(), turns: RwLock::default() }
+    }
+
+    /// Returns once they are saved. They must be within Huddle's limits.
+    pub fn write(&self, link: &mut Link, entries: Vec<Entry>) -> anyhow::Result<()> {
+        let mut open = OpenBatch::default();
+        let mut batches = Vec::from_iter(entries.into_iter().filter_map(|it| open.push(&it)));
+        batches.push(open.batch);
+        batches.into_iter().try_for_each(|batch| write(link, batch, self))
+    }
+
+    fn write_all(&self, cluster: &Cluster, batches: Receiver<Batch>) -> anyhow::Result<()> {
+        let batches = Mutex::new(batches);
+        let next_batch = || batches.lock().expect("no thread panics").recv().ok();
+        let work = |link: &mut Link| from_fn(next_batch).try_for_each(|it| write(link, it, self));
+        cluster.in_parallel(work).map(drop)
+    }
+
+    /// Fails if a key was left as it was, though the user didn't ask for that.
+    pub fn finish(self) -> anyhow::Result<Totals> {
+        let totals = self.totals.into_inner().expect("no thread panics");
         ensure!(
             totals.unsettled.count == 0,
             "{} may or may not have been written, and were left as they are. The outcome of their \
@@ -161,27 +203,12 @@ pub fn load<T>(
              overwrite them, or --only-missing to accept them. In all it {totals}",
             totals.differing
         );
-        Ok((produced, totals))
-    })
+        Ok(totals)
+    }
 }
 
-fn write_all(cluster: &Cluster, batches: Receiver<Batch>, mode: &Mode) -> anyhow::Result<Totals> {
-    let (batches, totals) = (Mutex::new(batches), Mutex::new(Totals::default()));
-    let next_batch = || batches.lock().expect("no thread panics").recv().ok();
-    let turns = RwLock::new(());
-    cluster.in_parallel(|link| {
-        std::iter::from_fn(next_batch).try_for_each(|it| write(link, it, mode, &totals, &turns))
-    })?;
-    Ok(totals.into_inner().expect("no thread panics"))
-}
-
-fn write(
-    link: &mut Link,
-    mut batch: Batch,
-    mode: &Mode,
-    totals: &Mutex<Totals>,
-    turns: &RwLock<()>,
-) -> anyhow::Result<()> {
+fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<()> {
+    let Loader { mode, totals, turns } = loader;
     let if_exists = if mode.replace { IfExists::Replace } else { IfExists::Keep };
     let (mut last_progress, mut effort) = (Instant::now(), Effort::Usual);
     while !batch.is_empty() {

@@ -1,0 +1,197 @@
+//! All cells as they were at one instant (`huddle_wire::backup`), and how they are read side by side.
+//!
+//! The order of keys' hashes is cut into ranges. A *part* is one cell's items in one range, and each
+//! connection reads one part at a time, page by page. A page that fails is asked for again.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Mutex;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use bytes::Bytes;
+use huddle_wire::backup::SILENCE_MAX;
+use huddle_wire::keyspace::Cursor;
+use serde::{Deserialize, Serialize};
+
+use crate::link::{Cluster, Lapsed, Link, Tried};
+use crate::progress;
+use crate::shard::Shard;
+
+/// There are 2 to this power of ranges. Guessed: several for each connection, so that all end
+/// together. A file's bookmarks depend on it.
+const RANGE_BITS: u32 = 6;
+/// Derived: a cell may miss several before it gives the snapshot up.
+const KEEP_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 6);
+/// The least time between two attempts. Derived: longer than one makes writes wait.
+pub const ATTEMPT_GAP: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    id: u64,
+    cells: Vec<u16>,
+}
+
+/// How far a part has been read.
+#[derive(Clone, Debug, Default)]
+pub struct Bookmark {
+    pub part: u32,
+    /// The key to go on after, unless the part has ended.
+    pub after: Option<Vec<u8>>,
+}
+
+/// What is left to read.
+#[derive(Default)]
+pub struct Plan {
+    pub shard: Option<Shard>,
+    /// The latest bookmark of each part that has been begun.
+    pub bookmarks: HashMap<u32, Option<Vec<u8>>>,
+}
+
+impl Snapshot {
+    /// Fixes an instant, trying as long as `--retry-for` allows.
+    pub fn take(cluster: &Cluster) -> anyhow::Result<Self> {
+        let (mut link, mut first_refusal) = (cluster.link(), None);
+        loop {
+            // It is exact even where JSON's numbers are doubles.
+            let id = RandomState::new().hash_one(0) >> 11;
+            let mut this = Self { id, cells: Vec::new() };
+            match link.try_once(&this.command("BEGIN")) {
+                Ok(Tried::Done(cells)) => {
+                    this.cells = cells;
+                    return Ok(this);
+                }
+                Err(error) if !error.is::<Lapsed>() => return Err(error),
+                Ok(Tried::Unavailable(error) | Tried::Unknown(error)) | Err(error) => {
+                    this.end(cluster);
+                    link.pause(*first_refusal.get_or_insert_with(Instant::now), error)?;
+                }
+            }
+            std::thread::sleep(ATTEMPT_GAP);
+        }
+    }
+
+    pub fn end(&self, cluster: &Cluster) {
+        let _cells_also_end_it_unasked = cluster.link().try_once::<()>(&self.command("END"));
+    }
+
+    /// Has the cells keep it during `work`. If that is interrupted, they go on for `grace` of the time
+    /// that it has taken.
+    pub fn keep_during<T>(
+        &self,
+        cluster: &Cluster,
+        grace: impl Fn(Duration) -> Duration + Send,
+        work: impl FnOnce() -> T,
+    ) -> T {
+        let (mut link, started) = (cluster.link(), Instant::now());
+        let keep = move || {
+            let seconds = grace(started.elapsed()).as_secs();
+            let _the_next_may_do = link.try_once::<()>(self.command("KEEP").arg(seconds));
+        };
+        repeat_during(KEEP_INTERVAL, keep, work)
+    }
+
+    /// Each connection gives its own `visitor` the encoded entries of every page that has any.
+    pub fn read<V: FnMut(Bytes, &Bookmark) -> anyhow::Result<()>>(
+        &self,
+        cluster: &Cluster,
+        activity: &'static str,
+        plan: &Plan,
+        visitor: impl Fn() -> V + Sync,
+    ) -> anyhow::Result<()> {
+        let parts = self.parts(plan.shard).filter_map(|part| match plan.bookmarks.get(&part) {
+            Some(None) => None,
+            after => Some(Bookmark { part, after: after.cloned().flatten() }),
+        });
+        let parts = Vec::from_iter(parts);
+        let bar = progress::bar(activity, parts.len() as u64);
+        let parts = Mutex::new(parts.into_iter());
+        let next_part = || parts.lock().expect("no thread panics").next();
+        let read_parts = |link: &mut Link| {
+            let mut visit = visitor();
+            std::iter::from_fn(next_part).try_for_each(|bookmark| {
+                self.read_part(link, bookmark, &mut visit).map(|()| bar.inc(1))
+            })
+        };
+        cluster.in_parallel(read_parts).map(drop)
+    }
+
+    fn read_part(
+        &self,
+        link: &mut Link,
+        mut bookmark: Bookmark,
+        mut visit: impl FnMut(Bytes, &Bookmark) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let ((cell, range), width) = (self.locate(bookmark.part), Cursor::END.0 >> RANGE_BITS);
+        loop {
+            let mut command = self.command("PAGE");
+            command.arg(self.cells[cell]).arg(range * width).arg((range + 1) * width);
+            let (page, last): (Vec<u8>, Option<_>) = link.read(command.arg(&bookmark.after))?;
+            ensure!(last.is_none() || last != bookmark.after, "the gateway gave a wrong cursor");
+            bookmark.after = last;
+            if !page.is_empty() {
+                visit(page.into(), &bookmark)?;
+            }
+            if bookmark.after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Each shard has an equal share of every cell.
+    fn parts(&self, shard: Option<Shard>) -> impl Iterator<Item = u32> {
+        (0..(self.cells.len() as u32) << RANGE_BITS).filter(move |&part| {
+            let (cell, range) = self.locate(part);
+            shard.is_none_or(|shard| shard.has(cell as u64 + range))
+        })
+    }
+
+    /// A part's place among the cells, and its range. Parts that follow each other are of different
+    /// cells, and ranges lie far apart, so that cells take turns at their own slots.
+    fn locate(&self, part: u32) -> (usize, u64) {
+        let cells = self.cells.len() as u32;
+        ((part % cells) as usize, ((part / cells).reverse_bits() >> (32 - RANGE_BITS)).into())
+    }
+
+    fn command(&self, step: &str) -> redis::Cmd {
+        redis::cmd("HUDDLE.BACKUP").arg(step).arg(self.id).clone()
+    }
+}
+
+/// Does `chore` on another thread, at once and then every so often, until `work` has ended.
+pub fn repeat_during<T>(
+    interval: Duration,
+    mut chore: impl FnMut() + Send,
+    work: impl FnOnce() -> T,
+) -> T {
+    let (is_working, has_ended) = mpsc::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(move || {
+            chore();
+            while has_ended.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                chore();
+            }
+        });
+        let _until_here = is_working;
+        work()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_number_of_shards_covers_every_range_of_every_cell_once() {
+        for (cells, last) in [(1, "1/1"), (3, "2/2"), (16, "5/5"), (2, "200/200")] {
+            let snapshot = Snapshot { id: 1, cells: (0..cells).collect() };
+            let parts =
+                last.parse::<Shard>().unwrap().all().flat_map(|it| snapshot.parts(Some(it)));
+            let mut places: Vec<_> = parts.map(|part| snapshot.locate(part)).collect();
+            places.sort_unstable();
+            let all = (0..cells.into()).flat_map(|cell| (0..64).map(move |range| (cell, range)));
+            assert_eq!(places, Vec::from_iter(all));
+        }
+    }
+}
