@@ -15,7 +15,7 @@ READER = ["ACL", "SETUSER", "reader", "on", ">word", "~*", "+@read", "+select", 
 ITEMS = {f"key:{number}": b"%d" % number for number in range(1000)}
 
 
-class ImportFromRedis7(ClusterTest):
+class BesideRedis(ClusterTest):
     servers = 3
     program = "redis-server"
 
@@ -36,6 +36,8 @@ class ImportFromRedis7(ClusterTest):
         client.port, client.process = port, process
         return client
 
+
+class ImportFromRedis7(BesideRedis):
     def start_cluster(self, options_of=lambda _: []):
         buses = list(free_ports(2))
         nodes = [

@@ -55,8 +55,12 @@ enum Command {
     Backup(huddle_backup::backup::Args),
     /// Write the items of a backup to a cluster.
     Restore(huddle_backup::restore::Args),
-    /// Copy the strings, hashes and sets of a running Redis to a cluster.
+    /// Copy a running Redis to a cluster, and follow its changes if asked.
     Import(huddle_backup::import::Args),
+    /// Compare every key of a Redis with a cluster's.
+    Verify(huddle_backup::verify::Args),
+    /// Copy every item of a cluster to a Redis.
+    Export(huddle_backup::export::Args),
     /// Make the certificates for TLS.
     Certs(certs::Args),
     /// Replay a query log on a modelled cluster, to see what Huddle would save.
@@ -97,6 +101,8 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Backup(args) => huddle_backup::backup::run(args),
         Command::Restore(args) => huddle_backup::restore::run(args),
         Command::Import(args) => huddle_backup::import::run(args),
+        Command::Verify(args) => huddle_backup::verify::run(args),
+        Command::Export(args) => huddle_backup::export::run(args),
         Command::Certs(args) => certs::run(args),
         Command::Simulate(args) => huddle_placement_sim::run(args),
         Command::Bench(args) => huddle_bench::run(args),

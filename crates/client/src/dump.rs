@@ -110,8 +110,7 @@ impl Client {
     ) -> Result<(Vec<Loaded>, Vec<Pending>), Error> {
         let parts = entries.into_iter().map(|(entry, version)| {
             let (key, item) = loadable(entry)?;
-            let expected = Vec::from_iter(version.map(|version| (key.clone(), version)));
-            Ok(Commit { expected, ..Commit::of(vec![restore_step(key, &item, if_exists)]) })
+            Ok(guarded(restore_step(key, &item, if_exists), version))
         });
         let (ended, unknown) = self.commit_entries(parts.collect()).await?;
         let loaded = |ended: Result<Committed, Loaded>| match ended
@@ -124,6 +123,18 @@ impl Client {
             Err(unloaded) => unloaded,
         };
         Ok((ended.into_iter().map(loaded).collect(), unknown))
+    }
+
+    /// The same, but it deletes the entries' keys.
+    pub async fn unload(
+        &self,
+        entries: Vec<(Entry, Option<Version>)>,
+    ) -> Result<(Vec<Loaded>, Vec<Pending>), Error> {
+        let parts = entries.into_iter().map(|(entry, version)| {
+            Ok(guarded(Step { key: loadable(entry)?.0, action: Action::Delete }, version))
+        });
+        let (ended, unknown) = self.commit_entries(parts.collect()).await?;
+        Ok((ended.into_iter().map(|it| it.err().unwrap_or(Loaded::Written)).collect(), unknown))
     }
 
     /// The version of each entry's key, or else what keeps it from being loaded. Nothing that can be
@@ -186,6 +197,11 @@ impl Client {
         let all = unsent.into_iter().filter_map(|it| it.map(Err).or_else(|| sent.next())).collect();
         Ok((all, unknown))
     }
+}
+
+fn guarded(step: Step, version: Option<Version>) -> Commit {
+    let expected = Vec::from_iter(version.map(|version| (step.key.clone(), version)));
+    Commit { expected, ..Commit::of(vec![step]) }
 }
 
 /// Marks sort as their keys are listed, so that a caller can see that it advances.

@@ -1,23 +1,29 @@
-//! Data in and out: `huddle backup`, `huddle restore` and `huddle import`.
+//! Data in and out: `huddle backup`, `restore`, `import`, `verify` and `export`.
 //!
-//! All three need only a gateway's port, and carry whole items through it in the format of
-//! [`huddle_wire::dump`]. None keeps any state between runs, so one that was interrupted is simply
-//! run again.
+//! All need only a gateway's port, and carry whole items through it in the format of
+//! [`huddle_wire::dump`]. Each is safe to interrupt, and to run again.
 //!
 //! | module | what it does |
 //! |---|---|
-//! | [`backup`] | reads all cells as they were at one instant, into a file |
+//! | [`backup`], [`export`] | each reads a `snapshot` of all cells, into a `file` or into Redis |
 //! | [`restore`], [`import`] | each gives the `loader` entries, from a file or from Redis |
-//! | `loader` | writes entries in batches, side by side |
-//! | `file` | the format of a backup, and how one replaces another |
-//! | `link` | a connection to a gateway that outlasts failures |
+//! | `follow` | an import that goes on copying Redis's changes |
+//! | [`verify`] | compares both sides |
+//! | `redis_side` | finds Redis's nodes, and reads their keys |
+//! | `link`, `items` | a connection to a gateway that outlasts failures, and the calls on it |
 
 pub mod backup;
+pub mod export;
 mod file;
+mod follow;
 pub mod import;
+mod items;
 mod link;
 mod loader;
+mod named;
 mod progress;
+mod redis_side;
 pub mod restore;
 mod shard;
 mod snapshot;
+pub mod verify;

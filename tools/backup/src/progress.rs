@@ -27,3 +27,32 @@ pub fn print(report: &(impl Display + serde::Serialize), as_json: bool) -> anyho
     let text = if as_json { serde_json::to_string(report)? } else { report.to_string() };
     Ok(writeln!(io::stdout(), "{text}")?)
 }
+
+/// How work without an end stands. A terminal gets one line that changes, and a log gets each.
+pub struct StatusLine {
+    spinner: ProgressBar,
+    as_json: bool,
+}
+
+impl StatusLine {
+    pub fn new(as_json: bool) -> Self {
+        Self { spinner: ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear), as_json }
+    }
+
+    pub fn show(&self, status: &(impl Display + serde::Serialize)) {
+        match self.spinner.is_hidden() {
+            true => self.log(status, serde_json::json!(status)),
+            false => self.spinner.set_message(status.to_string()),
+        }
+    }
+
+    /// Something that stays on the screen.
+    pub fn say(&self, notice: &str) {
+        self.spinner.suspend(|| self.log(&notice, serde_json::json!({ "notice": notice })));
+    }
+
+    fn log(&self, text: &dyn Display, json: serde_json::Value) {
+        let _the_work_goes_on =
+            writeln!(io::stderr(), "{}", if self.as_json { &json } else { text });
+    }
+}

@@ -42,6 +42,11 @@ impl Connection {
         (0..count).map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()
     }
 
+    /// The next value that a subscriber is sent.
+    pub fn receive(&mut self) -> anyhow::Result<Value> {
+        self.parser.parse_value((&mut self.stream).take(REPLIES_BYTES_MAX)).context("no message")
+    }
+
     /// Sends one command. An error reply is an error.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> anyhow::Result<T> {
         convert(self.pipeline([command])?.remove(0))

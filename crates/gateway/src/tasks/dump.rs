@@ -48,7 +48,7 @@ pub async fn page(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Re
     Ok(Reply::Array(parts.into_iter().chain(page.after.map(Reply::Bulk)).collect()))
 }
 
-/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD REPLACE|KEEP entries [versions]`
+/// `HUDDLE.LOAD WATCH|DIGEST entries`, or `HUDDLE.LOAD REPLACE|KEEP|DELETE entries [versions]`
 pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Done {
     let if_exists =
         [IfExists::Replace, IfExists::Keep].into_iter().find(|it| is(&words[0], it.word()));
@@ -59,7 +59,7 @@ pub async fn load(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Do
         ([mode, entries], _) if is(mode, "digest") => {
             digests(setting, client, entries).await.map(Done::from)
         }
-        ([_, entries] | [_, entries, _], Some(if_exists)) => {
+        ([mode, entries] | [mode, entries, _], _) if if_exists.is_some() || is(mode, "delete") => {
             store(client, entries, words.get(2), if_exists).await
         }
         _ => Ok(Reply::Error(huddle_commands::Error::Syntax).into()),
@@ -84,12 +84,12 @@ async fn digests(setting: &Setting<'_>, client: &Client, encoded: &Bytes) -> Res
     Ok(Reply::Bulk(client.digests(&entries, PAGE_BYTES_MAX).await?.concat().into()))
 }
 
-/// Replies with one byte for each entry.
+/// Replies with one byte for each entry. Without `if_exists` it deletes their keys.
 async fn store(
     client: &Client,
     encoded: &Bytes,
     versions: Option<&Bytes>,
-    if_exists: IfExists,
+    if_exists: Option<IfExists>,
 ) -> Result<Done, Error> {
     let entries = decode(encoded)?;
     let versions = match versions {
@@ -97,8 +97,11 @@ async fn store(
             .map_err(|_| Error::Refused("these aren't the versions of those entries".into()))?,
         None => vec![None; entries.len()],
     };
-    let (outcomes, unknown) =
-        client.load(entries.into_iter().zip(versions).collect(), if_exists).await?;
+    let entries = entries.into_iter().zip(versions).collect();
+    let (outcomes, unknown) = match if_exists {
+        Some(if_exists) => client.load(entries, if_exists).await?,
+        None => client.unload(entries).await?,
+    };
     let reply = Reply::Bulk(outcomes.into_iter().map(|outcome| outcome as u8).collect());
     Ok(Done { unknown, ..reply.into() })
 }

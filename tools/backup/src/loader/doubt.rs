@@ -3,13 +3,8 @@
 //! Sending it with a new version would undo whatever clients did after the first try. Taking any new
 //! version for proof of the first would leave keys unwritten, since moves and other writers change it too.
 
-use std::fmt::{self, Display};
-
 use huddle_wire::dump::{Digest, Entry};
 use huddle_wire::guard::Version;
-
-/// How many keys a report names. Guessed: a screenful.
-const NAMES_MAX: usize = 20;
 
 pub enum Verdict {
     /// The write hasn't been applied yet. Of all that are sent with this version, only one can be.
@@ -31,32 +26,5 @@ pub fn judge(entry: Entry, sent: Version, now: Version, digest: Digest) -> Verdi
         Verdict::Written
     } else {
         Verdict::Unsettled
-    }
-}
-
-/// A count of keys, and the first few.
-#[derive(Default)]
-pub struct Named {
-    pub count: u64,
-    examples: Vec<String>,
-}
-
-impl Named {
-    pub fn add(&mut self, Entry { database, key, .. }: &Entry) {
-        self.count += 1;
-        if self.examples.len() < NAMES_MAX {
-            self.examples.push(format!(
-                "\"{}\" in database {}",
-                key.escape_ascii(),
-                database.number()
-            ));
-        }
-    }
-}
-
-impl Display for Named {
-    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let more = if self.count > self.examples.len() as u64 { ", ..." } else { "" };
-        write!(output, "{} keys ({}{more})", self.count, self.examples.join(", "))
     }
 }

@@ -24,11 +24,11 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use huddle_wire::dump::{Entry, IfExists, LOAD_ENTRIES_MAX, Loaded};
 use huddle_wire::guard::Version;
-use huddle_wire::item::{Contents, Item};
 
-use self::doubt::Named;
-use self::sending::{Outcome, digests, send};
+use self::sending::{Outcome, send};
+use crate::items::{digests, encoded, stub};
 use crate::link::{Cluster, Link};
+use crate::named::Named;
 
 /// A batch is sent once it has this many bytes. Derived: it holds a backup's usual page.
 const BATCH_BYTES: usize = huddle_wire::commit::shares::SHARE_BYTES_MAX * 9 / 8;
@@ -43,21 +43,21 @@ pub struct Mode {
     // on to undo wrong writes, or for a second import. See journal/tools-that-overwrite.md.
     /// Overwrite keys that exist [default: leave them, and fail if one has another value]
     #[arg(long, conflicts_with = "only_missing")]
-    replace: bool,
+    pub replace: bool,
     // Gains a refill that keeps newer values, and succeeds. Off because the result is then no copy.
     // Turn it on after a recovery, or while clients write. See journal/tools-that-overwrite.md.
     /// Write only the keys that don't exist, whatever the others hold
     #[arg(long)]
-    only_missing: bool,
+    pub only_missing: bool,
 }
 
 /// What became of the entries.
 #[derive(Default, serde::Serialize)]
 pub struct Totals {
-    written: u64,
+    pub written: u64,
     /// Keys that existed, and were left.
-    kept: u64,
-    expired: u64,
+    pub kept: u64,
+    pub expired: u64,
     /// Sendings whose outcome was unknown.
     sent_again: u64,
     /// Keys that may have changed after such a sending, and were left as they are.
@@ -65,7 +65,7 @@ pub struct Totals {
     unsettled: Named,
     /// Keys that were left though they hold something else, if the user didn't ask for that.
     #[serde(skip)]
-    differing: Named,
+    pub differing: Named,
 }
 
 /// Each entry is encoded apart, so that any of them can be sent again.
@@ -114,10 +114,7 @@ struct OpenBatch {
 impl OpenBatch {
     /// Returns the entries before this one, if they fill a batch.
     fn push(&mut self, entry: &Entry) -> Option<Batch> {
-        let (mut encoded, mut stub) = (Vec::new(), Vec::new());
-        entry.encode(&mut encoded);
-        let item = Item { contents: Contents::String("".into()), ..entry.item };
-        Entry { database: entry.database, key: entry.key.clone(), item }.encode(&mut stub);
+        let (encoded, stub) = (encoded(entry), stub(entry.database, &entry.key));
         let is_full =
             self.batch.len() == LOAD_ENTRIES_MAX || self.bytes + encoded.len() > BATCH_BYTES;
         let full = is_full.then(|| std::mem::take(self).batch);
@@ -185,25 +182,8 @@ impl<'a> Loader<'a> {
         cluster.in_parallel(work).map(drop)
     }
 
-    /// Fails if a key was left as it was, though the user didn't ask for that.
     pub fn finish(self) -> anyhow::Result<Totals> {
-        let totals = self.totals.into_inner().expect("no thread panics");
-        ensure!(
-            totals.unsettled.count == 0,
-            "{} may or may not have been written, and were left as they are. The outcome of their \
-             writes was unknown, and then a client, an expiry or a move changed them, or they were \
-             missing and out of reach for a minute, which looks the same. Run it again with \
-             --only-missing to write every key that is missing, even if a client has deleted it, \
-             or with --replace to overwrite every key. Of the others it {totals}",
-            totals.unsettled
-        );
-        ensure!(
-            totals.differing.count == 0,
-            "{} exist with other values or expiries, and were left as they are. Give --replace to \
-             overwrite them, or --only-missing to accept them. In all it {totals}",
-            totals.differing
-        );
-        Ok(totals)
+        self.totals.into_inner().expect("no thread panics").checked()
     }
 }
 
@@ -222,7 +202,11 @@ fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<(
         if !mode.only_missing {
             let kept = batch.iter().zip(&outcomes).filter(|it| *it.1 == Some(Loaded::Kept));
             for entry in differing(link, kept.map(|(entry, _)| entry).collect())? {
-                totals.lock().expect("no thread panics").differing.add(&entry);
+                totals
+                    .lock()
+                    .expect("no thread panics")
+                    .differing
+                    .add(entry.database.number(), &entry.key);
             }
         }
         let (sent, lost_a_race) = (batch.len(), outcomes.contains(&Some(Loaded::Changed)));
@@ -248,25 +232,40 @@ fn write(link: &mut Link, mut batch: Batch, loader: &Loader) -> anyhow::Result<(
 
 /// Those of the entries whose keys hold something else.
 fn differing(link: &mut Link, kept: Vec<&Unsaved>) -> anyhow::Result<Vec<Entry>> {
-    let (stubs, started) = (Vec::from_iter(kept.iter().map(|it| &it.stub[..])), Instant::now());
-    let held = loop {
-        match digests(link, &stubs)? {
-            Ok(held) => break held,
-            Err(error) => link.pause(started, error)?,
-        }
-    };
+    let held = digests(link, &Vec::from_iter(kept.iter().map(|it| &it.stub[..])))?;
     let differing =
         kept.into_iter().zip(held).filter(|(it, held)| it.entry().into_digest() != *held);
     Ok(differing.map(|(it, _)| it.entry()).collect())
 }
 
 impl Totals {
+    /// Fails if a key was left as it was, though the user didn't ask for that.
+    pub fn checked(self) -> anyhow::Result<Self> {
+        ensure!(
+            self.unsettled.count == 0,
+            "{} may or may not have been written, and were left as they are. The outcome of their \
+             writes was unknown, and then a client, an expiry or a move changed them, or they were \
+             missing and out of reach for a minute, which looks the same. Run it again with \
+             --only-missing to write every key that is missing, even if a client has deleted it, \
+             or with --replace to overwrite every key. Of the others it {self}",
+            self.unsettled
+        );
+        ensure!(
+            self.differing.count == 0,
+            "{} exist with other values or expiries, and were left as they are. Give --replace to \
+             overwrite them, or --only-missing to accept them. In all it {self}",
+            self.differing
+        );
+        Ok(self)
+    }
+
     /// Counts the outcomes, and returns the entries to send again.
     fn settle(&mut self, batch: Batch, outcomes: Vec<Outcome>) -> anyhow::Result<Batch> {
         let mut left = Batch::new();
         for (mut entry, outcome) in batch.into_iter().zip(outcomes) {
             let Some(outcome) = outcome else {
-                self.unsettled.add(&entry.entry());
+                let Entry { database, key, .. } = entry.entry();
+                self.unsettled.add(database.number(), &key);
                 continue;
             };
             match outcome {

@@ -1,13 +1,14 @@
 //! One try at writing a batch: it asks for the keys' versions, and then sends the entries.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::ensure;
 use huddle_net::clock;
-use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded, decode_versions, encode_versions};
+use huddle_wire::dump::{ABSENT, Digest, IfExists, Loaded};
 use huddle_wire::guard::Version;
 
 use super::doubt::{Verdict, judge};
 use super::{Batch, Effort, Unsaved};
-use crate::link::{Link, Tried};
+use crate::items::{store, try_digests, watch};
+use crate::link::Link;
 
 /// A key that has changed under this many tries is written without a version, since its writers
 /// might never pause. Guessed.
@@ -29,20 +30,9 @@ pub(super) fn send(
             *plan = Ok(None);
         }
     }
-    let planned = || batch.iter().zip(&plans).filter_map(|(it, plan)| Some((it, plan.ok()?)));
-    let count = planned().count();
-    let mut command = redis::cmd("HUDDLE.LOAD");
-    let entries: Vec<_> = planned().map(|(it, _)| &it.encoded[..]).collect();
-    command.arg(if_exists.word()).arg(entries.concat());
-    if planned().any(|(_, version)| version.is_some()) {
-        command.arg(encode_versions(planned().map(|(_, version)| version)));
-    }
-    let tried = if count > 0 { link.try_once(&command)? } else { Tried::Done(Vec::new()) };
-    let (outcomes, reason) = match tried {
-        Tried::Done(bytes) => (decode_outcomes(bytes, count)?, reason),
-        Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
-        Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
-    };
+    let planned =
+        batch.iter().zip(&plans).filter_map(|(it, plan)| Some((&it.encoded[..], plan.ok()?)));
+    let (outcomes, refusal) = store(link, if_exists.word(), &Vec::from_iter(planned))?;
     for (plan, outcome) in plans.iter_mut().filter(|plan| plan.is_ok()).zip(outcomes) {
         ensure!(
             *plan != Ok(None) || outcome != Loaded::Unknown,
@@ -51,7 +41,7 @@ pub(super) fn send(
         );
         *plan = Err(Some(outcome));
     }
-    Ok((plans.into_iter().filter_map(Result::err).collect(), reason))
+    Ok((plans.into_iter().filter_map(Result::err).collect(), reason.unwrap_or(refusal)))
 }
 
 /// None if the entry may have been written, and must not be again.
@@ -64,33 +54,25 @@ fn prepare(
     link: &mut Link,
     batch: &mut Batch,
     if_exists: IfExists,
-) -> anyhow::Result<(Vec<Plan>, anyhow::Error)> {
-    let mut command = redis::cmd("HUDDLE.LOAD");
-    command.arg("watch").arg(batch.iter().map(|it| &it.stub[..]).collect::<Vec<_>>().concat());
-    let (count, reason) = (batch.len(), anyhow!("a cell doesn't take writes"));
-    let (outcomes, versions): (Vec<u8>, Vec<u8>) = match link.try_once(&command) {
-        Ok(Tried::Done(reply)) => reply,
-        Ok(Tried::Unavailable(error) | Tried::Unknown(error)) => {
-            return Ok((vec![Err(Some(Loaded::Unavailable)); count], error));
-        }
-        Err(error) => return Err(error),
+) -> anyhow::Result<(Vec<Plan>, Option<anyhow::Error>)> {
+    let unsent = vec![Err(Some(Loaded::Unavailable)); batch.len()];
+    let versions = match watch(link, &Vec::from_iter(batch.iter().map(|it| &it.stub[..])))? {
+        Ok(versions) => versions,
+        Err(error) => return Ok((unsent, Some(error))),
     };
-    let (versions, outcomes) =
-        (decode_versions(&versions, count)?, decode_outcomes(outcomes, count)?);
-    let is_read = |entry: &Unsaved, version: Option<Version>| {
-        entry.is_in_doubt && version.is_some_and(|it| it.exists)
+    let is_read = |entry: &Unsaved, version: Result<Version, _>| {
+        entry.is_in_doubt && version.is_ok_and(|it| it.exists)
     };
     let read = batch.iter().zip(&versions).filter(|(entry, version)| is_read(entry, **version));
-    let mut digests = match digests(link, &read.map(|it| &it.0.stub[..]).collect::<Vec<_>>())? {
+    let mut digests = match try_digests(link, &Vec::from_iter(read.map(|it| &it.0.stub[..])))? {
         Ok(digests) => digests.into_iter(),
-        Err(error) => return Ok((vec![Err(Some(Loaded::Unavailable)); count], error)),
+        Err(error) => return Ok((unsent, Some(error))),
     };
-    let found = batch.iter_mut().zip(versions).zip(outcomes);
-    let plans = found.map(|((entry, version), outcome)| {
+    let plans = batch.iter_mut().zip(versions).map(|(entry, version)| {
         let digest = is_read(entry, version).then(|| digests.next()).flatten().unwrap_or(ABSENT);
-        plan(entry, version.ok_or(Some(outcome))?, digest, if_exists)
+        plan(entry, version.map_err(Some)?, digest, if_exists)
     });
-    Ok((plans.collect(), reason))
+    Ok((plans.collect(), None))
 }
 
 /// What to do with an entry whose key has this version `now`. Its `digest` matters only in doubt.
@@ -112,36 +94,4 @@ fn plan(entry: &mut Unsaved, now: Version, digest: Digest, if_exists: IfExists) 
     }
     entry.version = Some(now);
     Ok((entry.races_lost < RACES_LOST_MAX).then_some(now))
-}
-
-/// Reads what these entries' keys hold. The inner error may pass.
-pub(super) fn digests(
-    link: &mut Link,
-    stubs: &[&[u8]],
-) -> anyhow::Result<anyhow::Result<Vec<Digest>>> {
-    let (mut digests, mut count) = (Vec::new(), stubs.len());
-    while digests.len() < stubs.len() {
-        let asked = &stubs[digests.len()..stubs.len().min(digests.len() + count)];
-        match link
-            .try_once::<Vec<u8>>(redis::cmd("HUDDLE.LOAD").arg("digest").arg(asked.concat()))?
-        {
-            Tried::Done(bytes) => {
-                let (page, _) = bytes.as_chunks();
-                ensure!(
-                    (1..=asked.len()).contains(&page.len()),
-                    "the gateway answered for other entries"
-                );
-                digests.extend_from_slice(page);
-                // It answers for fewer if their items are large, and wastes a read to find that out.
-                count = 2 * page.len();
-            }
-            Tried::Unavailable(error) | Tried::Unknown(error) => return Ok(Err(error)),
-        }
-    }
-    Ok(Ok(digests))
-}
-
-fn decode_outcomes(bytes: Vec<u8>, count: usize) -> anyhow::Result<Vec<Loaded>> {
-    ensure!(bytes.len() == count, "the gateway answered for other entries");
-    bytes.into_iter().map(Loaded::from_byte).collect::<Option<_>>().context("an unknown outcome")
 }

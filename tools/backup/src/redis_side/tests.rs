@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use redis::{Parser, from_redis_value};
 
-use super::*;
+use super::{Address, Found, Source};
 
 /// It has three hashes of the fields `a` and `b`. In `expiring`, `b` has an expiry. In `expired` it
 /// has run out just after the first reading. Its scan gives `lasting` twice, as after its table has shrunk.
@@ -70,6 +70,7 @@ fn no_field_is_copied_without_its_expiry_and_no_key_twice() {
         all.push(match found {
             Found::Entry(entry) => (entry.key, Ok(entry.item.contents)),
             Found::Skipped(key, reason) => (key, Err(reason.to_string())),
+            Found::Elsewhere(_) => unreachable!("it is no cluster"),
         });
         Ok(())
     };

@@ -43,6 +43,8 @@ const READING_MILLIS_MAX: i64 = 50;
 pub enum Found {
     Entry(Entry),
     Skipped(Bytes, Skip),
+    /// Its slot has gone to another node of the cluster, or is on its way.
+    Elsewhere(Bytes),
 }
 
 /// Why Huddle can't hold a key.
@@ -105,6 +107,10 @@ impl Source {
         Ok(identity)
     }
 
+    pub fn has_expiry_times(&self) -> bool {
+        self.has_expiry_times
+    }
+
     pub fn connection(&self) -> &KeptAlive {
         &self.connection
     }
@@ -133,21 +139,38 @@ impl Source {
 
     /// Visits every key that exists throughout, once.
     pub fn scan(&mut self, number: usize, visit: Visit) -> anyhow::Result<()> {
-        self.select(number)?;
-        let (mut cursor, mut recent) = (0u64, RecentKeys::default());
+        let (mut cursor, mut recent) = (0, RecentKeys::default());
         loop {
-            let keys: Vec<Vec<u8>>;
-            (cursor, keys) =
-                self.connection.call(cmd("SCAN").arg(cursor).arg("COUNT").arg(SCAN_KEYS))?;
-            let mut keys = keys.into_iter().filter(|key| recent.insert(key)).map(Bytes::from);
-            match Database::new(number) {
-                Some(database) => self.read_page(database, keys.collect(), visit)?,
-                None => keys.try_for_each(|it| visit(Found::Skipped(it, Skip::DatabaseAbove15)))?,
-            }
+            let mut keys;
+            (cursor, keys) = self.list(number, cursor)?;
+            keys.retain(|key| recent.insert(key));
+            self.read(number, keys, visit)?;
             if cursor == 0 {
                 return Ok(());
             }
         }
+    }
+
+    /// One step of a `SCAN`.
+    pub fn list(&mut self, number: usize, cursor: u64) -> anyhow::Result<(u64, Vec<Bytes>)> {
+        self.select(number)?;
+        let (cursor, keys): (_, Vec<Vec<u8>>) =
+            self.connection.call(cmd("SCAN").arg(cursor).arg("COUNT").arg(SCAN_KEYS))?;
+        Ok((cursor, keys.into_iter().map(Bytes::from).collect()))
+    }
+
+    /// Selects a database, and visits those of the keys that exist.
+    pub fn read(&mut self, number: usize, keys: Vec<Bytes>, visit: Visit) -> anyhow::Result<()> {
+        self.select(number)?;
+        if let Some(database) = Database::new(number) {
+            return self.read_page(database, keys, visit);
+        }
+        let skip = |key| Found::Skipped(key, Skip::DatabaseAbove15);
+        let existing = self.learn_types(keys, &mut |found| match found {
+            Found::Skipped(key, _) => visit(skip(key)),
+            other => visit(other),
+        })?;
+        existing.into_iter().try_for_each(|it| visit(skip(it.key)))
     }
 
     fn select(&mut self, number: usize) -> anyhow::Result<()> {
@@ -184,6 +207,10 @@ impl Source {
         let types = self.connection.pipeline(keys.iter().map(|key| on_key("TYPE", key)))?;
         let mut wanted = Vec::new();
         for (key, reply) in keys.into_iter().zip(types) {
+            if is_elsewhere(&reply) {
+                visit(Found::Elsewhere(key))?;
+                continue;
+            }
             match convert::<String>(reply)?.as_str() {
                 "none" => {}
                 _ if key.len() > KEY_BYTES_MAX => visit(Found::Skipped(key, Skip::KeyTooLong))?,
@@ -279,6 +306,7 @@ impl Source {
         for (entry, reply) in hashes.into_iter().zip(replies) {
             let expiries: Vec<i64> = match error_code(&reply) {
                 Some("WRONGTYPE") => Vec::new(),
+                _ if is_elsewhere(&reply) => Vec::new(),
                 _ => convert(reply)?,
             };
             if expiries.iter().any(|&it| it >= 0) {
@@ -304,6 +332,8 @@ impl Source {
             if [&value, &expiry].map(error_code).contains(&Some("OOM")) {
                 self.is_full = true;
                 readings.push(None);
+            } else if [&value, &expiry, &results].into_iter().any(is_elsewhere) {
+                readings.push(None);
             } else {
                 [begun, value, expiry].into_iter().try_for_each(convert::<()>)?;
                 readings.push(Some(results_of(results)?));
@@ -320,6 +350,10 @@ impl Source {
         let mut readings = Vec::new();
         while let [Some(before), Some(value), Some(after)] = std::array::from_fn(|_| replies.next())
         {
+            if [&before, &value, &after].into_iter().any(is_elsewhere) {
+                readings.push(None);
+                continue;
+            }
             let (before, after): (i64, i64) = (convert(before)?, convert(after)?);
             let elapsed_max = if has_times || after < 0 { 0 } else { READING_MILLIS_MAX };
             readings.push((0..=elapsed_max).contains(&(before - after)).then_some((value, before)));
@@ -336,6 +370,10 @@ impl Wanted {
     fn expiry(&self, has_expiry_times: bool) -> Cmd {
         on_key(if has_expiry_times { "PEXPIRETIME" } else { "PTTL" }, &self.key)
     }
+}
+
+fn is_elsewhere(reply: &Value) -> bool {
+    matches!(error_code(reply), Some("MOVED" | "ASK" | "TRYAGAIN"))
 }
 
 fn on_key(name: &str, key: &[u8]) -> Cmd {

@@ -6,6 +6,7 @@
 //! connection is shown to lead to the primary that it is meant for.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use huddle_launch::convert;
@@ -14,17 +15,17 @@ use redis::{Value, cmd};
 use super::address::Address;
 use super::source::Source;
 
-const RESHARDED: &str = "the Redis Cluster is being resharded, or has failed over";
+pub const RESHARDED: &str = "the Redis Cluster is being resharded, or has failed over";
 const ONE_BY_ONE: &str = "or import from each primary with --one-node";
-const SLOTS: usize = 16_384;
+pub const SLOTS: usize = 16_384;
 
 /// A node that has slots.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Primary {
     pub host_and_port: String,
-    id: String,
+    pub id: String,
     /// Whether it is the node that gave the listing.
-    is_myself: bool,
+    pub is_myself: bool,
     epoch: String,
     slots: Vec<String>,
 }
@@ -33,7 +34,7 @@ pub struct Primary {
 pub fn primaries(address: &Address) -> anyhow::Result<Vec<Primary>> {
     let primaries = list(&Source::connect(address)?, address)?;
     for primary in &primaries {
-        let (_, theirs) = primary.reach(address)?;
+        let (_, theirs) = primary.reach_unchanged(address)?;
         // One may not have heard of another yet, but none may know of a different owner.
         let is_known = |it: &Primary| primaries.iter().any(|known| known.has_same_slots(it));
         ensure!(theirs.iter().all(is_known), RESHARDED);
@@ -47,6 +48,13 @@ pub fn primaries(address: &Address) -> anyhow::Result<Vec<Primary>> {
         address.host_and_port
     );
     Ok(primaries)
+}
+
+/// The nodes that have slots of their own, as `source` sees them now.
+pub fn serving(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
+    let mut all = list(source, address)?;
+    all.retain(|primary| primary.own_slots().next().is_some());
+    Ok(all)
 }
 
 fn list(source: &Source, address: &Address) -> anyhow::Result<Vec<Primary>> {
@@ -84,11 +92,15 @@ fn preferred_hosts(source: &Source) -> anyhow::Result<HashMap<String, String>> {
 fn count_owners(primaries: &[Primary]) -> Option<Vec<usize>> {
     let mut owners = vec![0; SLOTS];
     for range in primaries.iter().flat_map(|primary| &primary.slots) {
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        let range = first.parse::<usize>().ok()?..=last.parse().ok()?;
-        owners.get_mut(range)?.iter_mut().for_each(|count| *count += 1);
+        owners[slot_range(range)?].iter_mut().for_each(|count| *count += 1);
     }
     Some(owners)
+}
+
+/// None for the note about a slot that is being given or taken.
+fn slot_range(text: &str) -> Option<RangeInclusive<usize>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty() && *it.end() < SLOTS)
 }
 
 /// Fails unless the cluster is still laid out as `before`.
@@ -100,24 +112,43 @@ pub fn check_unchanged(before: &[Primary], address: &Address) -> anyhow::Result<
 impl Primary {
     /// A connection that leads to this very node. `entry` has the credentials.
     pub fn connect(&self, entry: &Address) -> anyhow::Result<Source> {
-        Ok(self.reach(entry)?.0)
+        Ok(self.reach_unchanged(entry)?.0)
     }
 
     /// The same, with the primaries that it knows of.
-    fn reach(&self, entry: &Address) -> anyhow::Result<(Source, Vec<Self>)> {
-        let address = Address { host_and_port: self.host_and_port.clone(), ..entry.clone() };
+    fn reach_unchanged(&self, entry: &Address) -> anyhow::Result<(Source, Vec<Self>)> {
+        let (source, theirs) = self.reach(entry)?;
+        // Only a node's own line shows the slots that it is giving or taking.
+        ensure!(theirs.iter().any(|it| it.is_myself && it.has_same_slots(self)), RESHARDED);
+        Ok((source, theirs))
+    }
+
+    /// The same, whatever slots it has now.
+    pub fn reach(&self, entry: &Address) -> anyhow::Result<(Source, Vec<Self>)> {
+        let address = self.address(entry);
         let source = Source::connect(&address)?;
         let theirs = list(&source, &address)?;
-        let reached = theirs.iter().find(|it| it.is_myself && it.id == self.id).with_context(|| {
+        theirs.iter().find(|it| it.is_myself && it.id == self.id).with_context(|| {
             let Self { host_and_port, id, .. } = self;
             format!(
                 "{host_and_port} doesn't lead to the primary {id}: give each node an address of \
                  its own, {ONE_BY_ONE}"
             )
         })?;
-        // Only a node's own line shows the slots that it is giving or taking.
-        ensure!(reached.has_same_slots(self), RESHARDED);
         Ok((source, theirs))
+    }
+
+    pub fn address(&self, entry: &Address) -> Address {
+        Address { host_and_port: self.host_and_port.clone(), ..entry.clone() }
+    }
+
+    pub fn own_slots(&self) -> impl Iterator<Item = usize> {
+        self.slots.iter().filter_map(|it| slot_range(it)).flatten()
+    }
+
+    /// The ids of the nodes that it is giving slots to.
+    pub fn recipients(&self) -> impl Iterator<Item = &str> {
+        self.slots.iter().filter_map(|it| it.split_once("->-")?.1.strip_suffix(']'))
     }
 
     fn has_same_slots(&self, other: &Self) -> bool {
@@ -196,6 +227,20 @@ mod tests {
     const A: &str = "a #0@1 myself,master - 0 0 1 connected 0-99\n";
     const AS_B: &str = "a #0@1 master - 0 0 1 connected 0-99\n\
                         b #1@1 myself,master - 0 0 2 connected 100-16383\n";
+
+    #[test]
+    fn fuzz_listings() {
+        let (entry, moving) = (Address::parse("redis://a").unwrap(), A.replace('\n', " [5->-b]"));
+        let examples = [AS_B, &moving].map(|it| it.replace('#', "a:").into_bytes());
+        huddle_fuzz::fuzz("CLUSTER NODES", &examples, |bytes| {
+            let all = parse(&String::from_utf8_lossy(bytes), &HashMap::new(), &entry);
+            for primary in all.iter().flatten() {
+                assert!(primary.own_slots().all(|slot| slot < SLOTS));
+                assert!(primary.recipients().count() <= primary.slots.len());
+            }
+            all.is_some_and(|all| count_owners(&all).is_some())
+        });
+    }
 
     #[test]
     fn the_primaries_must_have_every_slot() {

@@ -1,0 +1,252 @@
+//! Makes some keys of the cluster what they are in Redis now.
+//!
+//! Invariants: every write names the version of its key, so one that arrives late does nothing. And
+//! unless the user allows more, it changes only a key that holds what this run last left there.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Instant;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use bytes::Bytes;
+use huddle_wire::commit::shares::SHARE_BYTES_MAX;
+use huddle_wire::dump::{ABSENT, Digest, Entry, Loaded};
+use huddle_wire::keyspace::{DATABASES, Database};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use crate::items::{encoded, store, stub, try_digests, watch};
+use crate::link::Link;
+use crate::named::Named;
+use crate::redis_side::{Found, Skip, Source};
+
+/// Marks an error that another look at Redis won't mend.
+#[derive(Debug, thiserror::Error)]
+#[error("the import is incomplete")]
+pub struct Fatal;
+
+/// A key to look at.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Task {
+    pub database: usize,
+    pub key: Bytes,
+    /// Whether the cluster was seen to have it.
+    pub is_in_huddle: bool,
+}
+
+/// What all connections share.
+#[derive(Default)]
+pub struct Copier {
+    pub may_replace: bool,
+    pub may_prune: bool,
+    pub seed: u64,
+    pub record: Mutex<Record>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    /// What this run last left under each key that exists, by a hash of the key.
+    pub copied: [HashMap<[u8; 12], Trace>; DATABASES],
+    /// Those in which any key has been looked at.
+    pub databases: BTreeSet<usize>,
+    pub skipped: HashMap<(usize, Bytes), Skip>,
+    /// Keys that only the cluster has, as of the latest pass.
+    pub extra: Named,
+    pub written: u64,
+    pub deleted: u64,
+}
+
+/// Enough of an item to notice that somebody else has changed it.
+#[derive(Clone, Copy)]
+pub struct Trace {
+    digest: [u8; 3],
+    may_expire: bool,
+}
+
+/// What a key is to hold.
+struct Change {
+    database: Database,
+    key: Bytes,
+    stub: Vec<u8>,
+    /// None for a delete.
+    entry: Option<Vec<u8>>,
+    digest: Digest,
+    may_expire: bool,
+}
+
+impl Change {
+    fn delete(database: Database, key: Bytes) -> Self {
+        let stub = stub(database, &key);
+        Self { database, key, stub, entry: None, digest: ABSENT, may_expire: false }
+    }
+
+    fn put(entry: Entry) -> Self {
+        let bare = Self::delete(entry.database, entry.key.clone());
+        let may_expire = entry.item.expires_at.is_some();
+        Self { entry: Some(encoded(&entry)), digest: entry.into_digest(), may_expire, ..bare }
+    }
+}
+
+impl Copier {
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().expect("no thread panics")
+    }
+
+    /// The tasks must be of one database, and of different keys. It returns those whose keys are on
+    /// their way to another node.
+    pub fn copy(
+        &self,
+        source: &mut Source,
+        link: &mut Link,
+        tasks: &[Task],
+    ) -> anyhow::Result<Vec<Task>> {
+        let (number, keys) = (tasks[0].database, tasks.iter().map(|it| it.key.clone()).collect());
+        let (mut present, mut elsewhere, mut skipped) =
+            (HashSet::new(), HashSet::new(), HashMap::new());
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        source.read(number, keys, &mut |found| {
+            match found {
+                Found::Elsewhere(key) => _ = elsewhere.insert(key),
+                Found::Skipped(key, reason) => _ = skipped.insert(key, reason),
+                Found::Entry(entry) => {
+                    present.insert(entry.key.clone());
+                    let change = Change::put(entry);
+                    let more = change.entry.as_ref().map_or(0, Vec::len);
+                    if bytes + more > SHARE_BYTES_MAX {
+                        self.apply(link, std::mem::take(&mut changes)).context(Fatal)?;
+                        bytes = 0;
+                    }
+                    bytes += more;
+                    changes.push(change);
+                }
+            }
+            Ok(())
+        })?;
+        let mut record = self.record();
+        record.databases.insert(number);
+        for Task { key, is_in_huddle, .. } in tasks.iter().filter(|it| !elsewhere.contains(&it.key))
+        {
+            match skipped.remove(key) {
+                Some(reason) => record.skipped.insert((number, key.clone()), reason),
+                None => record.skipped.remove(&(number, key.clone())),
+            };
+            // A key that has outgrown Huddle is deleted too, so that no old value stays.
+            if let Some(database) = Database::new(number).filter(|_| !present.contains(key)) {
+                let is_ours = record.copied[number].contains_key(&self.hash(key));
+                if is_ours || *is_in_huddle && self.may_prune {
+                    changes.push(Change::delete(database, key.clone()));
+                } else if *is_in_huddle {
+                    record.extra.add(number, key);
+                }
+            }
+        }
+        drop(record);
+        self.apply(link, changes).context(Fatal)?;
+        Ok(tasks.iter().filter(|it| elsewhere.contains(&it.key)).cloned().collect())
+    }
+
+    /// Returns once all are saved.
+    fn apply(&self, link: &mut Link, mut changes: Vec<Change>) -> anyhow::Result<()> {
+        let mut last_progress = Instant::now();
+        let weight =
+            |all: &[Change]| all.len() + all.iter().filter(|it| it.entry.is_some()).count();
+        while !changes.is_empty() {
+            let before = weight(&changes);
+            let reason = self.try_once(link, &mut changes)?;
+            match weight(&changes) < before {
+                true => last_progress = Instant::now(),
+                false => link.pause(last_progress, reason)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the changes that must be tried again, and says why.
+    fn try_once(&self, link: &mut Link, left: &mut Vec<Change>) -> anyhow::Result<anyhow::Error> {
+        let versions = match watch(link, &Vec::from_iter(left.iter().map(|it| &it.stub[..])))? {
+            Ok(versions) => versions,
+            Err(reason) => return Ok(reason),
+        };
+        let existing = left.iter().zip(&versions).filter(|it| it.1.is_ok_and(|it| it.exists));
+        let mut held = match try_digests(link, &Vec::from_iter(existing.map(|it| &it.0.stub[..])))?
+        {
+            Ok(held) => held.into_iter(),
+            Err(reason) => return Ok(reason),
+        };
+        let mut is_full = versions.contains(&Err(Loaded::Full));
+        let (mut record, mut foreign, mut due) = (self.record(), Named::default(), Vec::new());
+        for (change, version) in std::mem::take(left).into_iter().zip(versions) {
+            let held = version.is_ok_and(|it| it.exists).then(|| held.next()).flatten();
+            match version {
+                Err(_) => left.push(change),
+                Ok(_) if held.unwrap_or(ABSENT) == change.digest => self.note(&mut record, &change),
+                Ok(version) if self.may_change(&record, &change, held) => {
+                    due.push((change, version))
+                }
+                Ok(_) => foreign.add(change.database.number(), &change.key),
+            }
+        }
+        drop(record);
+        ensure!(
+            foreign.count == 0,
+            "at least {foreign} were written in Huddle, but not by this run, and were left as they \
+             are. If nothing but imports has written there, give --replace --prune"
+        );
+        let (puts, deletes) = due.into_iter().partition::<Vec<_>, _>(|it| it.0.entry.is_some());
+        let mut reason = anyhow!("a cell doesn't take writes");
+        for (mode, due) in [("delete", deletes), ("replace", puts)] {
+            let entries =
+                due.iter().map(|(it, at)| (it.entry.as_deref().unwrap_or(&it.stub), Some(*at)));
+            let outcomes;
+            (outcomes, reason) = store(link, mode, &Vec::from_iter(entries))?;
+            is_full |= outcomes.contains(&Loaded::Full);
+            let mut record = self.record();
+            for ((change, _), outcome) in due.into_iter().zip(outcomes) {
+                match outcome {
+                    Loaded::Written => {
+                        record.written += u64::from(change.entry.is_some());
+                        record.deleted += u64::from(change.entry.is_none());
+                        self.note(&mut record, &change);
+                    }
+                    Loaded::Expired => left.push(Change::delete(change.database, change.key)),
+                    Loaded::TooLarge => bail!("the cluster refused an item as too large"),
+                    // It may have been written, and be gone by the next look.
+                    Loaded::Unknown if change.may_expire => {
+                        let copied = &mut record.copied[change.database.number()];
+                        copied.entry(self.hash(&change.key)).and_modify(|it| it.may_expire = true);
+                        left.push(change);
+                    }
+                    _ => left.push(change),
+                }
+            }
+        }
+        Ok(if is_full {
+            anyhow!("a cell is FULL: raise the capacity, or add a cell")
+        } else {
+            reason
+        })
+    }
+
+    fn may_change(&self, record: &Record, change: &Change, held: Option<Digest>) -> bool {
+        match (record.copied[change.database.number()].get(&self.hash(&change.key)), held) {
+            _ if self.may_replace => true,
+            (Some(trace), Some(held)) => held.starts_with(&trace.digest),
+            (Some(trace), None) => trace.may_expire,
+            (None, held) => held.is_none(),
+        }
+    }
+
+    fn note(&self, record: &mut Record, change: &Change) {
+        let (copied, [a, b, c, ..]) = (&mut record.copied[change.database.number()], change.digest);
+        let trace = Trace { digest: [a, b, c], may_expire: change.may_expire };
+        match change.entry {
+            Some(_) => copied.insert(self.hash(&change.key), trace),
+            None => copied.remove(&self.hash(&change.key)),
+        };
+    }
+
+    /// So wide that no two of a billion keys share one.
+    fn hash(&self, key: &[u8]) -> [u8; 12] {
+        let [hash @ .., _, _, _, _] = xxh3_128_with_seed(key, self.seed).to_le_bytes();
+        hash
+    }
+}

@@ -1,0 +1,187 @@
+//! One unbroken time of listening to all of Redis's primaries.
+//!
+//! It works in *rounds*. Each takes the keys that have changed, adds some from the *pass* over all keys
+//! with which a session begins, and copies them side by side. A key is taken before it is read, and a
+//! round ends before the next begins, so a key's last copy is always of its last change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use huddle_wire::keyspace::Cursor;
+use redis::{InfoDict, cmd};
+
+use super::copier::{Copier, Fatal, Task};
+use super::listener::{Flushed, Listener};
+use crate::items::Dump;
+use crate::link::{Cluster, Link};
+use crate::redis_side::{Layout, Listing, Sources};
+
+/// The keys that a connection copies at once. Guessed: about one write request.
+const CHUNK_KEYS: usize = 500;
+/// A round takes this many chunks of a pass for each connection. Guessed: few wait for the slowest.
+const CHUNKS_PER_ROUND: usize = 4;
+
+pub struct Session<'a> {
+    pub layout: Layout,
+    copier: &'a Copier,
+    listeners: Vec<Listener>,
+    /// The first also serves between rounds.
+    connections: Vec<(Link<'a>, Sources)>,
+    /// Each node's count of `SWAPDB`, of which it tells no listener.
+    swaps: Vec<Option<String>>,
+    pass: Pass,
+    /// The keys that the pass has come to.
+    pub passed: u64,
+    /// Keys that were on their way between nodes, and the time up to which each is copied.
+    deferred: BTreeMap<Task, Option<Instant>>,
+    /// The time up to which all other keys are.
+    through: Option<Instant>,
+}
+
+enum Pass {
+    /// Those of the cluster, to find what Redis has deleted unheard.
+    Huddle(Dump),
+    /// Those of Redis, and each slot's node when that listing began.
+    Redis(Listing, Vec<usize>),
+    Done,
+}
+
+impl<'a> Session<'a> {
+    pub fn start(cluster: &'a Cluster, copier: &'a Copier, layout: Layout) -> anyhow::Result<Self> {
+        let listeners = layout.nodes().map(|node| Listener::start(&layout.address(node)));
+        let connect = |_| (cluster.link(), Sources::default());
+        let mut this = Self {
+            copier,
+            listeners: listeners.collect::<Result<_, _>>()?,
+            layout,
+            connections: (0..cluster.connections).map(connect).collect(),
+            swaps: Vec::new(),
+            pass: Pass::Huddle(Dump::new(0..Cursor::END.0)),
+            passed: 0,
+            deferred: BTreeMap::new(),
+            through: None,
+        };
+        this.swaps = this.count_swaps()?;
+        this.layout.refresh(&mut this.connections[0].1)?;
+        copier.record().extra = Default::default();
+        Ok(this)
+    }
+
+    /// The cluster has every change that Redis made before this time. None during the pass.
+    pub fn copied_through(&self) -> Option<Instant> {
+        self.deferred.values().fold(self.through, |least, it| least.min(*it))
+    }
+
+    /// How many keys each database has that has any.
+    pub fn key_counts(&mut self) -> anyhow::Result<BTreeMap<usize, u64>> {
+        let mut counts = BTreeMap::new();
+        for node in self.layout.nodes() {
+            let source = self.connections[0].1.of(&self.layout, node)?;
+            for (database, keys) in source.databases(self.layout.entry.database)? {
+                *counts.entry(database).or_default() += keys;
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Says whether the pass has more to do at once.
+    pub fn round(&mut self) -> anyhow::Result<bool> {
+        let heard = self.listeners.iter().map(Listener::take).collect::<Result<Vec<_>, _>>()?;
+        let through = heard.iter().map(|(_, through)| *through).min();
+        let is_whole = self.layout.refresh(&mut self.connections[0].1)?;
+        ensure!(self.count_swaps()? == self.swaps, Flushed);
+
+        // A listener hears no database, so the key may be in any that has keys, or had some.
+        let mut databases = BTreeSet::from_iter(self.key_counts()?.into_keys());
+        databases.extend(&self.copier.record().databases);
+        let mut tasks = self.next_of_pass()?;
+        let is_passing = !matches!(self.pass, Pass::Done);
+        for key in heard.iter().flat_map(|(keys, _)| keys) {
+            let task = |&database| Task { database, key: key.clone(), is_in_huddle: false };
+            tasks.extend(databases.iter().map(task));
+        }
+        tasks.extend(self.deferred.keys().cloned());
+        tasks.sort_unstable_by(|one, other| other.cmp(one));
+        tasks.dedup_by(|one, other| (one.database, &one.key) == (other.database, &other.key));
+
+        let (left, earlier) = (self.copy(tasks)?, std::mem::take(&mut self.deferred));
+        let since = |task: &Task| earlier.get(task).copied().unwrap_or(self.through);
+        self.deferred = left.into_iter().map(|task| (task.clone(), since(&task))).collect();
+        if is_whole && !is_passing {
+            self.through = through;
+        }
+        Ok(is_passing)
+    }
+
+    fn next_of_pass(&mut self) -> anyhow::Result<Vec<Task>> {
+        let (mut tasks, layout) = (Vec::new(), &self.layout);
+        let list_redis = || anyhow::Ok(Pass::Redis(Listing::new(layout)?, layout.owners().into()));
+        while tasks.len() < self.connections.len() * CHUNKS_PER_ROUND * CHUNK_KEYS {
+            match &mut self.pass {
+                Pass::Huddle(dump) => {
+                    let page = dump.next(&mut self.connections[0].0, layout.entry.database);
+                    match page.context(Fatal)? {
+                        Some(page) => tasks.extend(page.iter().map(|entry| Task {
+                            database: entry.database.number(),
+                            key: entry.key.to_vec().into(),
+                            is_in_huddle: true,
+                        })),
+                        None => self.pass = list_redis()?,
+                    }
+                }
+                Pass::Redis(listing, owners) => match listing.next(layout)? {
+                    Some((database, keys)) => {
+                        let task = |key| Task { database, key, is_in_huddle: false };
+                        tasks.extend(keys.into_iter().map(task));
+                    }
+                    None if owners == layout.owners() => self.pass = Pass::Done,
+                    // A slot that moves as a whole can slip past both nodes' scans, unannounced.
+                    None => {
+                        self.pass = list_redis()?;
+                        break;
+                    }
+                },
+                Pass::Done => break,
+            }
+        }
+        self.passed += tasks.len() as u64;
+        Ok(tasks)
+    }
+
+    /// Returns the tasks that must wait for another round.
+    fn copy(&mut self, tasks: Vec<Task>) -> anyhow::Result<Vec<Task>> {
+        let (layout, copier) = (&self.layout, self.copier);
+        let groups = layout.group(tasks, |task| (task.database, &task.key));
+        let chunks = groups
+            .iter()
+            .flat_map(|(&(node, _), all)| all.chunks(CHUNK_KEYS).map(move |chunk| (node, chunk)));
+        let (count, chunks) = (chunks.clone().count(), Mutex::new(Vec::from_iter(chunks)));
+        let chunks = || chunks.lock().expect("no thread panics");
+        let work = |(link, sources): &mut (Link, Sources)| {
+            let mut left = Vec::new();
+            for (node, chunk) in std::iter::from_fn(|| chunks().pop()) {
+                let copied = sources.of(layout, node).and_then(|it| copier.copy(it, link, chunk));
+                left.extend(copied.inspect_err(|_| chunks().clear())?);
+            }
+            anyhow::Ok(left)
+        };
+        let mut results: Vec<_> = std::thread::scope(|scope| {
+            let used = self.connections.iter_mut().take(count);
+            let threads = Vec::from_iter(used.map(|it| scope.spawn(|| work(it))));
+            threads.into_iter().map(|it| it.join().expect("no thread panics")).collect()
+        });
+        results.sort_by_key(|it| !it.as_ref().is_err_and(|error| error.is::<Fatal>()));
+        Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    fn count_swaps(&mut self) -> anyhow::Result<Vec<Option<String>>> {
+        let count = |node| {
+            let connection = self.connections[0].1.of(&self.layout, node)?.connection();
+            let info = connection.call::<InfoDict>(cmd("INFO").arg("commandstats"));
+            Ok(info.context("can't ask for INFO")?.get("cmdstat_swapdb"))
+        };
+        self.layout.nodes().map(count).collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! `huddle import`: the keys of a running Redis, with their expiries.
+//!
+//! It only reads from Redis, by `SCAN` and pipelines of bounded size, over one connection to each
+//! primary. If that breaks it fails, since a cursor means nothing to a Redis that has restarted.
+//!
+//! Invariant: each key that exists throughout is written with a value and an expiry that it had at one
+//! instant, or is counted as skipped, which fails the import unless the user allows it.
+
+use std::fmt::{self, Display};
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+
+use crate::follow::{self, Rights};
+use crate::link::{Cluster, Options};
+use crate::loader::{self, Mode, Sink, Totals};
+use crate::progress;
+use crate::redis_side::{Found, FromOptions, Layout, RESHARDED, Skipped, Source};
+
+const EXAMPLES: &str = "\
+Examples:
+  huddle import --gateway 127.0.0.1:6400 --from redis://127.0.0.1:6379
+  huddle import --from redis://cache.example --follow
+  huddle import --from rediss://reader@cache.example/2 --from-password-file pw.txt --from-ca ca.pem";
+
+/// The options of `huddle import`.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    from: FromOptions,
+    // Gains a switch that stops writers for under a second. Off because it never ends by itself, and
+    // needs more rights. Turn it on to move a store that is in use. See journal/following.md.
+    /// Go on copying Redis's changes. Ctrl-C or SIGTERM copies the last of them, and ends it
+    #[arg(long, conflicts_with_all = ["one_node", "only_missing"])]
+    follow: bool,
+    // Gains an exact copy over an earlier import. Off because it deletes keys that may have no other
+    // copy. Turn it on to follow again after an interruption. See journal/following.md.
+    /// Delete every key that Redis lacks [default: only those that this run has copied]
+    #[arg(long, requires_all = ["follow", "replace"])]
+    prune: bool,
+    // Gains a copy from a cluster that can't be checked as a whole; no speed was measured. Off
+    // because it leaves out the other nodes' keys. Turn it on when the whole import is refused,
+    // once for each primary. See journal/bugs/26-partial-import.md.
+    /// Of a Redis Cluster, copy only the node that is named [default: every primary]
+    #[arg(long)]
+    one_node: bool,
+    #[command(flatten)]
+    mode: Mode,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    totals: Totals,
+    #[serde(flatten)]
+    skipped: Skipped,
+    /// The Redis servers that were read.
+    nodes: usize,
+    seconds: f64,
+}
+
+/// Copies the keys, and returns once they are saved.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (started, address) = (Instant::now(), args.from.address()?);
+    let (cluster, skip) = (Cluster::find(&args.options)?, args.from.allow_skipped);
+    if args.follow {
+        let rights = Rights { replace: args.mode.replace, prune: args.prune, skip };
+        return follow::run(&cluster, address, &rights, args.options.json);
+    }
+    let layout = if args.one_node { Layout::single(&address) } else { Layout::settled(&address)? };
+    let mut skipped = Skipped::default();
+    let copy_all = |sink: &mut Sink| {
+        for node in layout.nodes() {
+            copy(&mut layout.connect_unchanged(node)?, address.database, sink, &mut skipped)
+                .with_context(|| layout.address(node).host_and_port)?;
+        }
+        layout.check_unchanged()
+    };
+    let ((), totals) = loader::load(&cluster, &args.mode, copy_all)
+        .context("the import is incomplete, and can be run again")?;
+    let (nodes, seconds) = (layout.nodes().len(), started.elapsed().as_secs_f64());
+    let report = Report { totals, skipped, nodes, seconds };
+    progress::print(&report, args.options.json)?;
+    report.skipped.check(skip)
+}
+
+fn copy(
+    source: &mut Source,
+    only: Option<usize>,
+    sink: &mut Sink,
+    skipped: &mut Skipped,
+) -> anyhow::Result<()> {
+    let identity = source.establish()?;
+    let databases = source.databases(only).context("Redis")?;
+    let bar = progress::bar("importing", databases.iter().map(|&(_, keys)| keys).sum());
+    for (database, _) in databases {
+        let copied = source.scan(database, &mut |found| {
+            bar.inc(1);
+            match found {
+                Found::Entry(entry) => sink.push(&entry)?,
+                Found::Skipped(key, reason) => skipped.count(&key, &reason),
+                Found::Elsewhere(_) => bail!(RESHARDED),
+            }
+            Ok(())
+        });
+        copied.with_context(|| format!("Redis, database {database}"))?;
+    }
+    ensure!(source.establish()? == identity, "the Redis has failed over meanwhile");
+    Ok(())
+}
+
+impl Display for Report {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { totals, skipped, nodes, seconds } = self;
+        let from = if *nodes > 1 { format!(", from {nodes} primaries") } else { String::new() };
+        write!(output, "{totals}{from}, in {seconds:.1} s\n{skipped}")
+    }
+}

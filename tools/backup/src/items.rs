@@ -1,0 +1,138 @@
+//! Single calls of `HUDDLE.DUMP` and `HUDDLE.LOAD`. Entries are given encoded. An inner error may pass.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow, ensure};
+use huddle_wire::dump::{Digest, Entry, Loaded, decode_versions, encode_versions, entries};
+use huddle_wire::guard::Version;
+use huddle_wire::item::{Contents, Item};
+use huddle_wire::keyspace::Database;
+use redis::cmd;
+
+use crate::link::{Link, Tried};
+
+pub fn encoded(entry: &Entry) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    entry.encode(&mut encoded);
+    encoded
+}
+
+/// An entry that only names a key.
+pub fn stub(database: Database, key: &bytes::Bytes) -> Vec<u8> {
+    let item = Item { contents: Contents::String("".into()), expires_at: None };
+    encoded(&Entry { database, key: key.clone(), item })
+}
+
+/// Each key's version, or else what keeps it from being written.
+pub fn watch(
+    link: &mut Link,
+    stubs: &[&[u8]],
+) -> anyhow::Result<anyhow::Result<Vec<Result<Version, Loaded>>>> {
+    match link.try_once::<(_, Vec<u8>)>(cmd("HUDDLE.LOAD").arg("watch").arg(stubs.concat()))? {
+        Tried::Done((outcomes, versions)) => {
+            let versions = decode_versions(&versions, stubs.len())?.into_iter();
+            let found = versions.zip(decode_outcomes(outcomes, stubs.len())?);
+            Ok(Ok(found.map(|(version, outcome)| version.ok_or(outcome)).collect()))
+        }
+        Tried::Unavailable(error) | Tried::Unknown(error) => Ok(Err(error)),
+    }
+}
+
+/// Sends entries once. It gives their outcomes, and the reason to report if some can never be written.
+pub fn store(
+    link: &mut Link,
+    mode: &str,
+    entries: &[(&[u8], Option<Version>)],
+) -> anyhow::Result<(Vec<Loaded>, anyhow::Error)> {
+    let (mut command, count) = (cmd("HUDDLE.LOAD"), entries.len());
+    command.arg(mode).arg(Vec::from_iter(entries.iter().map(|it| it.0)).concat());
+    if entries.iter().any(|(_, version)| version.is_some()) {
+        command.arg(encode_versions(entries.iter().map(|it| it.1)));
+    }
+    let tried = if count > 0 { link.try_once(&command)? } else { Tried::Done(Vec::new()) };
+    Ok(match tried {
+        Tried::Done(bytes) => {
+            (decode_outcomes(bytes, count)?, anyhow!("a cell doesn't take writes"))
+        }
+        Tried::Unavailable(error) => (vec![Loaded::Unavailable; count], error),
+        Tried::Unknown(error) => (vec![Loaded::Unknown; count], error),
+    })
+}
+
+/// Reads what these keys hold.
+pub fn try_digests(
+    link: &mut Link,
+    stubs: &[&[u8]],
+) -> anyhow::Result<anyhow::Result<Vec<Digest>>> {
+    let (mut digests, mut count) = (Vec::new(), stubs.len());
+    while digests.len() < stubs.len() {
+        let asked = &stubs[digests.len()..stubs.len().min(digests.len() + count)];
+        match link.try_once::<Vec<u8>>(cmd("HUDDLE.LOAD").arg("digest").arg(asked.concat()))? {
+            Tried::Done(bytes) => {
+                let (page, _) = bytes.as_chunks();
+                ensure!(
+                    (1..=asked.len()).contains(&page.len()),
+                    "the gateway answered for other entries"
+                );
+                digests.extend_from_slice(page);
+                // It answers for fewer if their items are large, and wastes a read to find that out.
+                count = 2 * page.len();
+            }
+            Tried::Unavailable(error) | Tried::Unknown(error) => return Ok(Err(error)),
+        }
+    }
+    Ok(Ok(digests))
+}
+
+/// The same, trying as long as `--retry-for` allows.
+pub fn digests(link: &mut Link, stubs: &[&[u8]]) -> anyhow::Result<Vec<Digest>> {
+    let started = Instant::now();
+    loop {
+        match try_digests(link, stubs)? {
+            Ok(held) => return Ok(held),
+            Err(error) => link.pause(started, error)?,
+        }
+    }
+}
+
+fn decode_outcomes(bytes: Vec<u8>, count: usize) -> anyhow::Result<Vec<Loaded>> {
+    ensure!(bytes.len() == count, "the gateway answered for other entries");
+    bytes.into_iter().map(Loaded::from_byte).collect::<Option<_>>().context("an unknown outcome")
+}
+
+/// The items in a range of cursors, a page at a time. Unlike a snapshot it makes nothing wait, and is
+/// of no one instant.
+pub struct Dump {
+    pub left: Range<u64>,
+    after: Option<Vec<u8>>,
+}
+
+impl Dump {
+    /// The keys asked for at once. Guessed.
+    const PAGE_KEYS: usize = 1000;
+
+    pub fn new(left: Range<u64>) -> Self {
+        Self { left, after: None }
+    }
+
+    /// If `only` names a database, the others' items are left out.
+    pub fn next(
+        &mut self,
+        link: &mut Link,
+        only: Option<usize>,
+    ) -> anyhow::Result<Option<Vec<Entry>>> {
+        if self.left.is_empty() {
+            return Ok(None);
+        }
+        let mut command = cmd("HUDDLE.DUMP");
+        command.arg(self.left.start).arg(self.left.end).arg(Self::PAGE_KEYS).arg(&self.after);
+        let mut parts: Vec<redis::Value> = link.read(&command)?;
+        parts.resize(3, redis::Value::Nil);
+        let page: Vec<u8>;
+        (self.left.start, page, self.after) = huddle_launch::convert(redis::Value::Array(parts))?;
+        let mut page = entries(page.into()).collect::<Result<Vec<_>, _>>()?;
+        page.retain(|entry| only.is_none_or(|it| it == entry.database.number()));
+        Ok(Some(page))
+    }
+}
