@@ -5,6 +5,7 @@ mod certs;
 mod config;
 mod demo;
 mod explain;
+mod hot_keys;
 mod logs;
 mod recover;
 mod status;
@@ -47,6 +48,8 @@ enum Command {
     Status(status::Args),
     /// Say where an item is, and how much rent it has paid toward moving.
     Explain(explain::Args),
+    /// Name the keys that are read and written most often.
+    HotKeys(hot_keys::Args),
     /// Change a running cluster's settings, cells or servers.
     Admin(admin::Args),
     /// Bring a cluster back after servers were lost for good. It shows a plan first.
@@ -96,6 +99,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::ScriptRunner => Ok(huddle_gateway::serve_scripts()?),
         Command::Status(args) => return status::run(args),
         Command::Explain(args) => explain::run(args),
+        Command::HotKeys(args) => hot_keys::run(args),
         Command::Admin(args) => admin::run(args),
         Command::Recover(args) => recover::run(args),
         Command::Backup(args) => huddle_backup::backup::run(args),

@@ -94,6 +94,7 @@ pub enum TaskKind {
     Explain,
     FlushAll,
     FlushDb,
+    HotKeys,
     Info,
     Keys,
     Load,
@@ -163,6 +164,7 @@ const OWN: &[Spec] = &[
     for_operators("huddle.bundle", -3, TaskKind::Bundle),
     for_operators("huddle.move", -3, TaskKind::Move),
     for_operators("huddle.admin", -2, TaskKind::Admin),
+    for_operators("huddle.hotkeys", 3, TaskKind::HotKeys),
     for_operators("monitor", 1, TaskKind::Monitor),
     for_operators("slowlog", -2, TaskKind::SlowLog),
 

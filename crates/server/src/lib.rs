@@ -138,7 +138,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = signals.map_or_else(stop_signals, Ok)?;
     spawn_local(ports::serve_data(accept_config.clone(), server.clone(), data_port));
     spawn_local(ports::serve_peers(accept_config, server.clone(), peer_port));
-    spawn_local(metrics::serve(server.clone(), http_requests, password));
+    spawn_local(metrics::serve(server.clone(), http_requests, password, args.dir.clone()));
     spawn_local(event_loop::drive(server.clone(), CpuMeter::new(threads, scope)));
 
     let stop_gracefully = async {

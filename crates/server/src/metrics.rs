@@ -3,6 +3,8 @@
 //! Figures are read from the event loop when they are asked for, so they cost a request nothing.
 //! A health check is answered by that loop too: a server that is stuck doesn't pass one.
 
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
@@ -14,10 +16,14 @@ use huddle_wire::control::CellStatus;
 use huddle_wire::usage::Usage;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::event_loop::{Server, Shared};
+
+static SYNC_SECONDS: LazyLock<Histogram> =
+    LazyLock::new(|| Histogram::new(exponential_buckets(0.000_125, 2.0, 17)));
 
 /// Each request, with the way to its answer.
 pub type HttpRequests = mpsc::Receiver<(Request, oneshot::Sender<Response>)>;
@@ -26,6 +32,7 @@ pub type HttpRequests = mpsc::Receiver<(Request, oneshot::Sender<Response>)>;
 pub fn take_requests(listener: Option<huddle_net::Listener>) -> HttpRequests {
     let (ask, asked) = mpsc::channel(http::CONNECTIONS_MAX);
     let Some(listener) = listener else { return asked };
+    huddle_store::observe_syncs(|took| SYNC_SECONDS.observe(took.as_secs_f64()));
     tokio::spawn(http::serve(listener, move |request| {
         let ask = ask.clone();
         async move {
@@ -38,19 +45,29 @@ pub fn take_requests(listener: Option<huddle_net::Listener>) -> HttpRequests {
 }
 
 /// Answers them. Only `/metrics` needs the password, if there is one.
-pub async fn serve(server: Shared, mut asked: HttpRequests, password: Option<Password>) {
+pub async fn serve(
+    server: Shared,
+    mut asked: HttpRequests,
+    password: Option<Password>,
+    folder: PathBuf,
+) {
     while let Some((request, reply)) = asked.recv().await {
-        let _ = reply.send(answer(&server.borrow(), &request, password.as_ref()));
+        let _ = reply.send(answer(&server.borrow(), &request, password.as_ref(), &folder));
     }
 }
 
-fn answer(server: &Server, request: &Request, password: Option<&Password>) -> Response {
+fn answer(
+    server: &Server,
+    request: &Request,
+    password: Option<&Password>,
+    folder: &Path,
+) -> Response {
     let admitted = password.is_none_or(|password| request.bears(password));
     match request.path.as_str() {
         "/health" => Response::text(200, "ok"),
         "/ready" if server.node.is_ready(clock::now()) => Response::text(200, "ready"),
         "/ready" => Response::text(503, "not ready"),
-        "/metrics" if admitted => Response::metrics(&measure(server)),
+        "/metrics" if admitted => Response::metrics(&measure(server, folder)),
         "/metrics" => Response::unauthorized(),
         _ => Response::text(404, "try /metrics, /health or /ready"),
     }
@@ -65,7 +82,7 @@ struct Figures {
     counters: Vec<Figure>,
 }
 
-fn measure(server: &Server) -> Registry {
+fn measure(server: &Server, folder: &Path) -> Registry {
     let (node, now) = (&server.node, clock::now());
     let status = node.status(now);
     let mut figures = Figures::default();
@@ -73,6 +90,13 @@ fn measure(server: &Server) -> Registry {
         ("ready", "Whether it is a spare or a caught-up replica", node.is_ready(now).into()),
         ("map_version", "The version of its cluster map", status.map_version),
     ]);
+    if let Ok(disk) = rustix::fs::statvfs(folder) {
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        figures.gauges.extend([
+            ("disk_bytes", "The size of its data folder's file system", bytes(disk.f_blocks)),
+            ("disk_free_bytes", "What it may still use of that", bytes(disk.f_bavail)),
+        ]);
+    }
     figures.add_connections(server);
     figures.add_mirror(node);
     if let Some((cell, status)) = node.cell().zip(status.cell) {
@@ -80,6 +104,7 @@ fn measure(server: &Server) -> Registry {
         cell.usage().into_iter().for_each(|usage| figures.add_usage(usage));
     }
     let mut registry = Registry::with_prefix("huddle_server");
+    registry.register("sync_duration_seconds", "Time to sync a log", SYNC_SECONDS.clone());
     for (name, help, value) in figures.gauges {
         registry.register(name, help, ConstGauge::new(value));
     }

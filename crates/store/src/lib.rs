@@ -26,6 +26,7 @@ mod manifest;
 pub mod memory_disk;
 mod salvage;
 mod shown;
+mod sync_times;
 mod table;
 mod worker;
 
@@ -42,6 +43,7 @@ pub use folder::{
 };
 pub use salvage::{Applied, open_salvaged_copy, salvage};
 pub use shown::Shown;
+pub use sync_times::observe_syncs;
 pub use table::check_table_file;
 
 /// The longest key that a table takes.

@@ -140,7 +140,7 @@ impl Handle for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        crate::sync_times::timed(|| self.file.sync_data())
     }
 }
 

@@ -42,12 +42,19 @@ impl Target {
 
     /// The same, trying the gateways in a circle from this one.
     pub fn connect_from(&self, first: usize) -> anyhow::Result<Gateway> {
-        let mut addresses: Vec<_> = self.gateway.split(',').map(str::trim).collect();
+        let mut addresses: Vec<_> = self.gateway.split(',').collect();
         addresses.rotate_left(first % self.gateway_count());
-        let connect = |it| Gateway::connect(it, self.password_file.as_deref(), self.ca.as_deref());
-        addresses[1..]
-            .iter()
-            .fold(connect(addresses[0]), |so_far, it| so_far.or_else(|_| connect(it)))
+        let try_next = |so_far: anyhow::Result<_>, it| so_far.or_else(|_| self.connect_to(it));
+        addresses[1..].iter().copied().fold(self.connect_to(addresses[0]), try_next)
+    }
+
+    /// Connects to every gateway that is named.
+    pub fn connect_to_each(&self) -> anyhow::Result<Vec<Gateway>> {
+        self.gateway.split(',').map(|address| self.connect_to(address)).collect()
+    }
+
+    fn connect_to(&self, address: &str) -> anyhow::Result<Gateway> {
+        Gateway::connect(address.trim(), self.password_file.as_deref(), self.ca.as_deref())
     }
 
     /// How many gateways are named.

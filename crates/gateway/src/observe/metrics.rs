@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
+use super::status::{Cell, Server, Status, Verdict};
 use crate::gateway::Gateway;
 
 /// A name, its help, and where a router keeps it.
@@ -142,6 +143,35 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
         register_accounts(registry.sub_registry_with_prefix("cluster"), accounts);
     }
     registry
+}
+
+/// The cluster's health, as `huddle status` would show it through this gateway.
+pub fn register_health(registry: &mut Registry, status: &Status) {
+    // A cell that is being added is down until it starts, and holds nothing.
+    let cells = |verdict| {
+        let counts = |cell: &&Cell| cell.stage != "new" || verdict <= status.verdict;
+        status.cells.iter().filter(counts).filter(|cell| cell.verdict() == verdict).count()
+    };
+    let servers = |test: fn(&&Server) -> bool| status.servers.iter().filter(test).count();
+    let registry = registry.sub_registry_with_prefix("cluster");
+    for (name, help, level) in [
+        ("cells", "Cells of the cluster", status.cells.len()),
+        ("cells_down", "Cells with fewer than two ready servers", cells(Verdict::Down)),
+        (
+            "cells_at_risk",
+            "Cells that lack a server, or have two in one domain",
+            cells(Verdict::AtRisk),
+        ),
+        ("servers_down", "Servers that don't answer", servers(|it| !it.up)),
+        (
+            "spares",
+            "Servers that answer and have no seat",
+            servers(|it| it.up && it.cell.is_none()),
+        ),
+        ("coordinator_up", "Whether the coordinator answers", status.coordinator.up.into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(level as i64));
+    }
 }
 
 /// The counters start again when the coordinator changes its leader.

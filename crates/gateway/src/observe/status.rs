@@ -215,7 +215,7 @@ impl Status {
 }
 
 impl Cell {
-    fn verdict(&self) -> Verdict {
+    pub(super) fn verdict(&self) -> Verdict {
         match &*self.health {
             "down" => Verdict::Down,
             "healthy" if !self.crowded => Verdict::Sound,

@@ -13,7 +13,7 @@ use huddle_net::Listener;
 use huddle_net::http::{self, Request, Response};
 use huddle_wire::coordination::Overview;
 use serde_json::json;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::history::History;
 use super::{Status, metrics};
@@ -25,6 +25,11 @@ use huddle_redis::Right;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the coordinator is asked about moves while nobody has the page open. Guessed.
 const UNWATCHED_INTERVAL: Duration = Duration::from_secs(5);
+/// A scrape uses an older status the larger the cluster is. Derived: with a gateway for each server, a
+/// server is then asked at most ten times a second.
+const STATUS_AGE_PER_SERVER: Duration = Duration::from_millis(100);
+/// Guessed: many round trips.
+const SCRAPE_WAIT: Duration = Duration::from_millis(200);
 
 const PAGE: &str = include_str!("dashboard/index.html");
 const FILES: [(&str, &str, &str); 4] = [
@@ -37,8 +42,8 @@ const FILES: [(&str, &str, &str); 4] = [
 struct Site {
     gateway: Arc<Gateway>,
     seen: Mutex<Seen>,
-    /// The last status and when it came. Held while the next is fetched, so viewers share one.
-    status: tokio::sync::Mutex<Option<(Instant, Status)>>,
+    /// When the last status came. Held while the next is fetched, so viewers share one.
+    status_came: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -46,11 +51,12 @@ struct Seen {
     history: History,
     /// None if the coordinator didn't answer the last time.
     overview: Option<Overview>,
+    status: Option<Status>,
 }
 
 /// Serves for ever.
 pub async fn serve(listener: Listener, gateway: Arc<Gateway>) {
-    let site = Arc::new(Site { gateway, seen: Mutex::default(), status: Default::default() });
+    let site = Arc::new(Site { gateway, seen: Mutex::default(), status_came: Default::default() });
     let served = site.clone();
     let requests = http::serve(listener, move |request| served.clone().answer(request));
     tokio::join!(requests, site.record_history(), site.follow_coordinator());
@@ -66,7 +72,7 @@ impl Site {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            let Seen { history, overview } = &mut *self.seen();
+            let Seen { history, overview, .. } = &mut *self.seen();
             let moves = overview.as_ref().map(|overview| overview.moved_last_minute);
             self.gateway.sharing.pace(history.record(&self.gateway, moves));
         }
@@ -99,10 +105,7 @@ impl Site {
                 body: PAGE.into(),
             },
             _ if right == Right::Unauthenticated => Response::unauthorized(),
-            "/metrics" => {
-                let cluster = self.seen().overview.as_ref().map(|it| (it.moved_total, it.accounts));
-                Response::metrics(&metrics::registry(&self.gateway, cluster))
-            }
+            "/metrics" => self.metrics().await,
             "/dashboard.json" => self.dashboard().await,
             _ => Response::text(404, "there is /, /metrics, /health and /ready"),
         }
@@ -114,22 +117,43 @@ impl Site {
         relies_on_loopback && !request.is_addressed_to(args.http.as_deref().unwrap_or_default())
     }
 
+    /// A scrape doesn't wait long for a status, so one that is slow to come shows in the next.
+    async fn metrics(self: Arc<Self>) -> Response {
+        let (site, servers) =
+            (self.clone(), self.seen().status.as_ref().map_or(0, |it| it.servers.len()));
+        let age_max = REFRESH_INTERVAL.max(STATUS_AGE_PER_SERVER * servers as u32);
+        _ = timeout(SCRAPE_WAIT, tokio::spawn(async move { site.refresh(age_max).await })).await;
+        let Seen { overview, status, .. } = &*self.seen();
+        let accounts = overview.as_ref().map(|it| (it.moved_total, it.accounts));
+        let mut registry = metrics::registry(&self.gateway, accounts);
+        status.iter().for_each(|status| metrics::register_health(&mut registry, status));
+        Response::metrics(&registry)
+    }
+
+    async fn refresh(&self, age_max: Duration) {
+        let mut came = self.status_came.lock().await;
+        if let Some(client) = self.gateway.clients[0].get()
+            && came.is_none_or(|came| came.elapsed() >= age_max)
+        {
+            let cluster = huddle_admin::status(client, &self.gateway.move_counts).await;
+            self.seen().overview.clone_from(&cluster.overview);
+            self.seen().status = Some(Status::new(cluster));
+            *came = Some(Instant::now());
+        }
+    }
+
     async fn dashboard(&self) -> Response {
         let Some(client) = self.gateway.clients[0].get() else {
             return Response::text(503, "not connected to the cluster");
         };
-        let mut status = self.status.lock().await;
-        if status.as_ref().is_none_or(|(came, _)| came.elapsed() >= REFRESH_INTERVAL) {
-            let cluster = huddle_admin::status(client, &self.gateway.move_counts).await;
-            self.seen().overview.clone_from(&cluster.overview);
-            *status = Some((Instant::now(), Status::new(cluster)));
-        }
+        self.refresh(REFRESH_INTERVAL).await;
+        let Seen { history, status, .. } = &*self.seen();
         let body = json!({
             "cluster": client.cluster(),
             "gateway": self.gateway.args.listen,
             "version": env!("CARGO_PKG_VERSION"),
-            "status": status.as_ref().map(|(_, status)| status),
-            "history": self.seen().history,
+            "status": status,
+            "history": history,
             "shared": self.gateway.sharing.most_shared(),
         });
         Response { status: 200, content_type: "application/json", body: body.to_string().into() }

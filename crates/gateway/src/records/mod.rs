@@ -3,6 +3,7 @@
 //! A query pays three histogram updates and a comparison for it.
 
 mod connections;
+mod hot_keys;
 mod metrics;
 mod monitor;
 mod name_counts;

@@ -21,6 +21,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Record;
+use super::hot_keys::HotKeys;
 
 /// Guessed.
 const MONITORS_MAX: usize = 4;
@@ -42,6 +43,8 @@ type Unsent = Option<Vec<u8>>;
 /// All of a gateway's monitors.
 #[derive(Debug, Default)]
 pub struct Monitors {
+    /// It watches the same commands.
+    pub hot_keys: HotKeys,
     count: AtomicUsize,
     /// By connection id.
     unsent: Mutex<Vec<(u64, Unsent)>>,
@@ -74,6 +77,7 @@ impl Monitors {
         name: &[u8],
         arguments: &[Bytes],
     ) {
+        self.hot_keys.observe(settings, spec, arguments);
         if self.count.load(Relaxed) > 0 {
             self.add_line(settings, record, spec, name, arguments);
         }

@@ -125,6 +125,7 @@ pub async fn run(task: &Task, setting: &Setting<'_>) -> Done {
         TaskKind::Config => config::run(words, task.settings.right, gateway),
         TaskKind::Time => Ok(time()),
         TaskKind::Info => Ok(info::run(setting.worker, words).await),
+        TaskKind::HotKeys => gateway.monitors.hot_keys.answer(words).await,
         TaskKind::SlowLog => gateway.slow_log.answer(words),
         TaskKind::Script => match CacheRequest::parse(words) {
             Ok(request) => {

@@ -38,7 +38,7 @@ pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
         Scan => parse_scan(words).map(drop),
         Script => CacheRequest::parse(words).map(drop),
         SlowLog => SlowLogRequest::parse(words).map(drop),
-        DbSize | Info | Monitor | Time => Ok(()),
+        DbSize | HotKeys | Info | Monitor | Time => Ok(()),
         Admin | Backup | Cluster | Dump | Explain | Load | Move | Bundle | Status => Ok(()),
     }
 }
