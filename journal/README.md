@@ -90,6 +90,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [drains](drains.md) | Why did drains stall, and how is one cancelled? |
 | [whole-imports](whole-imports.md) | How does an import know that it has everything? |
 | [tools-that-overwrite](tools-that-overwrite.md) | How are a backup, a restore and the benchmark kept from destroying data? |
+| [following](following.md) | How does a Redis that is in use move in, and how does its data go back? |
+| [first-day](first-day.md) | How are health, hot keys and deployment files offered without cost to queries? |
 | [backups](backups.md) | How does data get out of a cluster whose items move, and into one? |
 | [recovery](recovery.md) | How are keys mended after a cell is lost, and what did the three tools of 0.5 do? |
 | [generations](generations.md) | What is the one way back from losing disks, a cell or the coordinator? |
