@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import threading
 import time
 import unittest
 from pathlib import Path
@@ -32,6 +33,7 @@ class BesideRedis(ClusterTest):
         self.enterContext(process)
         self.addCleanup(process.kill)
         self.assertTrue(any("Ready to accept" in line for line in process.stdout))
+        threading.Thread(target=process.stdout.read, daemon=True).start()  # A full pipe would stop it.
         client = self.enterContext(redis.Redis("127.0.0.1", port))
         client.port, client.process = port, process
         return client
