@@ -50,6 +50,13 @@ def cluster_command(node, *words):
     return run("redis-cli", "-p", node.port, "CLUSTER", *words).splitlines()
 
 
+def await_agreement(*primaries):
+    def view(node):
+        return str([it[:2] + it[2][:2] for it in node.execute_command("CLUSTER", "SLOTS")])
+
+    wait_until(lambda: len(set(map(view, primaries))) == 1, "the nodes to agree")
+
+
 class FollowRedis7(BesideRedis):
     def command(self, name, source, *options, login=""):
         words = [PROGRAM, name, "--to" if name == "export" else "--from", f"redis://{login}127.0.0.1:{source.port}"]
@@ -118,8 +125,7 @@ class FollowRedis7(BesideRedis):
         words = ["redis-cli", "--cluster", "create", *addresses, "--cluster-yes", "--cluster-replicas", str(replicas)]
         subprocess.run(words, check=True, stdout=subprocess.DEVNULL, timeout=120)
         wait_until(lambda: all("cluster_state:ok" in cluster_command(it, "INFO") for it in nodes), "its slots")
-        links = lambda: [it.info().get("master_link_status") for it in nodes[3:]]  # noqa: E731
-        wait_until(lambda: links() == ["up"] * 3 * replicas, "its replicas")
+        wait_until(lambda: all(it.info().get("master_link_status") == "up" for it in nodes[3:]), "its replicas")
         return nodes
 
     def reshard(self, giver, taker):
@@ -146,12 +152,6 @@ class FollowRedis7(BesideRedis):
                 for number in range(10_000):
                     pipeline.set(f"key:{number}", number)
                 pipeline.execute(raise_on_error=False)
-
-        def await_agreement(*primaries):
-            views = lambda: {
-                str([it[:2] + it[2][:2] for it in node.execute_command("CLUSTER", "SLOTS")]) for node in primaries
-            }  # noqa: E731
-            wait_until(lambda: len(views()) == 1, "the nodes to agree")
 
         with self.writing(*nodes):
             follower = self.follow(second)
