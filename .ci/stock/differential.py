@@ -20,6 +20,7 @@ import tempfile
 import threading
 import time
 
+from differential_collections import bulk, draw
 from differential_scripts import ON_KEY, ON_KEYS, PURE, WRAPPERS
 from lab import Huddle, wait_until
 
@@ -35,7 +36,8 @@ FLOATS = ["1", "0.5", "-2.25", "1e2", "inf", "nan", "x", " 1"]
 # Nothing moves these, since a move aborts a watched transaction.
 WATCHED_KEYS = [b"watched:%d" % number for number in range(3)]
 # Huddle drops a script that fails on an unknown command. The others give an order or a time that may differ.
-NOT_IN_SCRIPTS = ("NOSUCH", "TTL", "EXPIRETIME", "HKEYS", "HVALS", "HGETALL", "SCAN", "SMEMBERS", "SPOP", "SRANDMEMBER")
+NOT_IN_SCRIPTS = ("NOSUCH", "TTL", "EXPIRETIME", "HKEYS", "HVALS", "HGETALL", "SCAN", "SMEMBERS", "SPOP", "SRANDMEMBER",
+                  "SINTER", "SUNION", "SDIFF")
 YEAR_2100 = 4_102_444_800
 # Redis and Huddle are sent each pipeline at different moments, so a relative expiry differs a little.
 # The times that can be chosen lie much further apart than that, and than the whole run.
@@ -48,6 +50,7 @@ class Commands:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.keys = KEYS
+        self.share_of_collections = 0
 
     def pick(self, *choices):
         return self.random.choice(choices)
@@ -120,12 +123,14 @@ class Commands:
             lambda: [pick("HGET", "HEXISTS", "HSTRLEN"), key, field],
             lambda: [pick("HMGET", "HDEL"), key, *self.some(self.field)],
             lambda: [pick("HGETALL", "HKEYS", "HVALS", "HLEN"), key],
-            lambda: ["HSCAN", key, pick(0, 0, "x"), "COUNT", pick(100, 100, 0), "MATCH", pick("*", "c*", "[ab]")],
+            lambda: ["HSCAN", key, pick(0, 0, "x"), "COUNT", pick(10**6, 10**6, 0), "MATCH", pick("*", "c*", "[ab]")],
             lambda: [pick("SADD", "SADD", "SREM", "SMISMEMBER"), key, *self.some(self.field)],
             lambda: pick([pick("SMEMBERS", "SCARD"), key], ["SISMEMBER", key, field]),
-            lambda: pick(["SPOP", key, pick(0, 100, -1, "x")], ["SRANDMEMBER", key, pick(0, 100, "x")]),
-            lambda: ["SSCAN", key, pick(0, 0, "x"), "COUNT", pick(100, 100, 0), "MATCH", pick("*", "c*", "[ab]")],
+            lambda: pick(["SPOP", key, pick(0, 10**6, -1, "x")], ["SRANDMEMBER", key, pick(0, 10**6, "x")]),
+            lambda: ["SSCAN", key, pick(0, 0, "x"), "COUNT", pick(10**6, 10**6, 0), "MATCH", pick("*", "c*", "[ab]")],
         )()
+        if self.random.random() < self.share_of_collections:
+            command = draw(self.random, self.key)
         if self.random.random() < 0.01:
             return pick(command[:1], ["NOSUCH", "a"], [command[0].lower(), *command[1:]], [*command, "extra"])
         return command
@@ -187,7 +192,11 @@ class Commands:
         """Some pipelines keep to a few keys, so that their commands depend on each other."""
         length, key_count = self.pick((1, 600), (30, 3), (200, 40), (1000, 600), (1000, 600))
         self.keys = self.random.sample(KEYS, key_count)
+        self.share_of_collections = self.pick(0, 0, 0.3, 0.3, 0.98)
         start = [["SELECT", self.pick(*DATABASES)]]
+        if self.share_of_collections > 0.5:
+            self.keys, length = self.keys[:40], min(length, 300)
+            start += [command for key in self.keys[:8] for command in bulk(self.random, key)]
         return start + [command for _ in range(length) for command in self.group()]
 
 
@@ -237,7 +246,7 @@ def comparable(command, reply, queued):
         return reply
     if name == "EXEC" and len(body) == len(queued):
         return marker, [comparable(*pair, []) for pair in zip(queued, body, strict=True)]
-    if name in ("KEYS", "HKEYS", "HVALS", "SMEMBERS", "SPOP", "SRANDMEMBER"):
+    if name in ("KEYS", "HKEYS", "HVALS", "SMEMBERS", "SPOP", "SRANDMEMBER", "SINTER", "SUNION", "SDIFF"):
         return marker, sorted(body)
     if name == "HGETALL":
         return marker, sorted(zip(body[::2], body[1::2], strict=True))

@@ -30,6 +30,6 @@ for (const [name, Redis] of Object.entries({ Redis5, Redis6 })) {
   const results = await redis.multi().set(name, "3").incr(name).del(name).exec();
   assert.deepEqual(results, ["OK", 4, 1].map((reply) => [null, reply]));
   await assertGathered(keys, (key) => redis.get(key), (...words) => redis.call(...words));
-  await assert.rejects(redis.lpush(name, "x"), /unknown command/);
+  await assert.rejects(redis.xlen(name), /unknown command/);
   assert.equal(await redis.quit(), "OK");
 }

@@ -166,7 +166,7 @@ def imports(c):
     subprocess.Popen(["redis-server", "--port", "23000", "--save", "", "--databases", "20", "--dir", c.data], stdout=subprocess.DEVNULL)
     c.found(9, options=MANY_MOVES), c.mixed_load(moves=False, extras=False)
     source, keys, done, errors = Connection(23000), [b"i:%d\xff\r\n" % i for i in range(90)], threading.Event(), []
-    unfit = {"type_list": 2, "type_zset": 1, "type_stream": 1, "key_too_long": 1, "value_too_long": 2, "database_above_15": 3}
+    unfit = {"type_stream": 1, "key_too_long": 1, "value_too_long": 2, "database_above_15": 3}
     def refill(turn):
         source("FLUSHALL")
         for database in range(16):
@@ -176,8 +176,8 @@ def imports(c):
                 commands.append([("SET", key, text), ("HSET", key, turn, text, "b", i), ("SADD", key, text, i)][(i + turn) % 3])
                 if c.rng.random() < 0.3: commands.append(("PEXPIREAT", key, int(time.time() * 1000) + 3_600_000 + i))
             source.pipeline(commands)
-        source.pipeline([("RPUSH", "l1", 1), ("RPUSH", "l2", 1), ("ZADD", "z", 1, 1), ("XADD", "s", "*", 1, 1), ("SET", "k" * 481, 1),
-                         ("SET", "long", load.NOISE * 16 + b"x"), ("HSET", "wide", 1, load.NOISE, 2, 2), ("SELECT", 17), ("MSET", 1, 1, 2, 2, 3, 3)])
+        source.pipeline([("XADD", "s", "*", 1, 1), ("SET", "k" * 481, 1),
+                         ("SET", "long", load.NOISE * 16 + b"x"), ("HSET", "wide", 1, load.NOISE * 16, 2, 2), ("SELECT", 17), ("MSET", 1, 1, 2, 2, 3, 3)])
     def contents(connection, database):
         """Each key's type, expiry and value. None if a read failed."""
         reads = [(name, key) for key in keys for name in ("TYPE", "PEXPIRETIME", "GET", "HGETALL", "SMEMBERS")]

@@ -103,6 +103,8 @@ pub enum Workload {
     Commands,
     /// They also take locks and add to counters by scripts, and run watched transactions.
     Scripts,
+    /// As for commands, but mostly on lists and sorted sets that are large enough for pages.
+    Collections,
     /// They commit on keys of any cells, and each query must be a snapshot.
     Transactions,
     /// Each transaction also has short-lived keys, and cells' clocks differ.

@@ -174,6 +174,9 @@ impl World {
             options.ambushes.then(|| Ambushes::plan(&mut scenario, options.panels, seed));
         // A wide run has one more machine, for a stand-in.
         let servers = scenario.servers() + usize::from(options.wide);
+        if workload == Workload::Collections {
+            Commands::make_room_for_collections(&mut scenario);
+        }
         let transactions = matches!(workload, Workload::Transactions | Workload::Expiries)
             .then(|| Transactions::plan(&mut scenario, workload == Workload::Expiries, seed));
         if options.siblings {
@@ -183,9 +186,9 @@ impl World {
             crate::bundles::plan(&mut scenario, seed);
         }
         let mut clients = Clients::new(seed, scenario.keys);
-        let commands = matches!(workload, Workload::Commands | Workload::Scripts).then(|| {
-            Commands::new(&mut random, servers, &mut clients.keys, workload == Workload::Scripts)
-        });
+        let commands =
+            matches!(workload, Workload::Commands | Workload::Scripts | Workload::Collections)
+                .then(|| Commands::new(&mut random, servers, &mut clients.keys, workload));
         Self {
             now: 0,
             servers: (0..servers)

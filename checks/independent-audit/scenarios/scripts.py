@@ -118,7 +118,7 @@ def sabotaged_scripts(run):
 def refusals(run):
     """What a script or a transaction refuses leaves every key as it was."""
     start(run)
-    address, big = run.cluster.gateways[1].address, "v" * 600_000
+    address, big = run.cluster.gateways[1].address, "v" * 8_400_000
     half = "v" * 8_400_000  # two of them pass the limit on a string
     a, b, multi, end = "{t}a", "{t}b", ["MULTI"], ["EXEC"]
 
@@ -139,7 +139,7 @@ def refusals(run):
         [script("redis.call('set', KEYS[2], 'new') redis.pcall('setrange', 'other', 2 ^ 24, 'x')", a, b)],
         [script("redis.pcall('mset', 'other', 'new', string.rep('k', 481), 'new')")],
         [script("redis.pcall('flushdb')")],
-        [script("redis.call('lpush', KEYS[1], 1)")],
+        [script("redis.call('xadd', KEYS[1], 1)")],
         [script("return cjson.new()")],
         [script("while true do pcall(function() while true do end end) end")],
         [script("pcall(string.rep, 'x', 2 ^ 27)")],

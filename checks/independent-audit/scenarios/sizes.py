@@ -85,7 +85,7 @@ def limits(run):
         ["MSET", "new", "v", "k", "v" * ((16 << 20) + 1)],
         ["MGET", *map(str, range(65_537))],
         ["APPEND", "k", "v"],
-        ["HSET", "new", "a", "v" * 600_000, "b", "v" * 600_000],
+        ["HSET", "new", "a", "v" * 8_400_000, "b", "v" * 8_400_000],
         ["MSETNX", "new", "v", "k" * 481, "v"],
         ["WATCH", "new", "k" * 481],
         ["WATCH", *map(str, range(65_537))],

@@ -6,9 +6,10 @@ use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step, WORD_OVERHEAD_BYTES};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use crate::dump::record_call;
 use crate::error::{Error, Limit};
 use crate::limits::COMMAND_KEYS_MAX;
-use crate::row::{Combine, KeyPlaces, Row, Run};
+use crate::row::{Fold, KeyPlaces, Row, Run};
 use crate::table::find;
 use crate::words::{is, unknown_subcommand};
 
@@ -21,6 +22,22 @@ pub struct Command {
     words: Vec<Bytes>,
 }
 
+/// How the replies of a command's steps become its reply.
+#[derive(Clone, Debug)]
+pub struct Combine(pub(crate) Combining);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Combining {
+    Folding(Fold),
+    /// Each reply is a whole item, and the command runs on them.
+    Running(Box<Command>),
+}
+
+impl Combine {
+    /// It is that of the last step.
+    pub const LAST: Self = Self(Combining::Folding(Fold::Last));
+}
+
 impl Command {
     /// `words` are those after the name. The error is the command's reply.
     pub fn new(row: &'static Row, database: Database, words: Vec<Bytes>) -> Result<Self, Error> {
@@ -31,7 +48,10 @@ impl Command {
             return Err(unknown_subcommand(&row.name.to_ascii_uppercase(), &words[0]));
         }
         let target = row.target.map_or(Ok(database), |target| target(database, &words))?;
-        let places = row.keys.among(words.len());
+        if let Some(check) = row.check {
+            check(row.name, &words[usize::from(row.keys == KeyPlaces::FirstAndCounted)..])?;
+        }
+        let places = row.keys.among(&words);
         let count = places.len();
         if count > COMMAND_KEYS_MAX {
             return Err(Limit::KeyCount.into());
@@ -70,14 +90,19 @@ impl Command {
 
     /// One step for each key, and how their replies combine. Its row must not run beside the gateway.
     pub fn into_steps(self) -> (Vec<Step>, Combine) {
-        let Run::InCells { number, combine, .. } = self.row.run else {
-            panic!("{} has no steps", self.row.name)
+        let Run::InCells { number, fold, .. } = self.row.run else {
+            assert!(!self.row.runs_beside(), "{} has no steps", self.row.name);
+            let step = |key: &Bytes| Step { key: key.clone(), action: Action::Call(record_call()) };
+            return (
+                self.keys.iter().map(step).collect(),
+                Combine(Combining::Running(self.into())),
+            );
         };
         let step = |(position, key): (usize, &Bytes)| {
             let call = Call { command: number, words: self.step_words(position).to_vec() };
             Step { key: key.clone(), action: Action::Call(call) }
         };
-        (self.keys.iter().enumerate().map(step).collect(), combine)
+        (self.keys.iter().enumerate().map(step).collect(), Combine(Combining::Folding(fold)))
     }
 
     /// The words of the step on the key at `position`.
@@ -85,8 +110,9 @@ impl Command {
         match self.row.keys {
             KeyPlaces::First => &self.words[1..],
             KeyPlaces::Second | KeyPlaces::FirstTwo => &self.words[2..],
-            KeyPlaces::All => &[],
+
             KeyPlaces::Alternate => &self.words[2 * position + 1..][..1],
+            _ => &[],
         }
     }
 }

@@ -1,16 +1,22 @@
 //! Whole items, as a backup reads and writes them, and the commands that only Huddle itself sends.
 
 use bytes::Bytes;
-use huddle_wire::dump::IfExists;
-use huddle_wire::item::{Contents, Item, Kind};
+use huddle_base::SeededMap;
+use huddle_wire::dump::{Entry, IfExists};
+use huddle_wire::item::{Contents, Item, Kind, Score};
 use huddle_wire::step::{Action, Call, CommandNumber, Step};
 
 use crate::draft::{Body, Draft};
 use crate::fields::Fields;
 use crate::key::{Deadline, Key, Replied};
+use crate::limits::COLLECTION_BYTES_MAX;
+use crate::names::pair_of;
 use crate::reply::Reply;
 use crate::row::{Row, read, write};
+use crate::sorted_sets::ranking::{scored, trees_of};
 use crate::stored::Stored;
+use crate::tree::{Entries, NO_PAGES, Pages, Tree};
+use crate::trees::Trees;
 
 const RECORD: u16 = 30;
 const LOAD: u16 = 31;
@@ -24,11 +30,11 @@ pub(crate) const ROWS: &[Row] = &[
     read(RECORD, "record", 2, record),
     write(LOAD, "load", 3, |key, words| load(key, &words[0])).blind(),
     write(LOAD_IF_ABSENT, "load-if-absent", 3, load_if_absent).on_head(),
-    write(RESTORE, "restore", 3, |key, words| {
+    write(RESTORE, "load-if-alive", 3, |key, words| {
         unless_expired(key, words, |key, words| load(key, &words[0]))
     })
     .blind(),
-    write(RESTORE_IF_ABSENT, "restore-if-absent", 3, |key, words| {
+    write(RESTORE_IF_ABSENT, "load-if-alive-and-absent", 3, |key, words| {
         unless_expired(key, words, load_if_absent)
     })
     .on_head(),
@@ -63,41 +69,71 @@ pub fn stamp_step(key: Bytes) -> Step {
 
 /// What a stored item holds.
 pub fn item_of(stored: &Bytes) -> Item {
-    let Stored { kind, expires_at, payload } = Stored::parse(stored);
-    let payload = stored.slice_ref(payload);
-    let contents = match kind {
-        Kind::String => Contents::String(payload),
-        Kind::Hash => {
-            let fields = Fields::parse(&payload);
-            Contents::Hash(fields.present().map(|it| (fields.name(it), fields.value(it))).collect())
-        }
-        Kind::Set => {
-            let members = Fields::parse(&payload);
-            Contents::Set(members.present().map(|it| members.name(it)).collect())
-        }
-    };
-    Item { contents, expires_at }
+    let mut item = Draft::new(Some(stored.clone()));
+    let contents = contents_of(&mut item, NO_PAGES).expect("it has a body");
+    Item { contents, expires_at: item.expires_at }
 }
 
-/// The reverse of [`item_of`]. Of a field that is repeated, the last value counts.
-pub fn stored_of(item: &Item) -> Vec<u8> {
-    let mut fields = Fields::default();
-    let body = match &item.contents {
-        Contents::String(string) => Body::Payload(Kind::String, string.clone()),
-        Contents::Hash(pairs) => {
-            pairs.iter().for_each(|(field, value)| _ = fields.set(field, value.clone()));
-            Body::Fields(Kind::Hash, fields.into())
+/// None if the key doesn't exist.
+pub(crate) fn contents_of(item: &mut Draft, pages: Pages<'_>) -> Option<Contents> {
+    let all = |tree| Vec::from_iter(Entries { tree, pages }.range(0..usize::MAX, false));
+    let (kind, pairs): (_, Vec<_>) = match &mut item.body {
+        Body::Absent => return None,
+        Body::Payload(Kind::String, string) => return Some(Contents::String(string.clone())),
+        Body::Trees(Kind::List, trees) => return Some(Contents::List(all(&mut trees.ordered))),
+        Body::Trees(Kind::SortedSet, trees) => {
+            let members = all(&mut trees.ordered).into_iter().map(scored);
+            let members = members.filter_map(|(member, it)| Some((member, Score::new(it)?)));
+            return Some(Contents::SortedSet(members.collect()));
         }
-        Contents::Set(members) => {
-            members.iter().for_each(|member| _ = fields.set(member, Bytes::new()));
-            Body::Fields(Kind::Set, fields.into())
+        Body::Payload(kind, payload) => (*kind, Fields::parse(payload).pairs().collect()),
+        Body::Fields(kind, fields) => (*kind, fields.pairs().collect()),
+        Body::Trees(kind, trees) => {
+            (*kind, all(&mut trees.named).into_iter().map(pair_of).collect())
         }
     };
-    Draft { body, expires_at: item.expires_at, ..Draft::default() }.encode().expect("it has a body")
+    Some(match kind {
+        Kind::Set => Contents::Set(pairs.into_iter().map(|(member, _)| member).collect()),
+        _ => Contents::Hash(pairs),
+    })
+}
+
+/// The reverse of [`item_of`]. Of a field or a member that is repeated, the last counts.
+pub fn stored_of(item: &Item) -> Vec<u8> {
+    encode(item, Body::of_fields)
+}
+
+/// Whether an entry is within the limits, with all that storing it adds.
+pub fn can_be_stored(entry: &Entry) -> bool {
+    let is_string = matches!(entry.item.contents, Contents::String(_));
+    let fits = || Stored::parse(&stored_of(&entry.item)).payload.len() <= COLLECTION_BYTES_MAX;
+    entry.is_within_limits() && (is_string || fits())
+}
+
+/// `body_of` chooses the form of a hash or a set.
+pub(crate) fn encode(item: &Item, body_of: fn(Kind, Fields) -> Body) -> Vec<u8> {
+    let body = match &item.contents {
+        Contents::String(string) => Body::Payload(Kind::String, string.clone()),
+        Contents::Hash(pairs) => body_of(Kind::Hash, pairs.iter().cloned().collect()),
+        Contents::Set(members) => {
+            body_of(Kind::Set, members.iter().map(|it| (it.clone(), Bytes::new())).collect())
+        }
+        Contents::List(elements) => {
+            Body::Trees(Kind::List, Trees::new(elements.iter().collect(), Tree::default()).into())
+        }
+        Contents::SortedSet(members) => {
+            let distinct: SeededMap<_, _> =
+                members.iter().map(|(member, it)| (member.clone(), it.get())).collect();
+            Body::Trees(Kind::SortedSet, trees_of(distinct.into_iter().collect()).into())
+        }
+    };
+    Draft { body, expires_at: item.expires_at, ..Draft::default() }
+        .into_stored()
+        .expect("it has a body")
 }
 
 fn record(key: &mut Key<'_>, _: &[Bytes]) -> Replied {
-    let Some(stored) = key.item.encode() else { return Ok(Reply::Null) };
+    let Some(stored) = key.item.encode(key.pages) else { return Ok(Reply::Null) };
     Ok(key.context.meter.bulk(stored.into())?)
 }
 

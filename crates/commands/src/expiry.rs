@@ -11,11 +11,11 @@ use crate::words::{echoed, integer, is};
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
-    write(200, "expire", -3, |key, words| expire(key, words, Unit::Seconds, "expire")),
-    write(201, "pexpire", -3, |key, words| expire(key, words, Unit::Millis, "pexpire")),
-    write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")),
-    write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")),
-    write(204, "persist", 2, persist),
+    write(200, "expire", -3, |key, words| expire(key, words, Unit::Seconds, "expire")).narrow(),
+    write(201, "pexpire", -3, |key, words| expire(key, words, Unit::Millis, "pexpire")).narrow(),
+    write(202, "expireat", -3, |key, words| expire(key, words, Unit::UnixSeconds, "expireat")).narrow(),
+    write(203, "pexpireat", -3, |key, words| expire(key, words, Unit::UnixMillis, "pexpireat")).narrow(),
+    write(204, "persist", 2, persist).narrow(),
     // Keys expire by their leader's clock.
     Row { needs_leader: true, ..read(205, "ttl", 2, |key, _| show(key, Unit::Seconds)).on_head() },
     Row { needs_leader: true, ..read(206, "pttl", 2, |key, _| show(key, Unit::Millis)).on_head() },

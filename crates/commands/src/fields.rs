@@ -1,4 +1,4 @@
-//! A hash's fields, or a set's members, in the order in which they were added. This is a disk format.
+//! A small hash's fields, or a small set's members, in the order in which they were added. This is a disk format.
 //!
 //! They are stored end to end: a field and then its value, each after its length as a varint. A
 //! member is a field with an empty value.
@@ -14,6 +14,10 @@ use huddle_base::Seeded;
 
 /// Guessed: an index costs about as much to build as this many searches of the list.
 const SEARCHES_BEFORE_INDEX: usize = 32;
+/// More fields than this, or more bytes, belong in a tree. Derived: Redis keeps the order of a hash that has at
+/// most so many fields of 64 bytes, and programs may rely on that.
+const COUNT_MAX: usize = 512;
+const BYTES_MAX: usize = COUNT_MAX * 2 * 65;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Fields {
@@ -76,10 +80,18 @@ impl Text {
         Span::Added(self.added.len() as u32 - 1)
     }
 
-    /// A varint holds seven bits in each byte.
     fn encoded_bytes(&self, span: Span) -> usize {
         let length = self.get(span).len();
-        (length.max(1).ilog2() / 7 + 1) as usize + length
+        crate::tree::varint_bytes(length) + length
+    }
+}
+
+/// Of a field that is repeated, the last value counts.
+impl FromIterator<(Bytes, Bytes)> for Fields {
+    fn from_iter<I: IntoIterator<Item = (Bytes, Bytes)>>(pairs: I) -> Self {
+        let mut fields = Self::default();
+        pairs.into_iter().for_each(|(field, value)| _ = fields.set(&field, value));
+        fields
     }
 }
 
@@ -116,6 +128,15 @@ impl Fields {
 
     pub fn encoded_bytes(&self) -> usize {
         self.encoded_bytes
+    }
+
+    /// Whether they belong in a tree.
+    pub fn are_many(&self) -> bool {
+        self.count > COUNT_MAX || self.count > 1 && self.encoded_bytes > BYTES_MAX
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
+        self.present().map(|place| (self.name(place), self.value(place)))
     }
 
     /// How many places there are, those of deleted fields included.

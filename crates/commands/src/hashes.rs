@@ -1,34 +1,35 @@
-//! The commands on hashes. `fields` has their encoding.
+//! The commands on hashes. `fields` and `names` have their encoding.
 
 use bytes::Bytes;
 use huddle_wire::item::Kind::Hash;
 
-use crate::collections::{self, Choice, choose, field, look_up};
+use crate::choosing::{Choice, choose, scan};
+use crate::collections::{self, field, look_up};
 use crate::error::Error;
 use crate::key::{Key, Replied};
 use crate::numbers::{add_integer, read_floats};
 use crate::reply::Reply;
 use crate::row::{Row, read, write};
-use crate::words::{integer, is};
+use crate::words::integer;
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
-    read(300, "hget", 3, |key, words| Ok(look_up(key, Hash, words)?.remove(0))),
-    read(301, "hmget", -3, |key, words| look_up(key, Hash, words).map(Reply::Array)),
+    read(300, "hget", 3, |key, words| Ok(look_up(key, Hash, words)?.remove(0))).narrow(),
+    read(301, "hmget", -3, |key, words| look_up(key, Hash, words).map(Reply::Array)).narrow(),
     read(302, "hgetall", 2, |key, _| choose(key, Hash, Choice::All, |it| it.pair()).map(Reply::Map)),
     read(303, "hkeys", 2, |key, _| choose(key, Hash, Choice::All, |it| it.name()).map(Reply::Array)),
     read(304, "hvals", 2, |key, _| choose(key, Hash, Choice::All, |it| it.value()).map(Reply::Array)),
-    read(305, "hlen", 2, |key, _| collections::count(key, Hash)),
-    read(306, "hexists", 3, |key, words| Ok(Reply::flag(field(key, Hash, &words[0])?.is_some()))),
-    read(307, "hstrlen", 3, |key, words| Ok(Reply::count(field(key, Hash, &words[0])?.map_or(0, |it| it.len())))),
-    read(308, "hscan", -3, |key, words| collections::scan(key, Hash, words)),
+    read(305, "hlen", 2, |key, _| collections::count(key, Hash).map(Reply::count)).narrow(),
+    read(306, "hexists", 3, |key, words| Ok(Reply::flag(field(key, Hash, &words[0])?.is_some()))).narrow(),
+    read(307, "hstrlen", 3, |key, words| Ok(Reply::count(field(key, Hash, &words[0])?.map_or(0, |it| it.len())))).narrow(),
+    read(308, "hscan", -3, |key, words| scan(key, Hash, words)),
     Row { is_random: true, ..read(309, "hrandfield", -2, random_fields) },
-    write(310, "hset", -4, |key, words| set(key, words, "hset").map(Reply::count)),
-    write(311, "hmset", -4, |key, words| set(key, words, "hmset").map(|_| Reply::OK)),
-    write(312, "hsetnx", 4, set_if_absent),
-    write(313, "hdel", -3, |key, words| collections::delete(key, Hash, words).map(Reply::count)),
-    write(314, "hincrby", 4, increment),
-    write(315, "hincrbyfloat", 4, increment_float),
+    write(310, "hset", -4, |key, words| set(key, words, "hset").map(Reply::count)).narrow(),
+    write(311, "hmset", -4, |key, words| set(key, words, "hmset").map(|_| Reply::OK)).narrow(),
+    write(312, "hsetnx", 4, set_if_absent).narrow(),
+    write(313, "hdel", -3, |key, words| collections::delete(key, Hash, words).map(Reply::count)).narrow(),
+    write(314, "hincrby", 4, increment).narrow(),
+    write(315, "hincrbyfloat", 4, increment_float).narrow(),
 ];
 
 /// `HSET key field value...`, and `HMSET`. Says how many of the fields are new.
@@ -78,15 +79,8 @@ fn random_fields(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
             .pop()
             .unwrap_or(Reply::Null));
     };
-    let choice = Choice::of_count(count)?;
-    match options {
-        [] => choose(key, Hash, choice, |it| it.name()).map(Reply::Array),
-        [option] if is(option, "withvalues") => {
-            if integer(count)?.abs() > i64::MAX / 2 {
-                return Err("ERR value is out of range".into());
-            }
-            choose(key, Hash, choice, |it| it.pair()).map(Reply::Pairs)
-        }
-        _ => Err(Error::Syntax),
+    match Choice::with_option(count, options, "withvalues")? {
+        (choice, false) => choose(key, Hash, choice, |it| it.name()).map(Reply::Array),
+        (choice, true) => choose(key, Hash, choice, |it| it.pair()).map(Reply::Pairs),
     }
 }

@@ -5,11 +5,13 @@ use huddle_base::UnixMillis;
 use huddle_wire::item::Kind;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::draft::Draft;
-use crate::error::Error;
+use crate::draft::{Body, Draft};
+use crate::error::{Error, Limit};
+use crate::limits::ELEMENTS_MAX;
 use crate::meter::Meter;
 use crate::reply::Reply;
-use crate::stored::is_placeholder;
+use crate::stored::{Layout, is_placeholder};
+use crate::tree::Pages;
 
 /// What a command's function returns.
 pub(crate) type Replied = Result<Reply, Error>;
@@ -24,6 +26,8 @@ pub(crate) struct Context {
     pub has_compared_time: bool,
     /// The commands would have done the same at any time through this, on the same items.
     pub holds_until: UnixMillis,
+    /// False for an entry of a format that had no trees.
+    pub may_make_trees: bool,
 }
 
 /// One key, while a command runs on it.
@@ -31,6 +35,7 @@ pub(crate) struct Key<'a> {
     /// Qualified.
     pub name: &'a [u8],
     pub item: &'a mut Draft,
+    pub pages: Pages<'a>,
     pub context: &'a mut Context,
 }
 
@@ -44,7 +49,7 @@ pub(crate) enum Deadline {
 impl Context {
     pub fn new(time: UnixMillis, seed: u64) -> Self {
         let (meter, holds_until) = (Meter::default(), UnixMillis::NEVER);
-        Self { time, seed, meter, has_compared_time: false, holds_until }
+        Self { time, seed, meter, has_compared_time: false, holds_until, may_make_trees: true }
     }
 
     /// A command might do something else if it ran more than so much later.
@@ -73,16 +78,47 @@ impl Context {
 }
 
 impl Key<'_> {
-    /// Replaces the item with a stored one. A hash or a set without fields deletes it.
+    /// Replaces the item with a whole stored one. An empty collection deletes it.
     pub fn put(&mut self, stored: &Bytes) -> Result<(), Error> {
-        if is_placeholder(stored) {
+        let mut item = Draft::new(Some(stored.clone()));
+        let is_sound = match &mut item.body {
+            Body::Trees(_, trees) => {
+                Layout::of(stored) == Layout::Whole
+                    && trees.ordered.is_sound()
+                    && trees.named.is_sound()
+            }
+            _ => true,
+        };
+        if is_placeholder(stored) || !is_sound {
             return Err("ERR that record is no item".into());
         }
-        let item = Draft::new(Some(stored.clone()));
         let kind = item.kind().expect("it was given");
         self.context.meter.check_size(kind, item.payload_bytes())?;
         let is_empty = kind != Kind::String && item.payload_bytes() == 0;
         self.item.replace(if is_empty { Draft::default() } else { item });
+        Ok(self.note_change(true)?)
+    }
+
+    /// Replaces the item with a collection that has no expiry, and replies with its count.
+    pub fn store(&mut self, body: Body) -> Replied {
+        let count = body.count().unwrap_or(0);
+        self.item.replace(Draft { body, ..Draft::default() });
+        self.note_change(true)?;
+        Ok(Reply::count(count))
+    }
+
+    /// Ends a command on a collection. If that `is_changed`, it is deleted if empty, and refused if too large.
+    pub fn note_change(&mut self, is_changed: bool) -> Result<(), Limit> {
+        self.item.is_changed |= is_changed;
+        if self.item.body.count() == Some(0) {
+            self.item.delete();
+        } else if is_changed && let Body::Trees(kind, trees) = &mut self.item.body {
+            if trees.count() > ELEMENTS_MAX {
+                return Err(Limit::Collection);
+            }
+            self.context.meter.check_size(*kind, trees.whole_bytes())?;
+            trees.shed_pages(self.pages);
+        }
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use indexmap::IndexMap;
 
 use crate::draft::Draft;
 use crate::key::{Context, Key};
+use crate::tree::NO_PAGES;
 
 /// A script's time to live that is no longer than this always runs from its commit. It could be over
 /// before then, and a lock would never be held. Guessed: several of a gateway's deadlines.
@@ -152,7 +153,7 @@ impl Keys {
     /// what a key gets that came and went.
     pub fn into_changes(self) -> impl Iterator<Item = (Bytes, Option<Vec<u8>>)> {
         let changed = self.drafts.into_iter().filter(|(_, draft)| draft.is_changed);
-        changed.map(|(key, draft)| (key, draft.encode()))
+        changed.map(|(key, draft)| (key, draft.into_stored()))
     }
 
     /// The same, as steps for the owning cells.
@@ -163,7 +164,7 @@ impl Keys {
             let expires_at = draft.expires_at.filter(|_| draft.is_expiry_relative);
             let lifetime_millis = expires_at.map(|at| at.0.saturating_sub(time.0));
             let put = |stored: Vec<u8>| Action::Put { stored: stored.into(), lifetime_millis };
-            Step { key, action: draft.encode().map_or(Action::Delete, put) }
+            Step { key, action: draft.into_stored().map_or(Action::Delete, put) }
         };
         self.drafts.into_iter().filter(|(_, draft)| draft.is_changed).map(step).collect()
     }
@@ -171,6 +172,6 @@ impl Keys {
     /// The key must be loaded.
     pub(crate) fn key<'a>(&'a mut self, name: &'a [u8]) -> Key<'a> {
         let item = self.drafts.get_mut(name).expect("a command's keys are loaded before it runs");
-        Key { name, item, context: &mut self.context }
+        Key { name, item, pages: NO_PAGES, context: &mut self.context }
     }
 }

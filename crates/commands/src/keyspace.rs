@@ -9,22 +9,25 @@ use crate::draft::Draft;
 use crate::error::Error;
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
+use crate::rdb;
 use crate::reply::Reply;
-use crate::row::KeyPlaces::{All, FirstTwo, Second};
-use crate::row::{Combine, Row, beside, read, write};
+use crate::row::KeyPlaces::{All, First, FirstTwo, Second};
+use crate::row::{Fold, Row, beside, joint, read, write};
 use crate::words::{integer, is};
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
-    write(100, "del", -2, delete).on_each(All, Combine::Sum).on_head(),
-    write(101, "unlink", -2, delete).on_each(All, Combine::Sum).on_head(),
-    read(102, "exists", -2, exists).on_each(All, Combine::Sum).on_head(),
-    read(103, "touch", -2, exists).on_each(All, Combine::Sum).on_head(),
+    write(100, "del", -2, delete).on_each(All, Fold::Sum).on_head(),
+    write(101, "unlink", -2, delete).on_each(All, Fold::Sum).on_head(),
+    read(102, "exists", -2, exists).on_each(All, Fold::Sum).on_head(),
+    read(103, "touch", -2, exists).on_each(All, Fold::Sum).on_head(),
     read(104, "type", 2, |key, _| Ok(Reply::status(key.item.kind().map_or("none", type_name)))).on_head(),
-    read(105, "memory", -2, memory_usage).on_each(Second, Combine::Last),
+    read(105, "memory", -2, memory_usage).on_each(Second, Fold::Last),
     beside("rename", 3, FirstTwo, |keys, names, _| rename(keys, names, true).map(|_| Reply::OK)),
     beside("renamenx", 3, FirstTwo, |keys, names, _| rename(keys, names, false).map(Reply::flag)),
     Row { target: Some(copy_target), ..beside("copy", -3, FirstTwo, copy) },
+    joint("dump", 2, First, rdb::dump),
+    beside("restore", -4, First, rdb::restore),
 ];
 
 /// A type, as `TYPE` names it.
@@ -33,12 +36,16 @@ pub fn type_name(kind: Kind) -> &'static str {
         Kind::String => "string",
         Kind::Hash => "hash",
         Kind::Set => "set",
+        Kind::List => "list",
+        Kind::SortedSet => "zset",
     }
 }
 
 /// The type with this name, in any case.
 pub fn type_named(name: &[u8]) -> Option<Kind> {
-    [Kind::String, Kind::Hash, Kind::Set].into_iter().find(|&kind| is(name, type_name(kind)))
+    [Kind::String, Kind::Hash, Kind::Set, Kind::List, Kind::SortedSet]
+        .into_iter()
+        .find(|&kind| is(name, type_name(kind)))
 }
 
 fn delete(key: &mut Key<'_>, _: &[Bytes]) -> Replied {

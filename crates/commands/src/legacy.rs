@@ -15,6 +15,7 @@ use crate::key::{Context, Deadline, Key, Replied};
 use crate::meter::Meter;
 use crate::reply::Reply;
 use crate::row::Run;
+use crate::tree::NO_PAGES;
 use crate::{dump, table};
 
 /// The most that any item could take.
@@ -49,11 +50,13 @@ pub fn run(
         collection_bytes_max: ITEM_BYTES_MAX,
         ..Meter::default()
     };
-    let (read_bytes, context) =
-        (item.payload_bytes(), &mut Context { meter, ..Context::new(time, 0) });
+    let (read_bytes, context) = (
+        item.payload_bytes(),
+        &mut Context { meter, may_make_trees: false, ..Context::new(time, 0) },
+    );
     let (mut result_bytes, mut is_undone) = (0, false);
     for operation in operations {
-        match operate(&mut Key { name: &[], item, context }, operation) {
+        match operate(&mut Key { name: &[], item, pages: NO_PAGES, context }, operation) {
             Ok(bytes) => result_bytes += bytes,
             Err(error) => {
                 is_undone |=
@@ -62,7 +65,7 @@ pub fn run(
         }
     }
     let result_bytes = operations.len() * RESULT_BYTES + if is_undone { 0 } else { result_bytes };
-    let new_value = (item.is_changed && !is_undone).then(|| item.encode());
+    let new_value = (item.is_changed && !is_undone).then(|| item.encode(NO_PAGES));
     let written_bytes = new_value.iter().flatten().map(Vec::len).sum::<usize>();
     let work_bytes = read_bytes.max(written_bytes) + result_bytes.max(context.meter.spent_bytes);
     Effect { new_value, work_bytes }
@@ -102,8 +105,11 @@ fn operate(key: &mut Key<'_>, operation: &Operation) -> Result<usize, crate::Err
         Operation::PutIfAbsent(_) if key.item.exists() => Ok(Reply::Null),
         Operation::Put(item) | Operation::PutIfAbsent(item) => {
             // A snapshot of parsed fields spends more, and these were never stored.
-            dump::load(key, &dump::stored_of(&item).into()).inspect(|_| {
-                [Kind::Hash, Kind::Set].into_iter().for_each(|it| _ = key.item.fields(it))
+            let stored = dump::encode(&item, |kind, fields| Body::Fields(kind, fields.into()));
+            dump::load(key, &stored.into()).inspect(|_| {
+                [Kind::Hash, Kind::Set]
+                    .into_iter()
+                    .for_each(|it| _ = key.item.members(it, NO_PAGES))
             })
         }
         Operation::AddMembers(members) => call(key, "sadd", &members),
@@ -123,7 +129,7 @@ fn project(key: &mut Key<'_>, projection: Projection) -> Result<usize, crate::Er
             let places =
                 if let Body::Fields(_, fields) = &key.item.body { fields.places() } else { 0 };
             key.context.meter.spend(key.item.payload_bytes() + places)?;
-            return Ok(STRING_BYTES + key.item.encode().map_or(0, |it| it.len()));
+            return Ok(STRING_BYTES + key.item.encode(NO_PAGES).map_or(0, |it| it.len()));
         }
         (Projection::String, _) => call(key, "get", &[]),
         (Projection::Fields(names), _) => call(key, "hmget", &names),

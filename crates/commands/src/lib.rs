@@ -7,13 +7,16 @@
 //!
 //! | module | what it does |
 //! |---|---|
-//! | `strings`, `hashes`, `sets` | a type's rows and functions |
+//! | `strings`, `hashes`, `sets`, `sorted_sets`, `lists` | a type's rows and functions |
+//! | `algebra`, `bits`, `sketches` | unions and their like, bits of strings, and HyperLogLog |
+//! | `rdb` | `DUMP` and `RESTORE`, in Redis's format |
 //! | `keyspace`, `expiry` | the commands on items of any type |
 //! | `dump`, `legacy` | whole items for backups, and the operations in older log entries |
 //! | `row`, `table`, `command` | what is said of a command, all rows, and a row with its words |
 //! | `keys`, `running`, `reading` | the items that some commands work on, running commands there, and answering queries |
 //! | `key`, `draft`, `meter` | what a command's function sees: one item, the time, and what it may spend |
-//! | `stored`, `fields`, `collections` | the disk format, and what hashes and sets share |
+//! | `collections`, `choosing` | what hashes and sets share |
+//! | `stored`, `fields`, `trees`, `tree`, `names` | the disk format: of any item, of a small hash, and of other collections |
 //! | `reply`, `error`, `limits` | what commands give |
 //! | `words`, `numbers`, `decimal`, `glob` | reading arguments, and counters' arithmetic |
 //!
@@ -23,10 +26,14 @@
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+mod algebra;
+mod bits;
 pub mod changes;
+mod choosing;
 mod collections;
 mod command;
 mod decimal;
+pub mod doubles;
 mod draft;
 pub mod dump;
 mod error;
@@ -39,30 +46,38 @@ mod keys;
 mod keyspace;
 pub mod legacy;
 pub mod limits;
+mod lists;
 mod meter;
+mod names;
 mod numbers;
 pub mod operations;
+pub mod rdb;
 mod reading;
 mod reply;
 mod row;
 mod running;
 mod sets;
+mod sketches;
+mod sorted_sets;
 mod stored;
 mod strings;
 mod table;
+mod tree;
+pub mod trees;
 pub mod words;
 
-pub use command::Command;
+pub use command::{Combine, Command};
 pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
 pub use keys::{Keys, TimeUse};
 pub use keyspace::{type_name, type_named};
 pub use reading::{Countdown, answer, answer_string, ask, ask_needs_value, ignores_other_types};
 pub use reply::Reply;
-pub use row::{Combine, KeyPlaces, Row};
-pub use running::{growth_bytes_max, is_blind, needs_value, only_reads};
+pub use row::{KeyPlaces, Row};
+pub use running::{growth_bytes_max, is_blind, needs_value, only_reads, page_bytes_max};
 pub use stored::{
-    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder, is_watched_placeholder, placeholder,
-    watched_placeholder,
+    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_watched_placeholder,
+    placeholder, watched_placeholder,
 };
 pub use table::{find, rows};
+pub use tree::{NO_PAGES, Pages};

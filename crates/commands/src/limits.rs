@@ -1,7 +1,8 @@
 //! The limits on commands that Redis doesn't have.
 
 pub use huddle_wire::limits::{
-    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
+    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, USUAL_ITEM_BYTES_MAX, VALUE_BYTES_MAX,
+    WORK_BYTES_MAX,
 };
 
 /// The longest pattern. Derived: it fits the longest key with every byte escaped.

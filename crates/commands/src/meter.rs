@@ -8,8 +8,13 @@ use huddle_wire::item::Kind;
 use huddle_wire::step::WORD_OVERHEAD_BYTES;
 
 use crate::error::Limit;
-use crate::limits::{COLLECTION_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX};
+use crate::limits::{COLLECTION_BYTES_MAX, USUAL_ITEM_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX};
 use crate::reply::Reply;
+
+/// What finding an entry of a tree spends, and changing it. Derived: the most with which one command may have all its words.
+pub(crate) const LOOK_UP_BYTES: usize = 64;
+/// What passing over an entry of a tree spends, beside its bytes. Derived: any collection can be read through once.
+const ENTRY_BYTES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Meter {
@@ -17,8 +22,8 @@ pub(crate) struct Meter {
     pub work_bytes_max: usize,
     pub string_bytes_max: usize,
     pub collection_bytes_max: usize,
-    /// The longest string that has been met, if no hash can be so long. It may be handled twice more.
-    pub long_string_bytes: usize,
+    /// The largest item that has been met, if it is larger than usual. It may be handled twice more.
+    pub large_item_bytes: usize,
 }
 
 impl Default for Meter {
@@ -28,7 +33,7 @@ impl Default for Meter {
             work_bytes_max: WORK_BYTES_MAX,
             string_bytes_max: VALUE_BYTES_MAX,
             collection_bytes_max: COLLECTION_BYTES_MAX,
-            long_string_bytes: 0,
+            large_item_bytes: 0,
         }
     }
 }
@@ -37,29 +42,45 @@ impl Meter {
     /// After a failure, nothing is left.
     pub fn spend(&mut self, bytes: usize) -> Result<(), Limit> {
         let total = self.spent_bytes.saturating_add(bytes);
-        let bytes_max = self.work_bytes_max + 2 * self.long_string_bytes;
+        let bytes_max = self.work_bytes_max + 2 * self.large_item_bytes;
         self.spent_bytes = total.min(bytes_max);
         if total <= bytes_max { Ok(()) } else { Err(Limit::Work) }
     }
 
     /// Commands may now work on an item whose contents take this much.
     pub fn allow_for(&mut self, payload_bytes: usize) {
-        if payload_bytes > self.collection_bytes_max {
-            self.long_string_bytes = self.long_string_bytes.max(payload_bytes);
+        if payload_bytes > USUAL_ITEM_BYTES_MAX {
+            self.large_item_bytes = self.large_item_bytes.max(payload_bytes);
         }
     }
 
     /// Pays for a string in a reply.
     pub fn bulk(&mut self, string: Bytes) -> Result<Reply, Limit> {
-        self.spend(WORD_OVERHEAD_BYTES + string.len())?;
-        Ok(Reply::Bulk(string))
+        self.spend_on_string(&string).map(|()| Reply::Bulk(string))
+    }
+
+    pub fn spend_on_string(&mut self, string: &[u8]) -> Result<(), Limit> {
+        self.spend(WORD_OVERHEAD_BYTES + string.len())
+    }
+
+    pub fn spend_on_look_ups(&mut self, count: usize) -> Result<(), Limit> {
+        self.spend(count.saturating_mul(LOOK_UP_BYTES))
+    }
+
+    pub fn spend_on_entry(&mut self, entry: &[u8]) -> Result<(), Limit> {
+        self.spend(ENTRY_BYTES + entry.len())
+    }
+
+    /// Pays for each of a tree's entries as it takes it.
+    pub fn collect(&mut self, entries: impl Iterator<Item = Bytes>) -> Result<Vec<Bytes>, Limit> {
+        entries.map(|entry| self.spend_on_entry(&entry).map(|()| entry)).collect()
     }
 
     /// Whether an item's contents may take this much.
     pub fn check_size(&mut self, kind: Kind, payload_bytes: usize) -> Result<(), Limit> {
         let (bytes_max, limit) = match kind {
             Kind::String => (self.string_bytes_max, Limit::String),
-            Kind::Hash | Kind::Set => (self.collection_bytes_max, Limit::Collection),
+            _ => (self.collection_bytes_max, Limit::Collection),
         };
         if payload_bytes <= bytes_max {
             self.allow_for(payload_bytes);

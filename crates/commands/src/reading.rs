@@ -21,8 +21,10 @@ use crate::running::{call_needs_value, row_of, run_call};
 use crate::stored::Stored;
 use crate::strings;
 use crate::table::find;
+use crate::tree::Pages;
+use crate::trees::whole;
 
-/// The room for other replies beside a long string. Guessed.
+/// The room for other replies beside a large item. Guessed.
 const SMALL_RESULTS_BYTES: usize = 512 << 10;
 
 /// What a query asks for a command that only reads. `seed` is called if the command chooses at random.
@@ -84,16 +86,19 @@ pub fn answer_string(mut stored: Bytes) -> Answer {
 /// The answer to all that is asked of one qualified key, and the work that it took. The replies take at
 /// most [`RESULTS_BYTES_MAX`] together, or a little more than the item: one that would pass that is replaced by its
 /// error.
-pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask]) -> (Answer, usize) {
+pub fn answer(name: &[u8], seen: &Seen, asks: &[Ask], pages: Pages<'_>) -> (Answer, usize) {
     let (item, context) =
         (&mut Draft::new(seen.stored.clone()), &mut Context::new(seen.wall_time, 0));
     context.meter.allow_for(item.payload_bytes());
     let bytes_max = RESULTS_BYTES_MAX.max(item.payload_bytes() + SMALL_RESULTS_BYTES);
     let mut room_bytes = bytes_max;
     let tell = |ask: &Ask| {
-        let key = &mut Key { name, item, context };
+        let key = &mut Key { name, item, pages, context };
         let told = match ask {
-            Ask::Record => Told::Record(seen.clone().into()),
+            Ask::Record => {
+                let stored = seen.stored.clone().map(|stored| whole(stored, pages));
+                Told::Record(Seen { stored, ..*seen }.into())
+            }
             Ask::String => Told::Reply(Reply::from(strings::get(key)).encode()),
             Ask::Call { call, seed, .. } if row_of(call).is_none_or(|row| !row.writes) => {
                 key.context.seed = *seed;

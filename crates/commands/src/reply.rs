@@ -10,11 +10,13 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::error::Error;
 use crate::limits::REPLY_DEPTH_MAX;
 
-/// A command's reply. Only scripts make the last four kinds.
+/// A command's reply. Only scripts make a boolean or a big number.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     /// Nothing.
     Null,
+    /// Nothing, where a list was expected.
+    NullArray,
     /// A word, such as `OK`.
     Status(Bytes),
     /// The command failed.
@@ -54,6 +56,7 @@ const BOOLEAN: u8 = 9;
 const DOUBLE: u8 = 10;
 const BIG_NUMBER: u8 = 11;
 const VERBATIM: u8 = 12;
+const NULL_ARRAY: u8 = 13;
 
 impl Reply {
     /// The usual sign of success.
@@ -79,9 +82,21 @@ impl Reply {
         Self::Integer(is_true.into())
     }
 
-    /// The last page of a scan.
-    pub fn last_page(entries: Vec<Self>) -> Self {
-        Self::Array(vec![Self::bulk("0"), Self::Array(entries)])
+    /// A float. One that is no number has no sign.
+    pub fn double(number: f64) -> Self {
+        Self::Double(
+            crate::doubles::text(if number.is_nan() { number.abs() } else { number }).into(),
+        )
+    }
+
+    /// A list of strings.
+    pub fn strings(strings: impl IntoIterator<Item = impl Into<Bytes>>) -> Self {
+        Self::Array(strings.into_iter().map(Self::bulk).collect())
+    }
+
+    /// A page of a scan. After the last, the cursor is zero.
+    pub fn page(cursor: u64, entries: Vec<Self>) -> Self {
+        Self::Array(vec![Self::bulk(cursor.to_string()), Self::Array(entries)])
     }
 
     /// The memory that its lists take, beside the strings in them.
@@ -121,6 +136,7 @@ impl Reply {
     fn put(&self, output: &mut Vec<u8>) {
         match self {
             Self::Null => output.push(NULL),
+            Self::NullArray => output.push(NULL_ARRAY),
             Self::Status(word) => put_string(output, STATUS, word),
             Self::Error(error) => put(output, &(ERROR, error)),
             Self::Integer(number) => put(output, &(INTEGER, number)),
@@ -150,6 +166,7 @@ impl Reply {
         let pair = |input: &mut Bytes| inner(input).zip(inner(input));
         Some(match input.try_get_u8().ok()? {
             NULL => Self::Null,
+            NULL_ARRAY => Self::NullArray,
             STATUS => Self::Status(take_string(input)?),
             ERROR => Self::Error(take(input)?),
             INTEGER => Self::Integer(take(input)?),
@@ -227,6 +244,7 @@ mod tests {
         let pairs = vec![(Reply::bulk("field"), Reply::Null)];
         Reply::Array(vec![
             Reply::status("string"),
+            Reply::NullArray,
             Reply::Error(Limit::Reply { bytes: 9 }.into()),
             Reply::Error("ERR no such key".into()),
             Reply::Set(vec![Reply::Integer(i64::MIN), Reply::bulk(vec![7; 300])]),

@@ -16,6 +16,9 @@ pub(crate) type OnKeys = fn(&mut Keys, &[Bytes], &[Bytes]) -> Replied;
 /// Finds the database of a command's last key in its words, given the connection's.
 pub(crate) type Target = fn(Database, &[Bytes]) -> Result<Database, Error>;
 
+/// Checks a command's count of keys. It gets the command's name, and its words from that count on.
+pub(crate) type Check = fn(&str, &[Bytes]) -> Result<(), Error>;
+
 /// One data command.
 #[derive(Debug)]
 pub struct Row {
@@ -34,16 +37,23 @@ pub struct Row {
     pub(crate) needs_leader: bool,
     /// Whether, with these words, its reply and its item don't depend on what the key held at all.
     pub(crate) is_blind: fn(&[Bytes]) -> bool,
+    /// About the most that it adds to a string beside these words.
+    pub(crate) padding_bytes: fn(&[Bytes]) -> usize,
     pub(crate) is_plain_read: bool,
+    /// Whether it reads only a few pages for each word, beside those of what it removes.
+    pub(crate) is_narrow: bool,
     /// Whether it only reads, and its reply depends on the seed.
     pub(crate) is_random: bool,
     pub(crate) target: Option<Target>,
+    pub(crate) check: Option<Check>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Run {
     /// As one step for each key, in the cell that owns it.
-    InCells { number: CommandNumber, function: OnKey, combine: Combine },
+    InCells { number: CommandNumber, function: OnKey, fold: Fold },
+    /// On the whole items that one step for each key has read.
+    Joint(OnKeys),
     /// Beside the gateway, on records that have been read.
     Beside(OnKeys),
 }
@@ -61,11 +71,17 @@ pub enum KeyPlaces {
     All,
     /// Every other one, each with its value after it.
     Alternate,
+    /// As many as the first says, after it.
+    Counted,
+    /// A destination, and then as many as the second says.
+    FirstAndCounted,
+    /// All but the first.
+    Rest,
 }
 
 /// How the replies of a command's steps become its reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Combine {
+pub(crate) enum Fold {
     /// It is that of the last step.
     Last,
     /// It is the list of them.
@@ -74,7 +90,7 @@ pub enum Combine {
     Sum,
 }
 
-impl Combine {
+impl Fold {
     /// Takes all of `replies`, one for each step. If a step failed, so does the command.
     pub fn apply(self, replies: impl Iterator<Item = Reply>) -> Reply {
         let start = match self {
@@ -97,21 +113,31 @@ impl Combine {
 }
 
 impl KeyPlaces {
-    /// The places of the keys among `count` words.
-    pub fn among(self, count: usize) -> impl ExactSizeIterator<Item = usize> {
-        match self {
+    /// The places of the keys among these words. A wrong count of keys names as many as there can be.
+    pub fn among(self, words: &[Bytes]) -> impl ExactSizeIterator<Item = usize> + use<> {
+        let count = words.len();
+        let counted = |place: usize| {
+            let said = words.get(place).and_then(|word| crate::words::number(word).ok());
+            count.saturating_sub(place + 1).min(said.unwrap_or(0))
+        };
+        let places = match self {
             Self::First => (0..count.min(1)).step_by(1),
             Self::Second => (1..count.min(2)).step_by(1),
             Self::FirstTwo => (0..count.min(2)).step_by(1),
             Self::All => (0..count).step_by(1),
             Self::Alternate => (0..count).step_by(2),
-        }
+            Self::Counted => (1..1 + counted(0)).step_by(1),
+            Self::FirstAndCounted => (1..2 + counted(1)).step_by(1),
+            Self::Rest => (1..count).step_by(1),
+        };
+        // The destination comes before the count.
+        places.map(move |place| place - usize::from(self == Self::FirstAndCounted && place == 1))
     }
 }
 
 /// A command that only reads its first word's item.
 pub(crate) const fn read(number: u16, name: &'static str, arity: i64, function: OnKey) -> Row {
-    let run = Run::InCells { number: CommandNumber(number), function, combine: Combine::Last };
+    let run = Run::InCells { number: CommandNumber(number), function, fold: Fold::Last };
     Row::new(name, arity, false, KeyPlaces::First, run)
 }
 
@@ -123,6 +149,11 @@ pub(crate) const fn write(number: u16, name: &'static str, arity: i64, function:
 /// A command that writes, and whose effect on one key depends on another.
 pub(crate) const fn beside(name: &'static str, arity: i64, keys: KeyPlaces, run: OnKeys) -> Row {
     Row::new(name, arity, true, keys, Run::Beside(run))
+}
+
+/// A command that only reads, and whose reply depends on all its items together.
+pub(crate) const fn joint(name: &'static str, arity: i64, keys: KeyPlaces, run: OnKeys) -> Row {
+    Row::new(name, arity, false, keys, Run::Joint(run))
 }
 
 impl Row {
@@ -141,13 +172,20 @@ impl Row {
             is_plain_read,
             is_random,
             target,
+            check: None,
+            padding_bytes: |_| 0,
+            is_narrow: false,
         }
     }
 
+    pub(crate) const fn checked_by(self, check: Check) -> Self {
+        Self { check: Some(check), ..self }
+    }
+
     /// Its function runs on each of these keys.
-    pub(crate) const fn on_each(mut self, keys: KeyPlaces, how: Combine) -> Self {
-        if let Run::InCells { combine, .. } = &mut self.run {
-            *combine = how;
+    pub(crate) const fn on_each(mut self, keys: KeyPlaces, how: Fold) -> Self {
+        if let Run::InCells { fold, .. } = &mut self.run {
+            *fold = how;
         }
         Self { keys, ..self }
     }
@@ -155,6 +193,10 @@ impl Row {
     /// It never looks at an item's contents, so it never waits for the disk to read them.
     pub(crate) const fn on_head(self) -> Self {
         Self { needs_value: |_| false, ..self }
+    }
+
+    pub(crate) const fn narrow(self) -> Self {
+        Self { is_narrow: true, ..self }
     }
 
     /// It overwrites its item without a look.
@@ -182,7 +224,7 @@ impl Row {
     pub fn number(&self) -> Option<CommandNumber> {
         match self.run {
             Run::InCells { number, .. } => Some(number),
-            Run::Beside(_) => None,
+            Run::Joint(_) | Run::Beside(_) => None,
         }
     }
 
@@ -192,7 +234,7 @@ impl Row {
             KeyPlaces::All => count == 0,
             KeyPlaces::Alternate => count == 1,
             KeyPlaces::Second => true,
-            KeyPlaces::First | KeyPlaces::FirstTwo => self.takes(count + 2),
+            _ => self.takes(count + 2),
         }
     }
 }

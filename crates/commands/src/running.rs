@@ -4,23 +4,30 @@
 //! gets an error reply.
 
 use bytes::Bytes;
+use huddle_base::UnixMillis;
 use huddle_wire::limits::VALUE_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step};
 
-use crate::command::Command;
+use crate::command::{Combine, Combining, Command};
 use crate::error::{Error, Limit};
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
 use crate::reply::Reply;
 use crate::row::{Row, Run};
 use crate::table;
+use crate::tree::{NO_PAGES, Pages};
 
 impl Keys {
     /// Runs a step on its key, which must be loaded, and returns its encoded [`Reply`]. After an error,
     /// these keys must be dropped.
     pub fn run(&mut self, step: &Step) -> Result<Bytes, Limit> {
+        self.run_on_pages(step, NO_PAGES)
+    }
+
+    /// The same, where only the head of the item may have been loaded.
+    pub fn run_on_pages(&mut self, step: &Step, pages: Pages<'_>) -> Result<Bytes, Limit> {
         self.context.meter.spend(0)?;
-        let mut key = self.key(&step.key);
+        let mut key = Key { pages, ..self.key(&step.key) };
         let reply = unless_limit(match &step.action {
             Action::Call(call) => run_call(&mut key, call),
             Action::Put { stored, lifetime_millis } => put(&mut key, stored, *lifetime_millis),
@@ -38,16 +45,40 @@ impl Keys {
     pub fn execute(&mut self, command: &Command) -> Result<Reply, Limit> {
         self.context.meter.spend(0)?;
         match command.row().run {
-            Run::Beside(function) => unless_limit(function(self, command.keys(), command.words())),
-            Run::InCells { function, combine, .. } => {
+            Run::Beside(function) | Run::Joint(function) => {
+                unless_limit(function(self, command.keys(), command.words()))
+            }
+            Run::InCells { function, fold, .. } => {
                 let run = |(position, name): (usize, &Bytes)| {
                     unless_limit(function(&mut self.key(name), command.step_words(position)))
                 };
                 let replies: Result<Vec<_>, _> =
                     command.keys().iter().enumerate().map(run).collect();
-                Ok(combine.apply(replies?.into_iter()))
+                Ok(fold.apply(replies?.into_iter()))
             }
         }
+    }
+}
+
+impl Combine {
+    /// Takes all of `replies`, one for each step. If a step failed, so does the command.
+    pub fn apply(&self, replies: impl Iterator<Item = Reply>) -> Reply {
+        let command = match &self.0 {
+            Combining::Folding(fold) => return fold.apply(replies),
+            Combining::Running(command) => command,
+        };
+        // Its transaction may have been committed, so no limit may stop it now. The replies have bounded its work.
+        let (mut keys, mut failure) = (Keys::new(UnixMillis(0), 0, usize::MAX), None);
+        keys.context.meter.work_bytes_max = usize::MAX / 2;
+        for (reply, name) in replies.zip(command.keys()) {
+            match reply {
+                Reply::Bulk(stored) => keys.load(name.clone(), Some(stored)),
+                Reply::Null => {}
+                error => failure = failure.or(Some(error)),
+            }
+        }
+        command.keys().iter().for_each(|name| keys.load(name.clone(), None));
+        failure.unwrap_or_else(|| keys.execute(command).map_err(Error::from).into())
     }
 }
 
@@ -68,12 +99,19 @@ pub fn is_blind(step: &Step) -> bool {
 
 /// About the most that a step adds to its item.
 pub fn growth_bytes_max(step: &Step) -> usize {
-    let padding = |call: &Call| {
-        row_of(call).filter(|row| row.name == "setrange")?;
-        usize::try_from(crate::words::integer(&call.words[0]).ok()?).ok()
-    };
+    let padding = |call: &Call| row_of(call).map(|row| (row.padding_bytes)(&call.words));
     let call = if let Action::Call(call) = &step.action { Some(call) } else { None };
     step.size_bytes() + call.and_then(padding).unwrap_or(0).min(VALUE_BYTES_MAX)
+}
+
+/// About the most that a step reads of an item that has pages.
+pub fn page_bytes_max(step: &Step) -> usize {
+    match &step.action {
+        Action::Call(call) if row_of(call).is_some_and(|row| row.is_narrow) => {
+            call.words.len().max(1) * crate::tree::LEAF_BYTES_MAX
+        }
+        _ => usize::MAX,
+    }
 }
 
 /// Whether a step can never change its item.

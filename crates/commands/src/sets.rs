@@ -3,27 +3,28 @@
 use bytes::Bytes;
 use huddle_wire::item::Kind::Set;
 
-use crate::collections::{self, Choice, choose, field, look_up};
+use crate::choosing::{Choice, choose, scan};
+use crate::collections::{self, field, look_up};
 use crate::error::Error;
 use crate::key::{Key, Replied};
 use crate::keys::Keys;
 use crate::reply::Reply;
 use crate::row::KeyPlaces::FirstTwo;
 use crate::row::{Row, beside, read, write};
-use crate::words::integer;
+use crate::words::count;
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
-    write(400, "sadd", -3, |key, words| add(key, words).map(Reply::count)),
-    write(401, "srem", -3, |key, words| collections::delete(key, Set, words).map(Reply::count)),
-    write(402, "spop", -2, pop),
+    write(400, "sadd", -3, |key, words| add(key, words).map(Reply::count)).narrow(),
+    write(401, "srem", -3, |key, words| collections::delete(key, Set, words).map(Reply::count)).narrow(),
+    write(402, "spop", -2, pop).narrow(),
     beside("smove", 4, FirstTwo, move_member),
     read(403, "smembers", 2, |key, _| choose(key, Set, Choice::All, |it| it.name()).map(Reply::Set)),
-    read(404, "scard", 2, |key, _| collections::count(key, Set)),
-    read(405, "sismember", 3, |key, words| Ok(are_members(key, words)?.remove(0))),
-    read(406, "smismember", -3, |key, words| are_members(key, words).map(Reply::Array)),
+    read(404, "scard", 2, |key, _| collections::count(key, Set).map(Reply::count)).narrow(),
+    read(405, "sismember", 3, |key, words| Ok(are_members(key, words)?.remove(0))).narrow(),
+    read(406, "smismember", -3, |key, words| are_members(key, words).map(Reply::Array)).narrow(),
     Row { is_random: true, ..read(407, "srandmember", -2, random_members) },
-    read(408, "sscan", -3, |key, words| collections::scan(key, Set, words)),
+    read(408, "sscan", -3, |key, words| scan(key, Set, words)),
 ];
 
 /// Says how many of the members are new.
@@ -40,21 +41,15 @@ fn are_members(key: &mut Key<'_>, names: &[Bytes]) -> Result<Vec<Reply>, Error> 
 fn pop(key: &mut Key<'_>, words: &[Bytes]) -> Replied {
     match words {
         [] => Ok(pop_up_to(key, 1)?.pop().unwrap_or(Reply::Null)),
-        [count] => {
-            let count = integer(count).ok().and_then(|count| count.try_into().ok());
-            pop_up_to(key, count.ok_or("ERR value is out of range, must be positive")?)
-                .map(Reply::Set)
-        }
+        [word] => pop_up_to(key, count(word)? as u64).map(Reply::Set),
         _ => Err(Error::Syntax),
     }
 }
 
 fn pop_up_to(key: &mut Key<'_>, count: u64) -> Result<Vec<Reply>, Error> {
-    let popped = choose(key, Set, Choice::Distinct(count), |it| it.name())?;
-    let name =
-        |reply: &Reply| if let Reply::Bulk(name) = reply { Some(name.clone()) } else { None };
-    collections::delete(key, Set, &Vec::from_iter(popped.iter().filter_map(name)))?;
-    Ok(popped)
+    let popped = choose(key, Set, Choice::Distinct(count), |it| it.member())?;
+    collections::delete(key, Set, &popped)?;
+    Ok(popped.into_iter().map(Reply::Bulk).collect())
 }
 
 /// `SRANDMEMBER key [count]`
@@ -74,7 +69,7 @@ fn move_member(keys: &mut Keys, names: &[Bytes], words: &[Bytes]) -> Replied {
         return Ok(Reply::flag(false));
     }
     let is_member = field(&mut keys.key(&names[0]), Set, &words[2])?.is_some();
-    keys.key(&names[1]).item.fields(Set)?;
+    collections::count(&mut keys.key(&names[1]), Set)?;
     if is_member && names[0] != names[1] {
         add(&mut keys.key(&names[1]), &words[2..])?;
         collections::delete(&mut keys.key(&names[0]), Set, &words[2..])?;

@@ -5,8 +5,8 @@
 //! ```
 //!
 //! A *placeholder* has only flags and an expiry, and means that the key doesn't exist (see the
-//! cell's `expiry`). A string's payload is the string. A hash's is in `fields`, and a set's is that
-//! of a hash with empty values.
+//! cell's `expiry`). A string's payload is the string. A small hash's is in `fields`, and a set's is that
+//! of a hash with empty values. Any other is in `trees`.
 //!
 //! The bytes may have come from another cell, so parsing gives some meaning to any bytes, and never
 //! panics.
@@ -20,6 +20,9 @@ const IS_PLACEHOLDER: u8 = 4;
 const IS_SET: u8 = 8;
 /// Only of a placeholder.
 const IS_WATCHED: u8 = 16;
+/// The top two bits are the [`Layout`]. Unless that is plain, a list has neither a hash's flag nor a set's, and a
+/// sorted set has both.
+const LAYOUT_SHIFT: u32 = 6;
 
 /// What precedes the payload of an item without an expiry.
 pub const HEAD_BYTES_MIN: usize = 1;
@@ -49,6 +52,27 @@ pub fn is_placeholder(bytes: &[u8]) -> bool {
     bytes.first().is_some_and(|flags| flags & IS_PLACEHOLDER != 0)
 }
 
+/// The form of a payload.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Layout {
+    /// A string, or a list of fields.
+    Plain,
+    /// Trees, with all their nodes.
+    Whole,
+    /// The roots of trees whose other nodes are in pages.
+    Head,
+    /// A head, and the pages that have changed.
+    Patch,
+}
+
+impl Layout {
+    #[inline]
+    pub(crate) fn of(stored: &[u8]) -> Self {
+        let number = stored.first().map_or(0, |flags| flags >> LAYOUT_SHIFT);
+        [Self::Plain, Self::Whole, Self::Head, Self::Patch][usize::from(number)]
+    }
+}
+
 /// An item that exists. Of a placeholder, only the expiry means anything.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Stored<'a> {
@@ -56,6 +80,8 @@ pub struct Stored<'a> {
     pub kind: Kind,
     /// It is deleted once the time of day is past this.
     pub expires_at: Option<UnixMillis>,
+    /// The form of its payload.
+    pub layout: Layout,
     /// Its contents.
     pub payload: &'a [u8],
 }
@@ -63,36 +89,41 @@ pub struct Stored<'a> {
 impl<'a> Stored<'a> {
     /// A string without an expiry.
     pub fn string(payload: &'a [u8]) -> Self {
-        Self { kind: Kind::String, expires_at: None, payload }
+        Self { kind: Kind::String, expires_at: None, layout: Layout::Plain, payload }
     }
 
     /// Reads what [`Self::encode`] made.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Self {
         let (&flags, rest) = bytes.split_first().unwrap_or((&0, &[]));
-        let kind = match flags & (IS_HASH | IS_SET) {
-            0 => Kind::String,
-            IS_SET => Kind::Set,
-            _ => Kind::Hash,
+        let layout = Layout::of(bytes);
+        let kind = match (flags & (IS_HASH | IS_SET), layout) {
+            (0, Layout::Plain) => Kind::String,
+            (0, _) => Kind::List,
+            (IS_SET, _) => Kind::Set,
+            (IS_HASH, _) | (_, Layout::Plain) => Kind::Hash,
+            _ => Kind::SortedSet,
         };
         if flags & HAS_EXPIRY != 0
             && let Some((expiry, payload)) = rest.split_first_chunk()
         {
             let expires_at = Some(UnixMillis(i64::from_le_bytes(*expiry)));
-            return Self { kind, expires_at, payload };
+            return Self { kind, expires_at, layout, payload };
         }
-        Self { kind, expires_at: None, payload: rest }
+        Self { kind, expires_at: None, layout, payload: rest }
     }
 
     /// The bytes to store.
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(HEAD_BYTES_MAX + self.payload.len());
         let kind = match self.kind {
-            Kind::String => 0,
+            Kind::String | Kind::List => 0,
             Kind::Hash => IS_HASH,
             Kind::Set => IS_SET,
+            Kind::SortedSet => IS_HASH | IS_SET,
         };
-        bytes.push(kind + u8::from(self.expires_at.is_some()) * HAS_EXPIRY);
+        let layout = (self.layout as u8) << LAYOUT_SHIFT;
+        bytes.push(layout + kind + u8::from(self.expires_at.is_some()) * HAS_EXPIRY);
         bytes.extend(self.expires_at.iter().flat_map(|at| at.0.to_le_bytes()));
         bytes.extend_from_slice(self.payload);
         bytes

@@ -11,15 +11,15 @@ use crate::keys::Keys;
 use crate::numbers::{add_integer, read_floats};
 use crate::reply::Reply;
 use crate::row::KeyPlaces::{All, Alternate};
-use crate::row::{Combine, Row, beside, read, write};
-use crate::words::{integer, is};
+use crate::row::{Fold, Row, beside, read, write};
+use crate::words::{integer, is, number};
 
 #[rustfmt::skip]
 pub(crate) const ROWS: &[Row] = &[
     Row { is_plain_read: true, ..read(1, "get", 2, |key, _| get(key)) },
-    Row { is_plain_read: true, ..read(2, "mget", -2, get_or_null).on_each(All, Combine::Array) },
+    Row { is_plain_read: true, ..read(2, "mget", -2, get_or_null).on_each(All, Fold::Array) },
     Row { needs_value: set_needs_value, is_blind: set_is_blind, ..write(3, "set", -3, set) },
-    write(4, "mset", -3, |key, words| replace(key, &words[0], None)).on_each(Alternate, Combine::Last).blind(),
+    write(4, "mset", -3, |key, words| replace(key, &words[0], None)).on_each(Alternate, Fold::Last).blind(),
     beside("msetnx", -3, Alternate, set_all_if_absent),
     write(5, "setex", 4, |key, words| set_expiring(key, words, Unit::Seconds, "setex")).blind(),
     write(6, "psetex", 4, |key, words| set_expiring(key, words, Unit::Millis, "psetex")).blind(),
@@ -28,7 +28,7 @@ pub(crate) const ROWS: &[Row] = &[
     write(9, "getdel", 2, get_delete),
     write(10, "getex", -2, get_expire),
     write(11, "append", 3, |key, words| overwrite(key, length(key)?, &words[0])),
-    write(12, "setrange", 4, set_range),
+    Row { padding_bytes: |words| number(&words[0]).unwrap_or(0), ..write(12, "setrange", 4, set_range) },
     read(13, "getrange", 4, get_range),
     read(14, "substr", 4, get_range),
     read(15, "strlen", 2, |key, _| length(key).map(Reply::count)),
@@ -235,15 +235,32 @@ fn overwrite(key: &mut Key<'_>, offset: usize, bytes: &[u8]) -> Replied {
     let length = old_length.max(end);
     key.context.meter.check_size(Kind::String, length)?;
     key.context.meter.spend(offset.saturating_sub(old_length))?;
+    change(key, length, |string| string[offset..end].copy_from_slice(bytes));
+    Ok(Reply::count(length))
+}
+
+/// Pads the string with zeros to at least `length`, and lets `editor` change it.
+pub(crate) fn edit<T>(
+    key: &mut Key<'_>,
+    length: usize,
+    editor: impl FnOnce(&mut [u8]) -> T,
+) -> Result<T, Error> {
+    let old_length = self::length(key)?;
+    key.context.meter.check_size(Kind::String, length)?;
+    key.context.meter.spend(length.saturating_sub(old_length))?;
+    Ok(change(key, length.max(old_length), editor))
+}
+
+fn change<T>(key: &mut Key<'_>, length: usize, editor: impl FnOnce(&mut [u8]) -> T) -> T {
     // Only the first change copies the string. After it, nothing shares the buffer.
     let mut string = match std::mem::take(&mut key.item.body) {
         Body::Payload(_, string) => Vec::from(string),
         _ => Vec::new(),
     };
     string.resize(length, 0);
-    string[offset..end].copy_from_slice(bytes);
+    let result = editor(&mut string);
     key.item.set_string(string);
-    Ok(Reply::count(length))
+    result
 }
 
 fn increment(key: &mut Key<'_>, by: i64) -> Replied {

@@ -6,7 +6,9 @@ use huddle_wire::step::CommandNumber;
 
 use crate::row::Row;
 use crate::words::is;
-use crate::{dump, expiry, hashes, keyspace, sets, strings};
+use crate::{
+    algebra, bits, dump, expiry, hashes, keyspace, lists, sets, sketches, sorted_sets, strings,
+};
 
 /// Each module's rows, under the title that the documents give them. The commonest come first, since
 /// names are searched in order. Each module numbers its rows from its own hundred.
@@ -16,6 +18,11 @@ pub(crate) static FAMILIES: &[(&str, &[Row])] = &[
     ("hashes", hashes::ROWS),
     ("expiry", expiry::ROWS),
     ("sets", sets::ROWS),
+    ("sorted sets", sorted_sets::ROWS),
+    ("set algebra", algebra::ROWS),
+    ("lists", lists::ROWS),
+    ("bits", bits::ROWS),
+    ("HyperLogLog", sketches::ROWS),
 ];
 
 /// Every data command.

@@ -1,5 +1,6 @@
 //! Reading a command's words as Redis does.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use crate::numbers::parse_integer;
 
 /// How much of a client's word an error repeats, as in Redis.
 pub const ECHOED_BYTES_MAX: usize = 128;
+pub(crate) const NO_KEYS: &str = "ERR numkeys should be greater than 0";
 /// Redis's default `COUNT`.
 const PAGE_KEYS_DEFAULT: usize = 10;
 
@@ -22,6 +24,60 @@ pub fn is(word: &[u8], name: &str) -> bool {
 /// Reads a whole number, which must be written exactly as Redis would write it: no `+1` or `01`.
 pub fn integer(word: &[u8]) -> Result<i64, Error> {
     parse_integer(word).ok_or(Error::NotAnInteger)
+}
+
+/// Reads a whole number that has a negation.
+pub(crate) fn negatable(word: &[u8]) -> Result<i64, Error> {
+    let max = i64::MAX;
+    match integer(word)? {
+        i64::MIN => {
+            Err(format!("ERR value is out of range, value must between -{max} and {max}").into())
+        }
+        number => Ok(number),
+    }
+}
+
+/// Reads a whole number of at least `least`. Any other word gets `error`.
+pub(crate) fn at_least(least: usize, word: &[u8], error: &str) -> Result<usize, Error> {
+    let number = parse_integer(word).and_then(|number| usize::try_from(number).ok());
+    number.filter(|&number| number >= least).ok_or_else(|| error.into())
+}
+
+/// Reads how many members or elements to take.
+pub(crate) fn count(word: &[u8]) -> Result<usize, Error> {
+    at_least(0, word, "ERR value is out of range, must be positive")
+}
+
+/// What a word means, which must be one of these.
+pub fn either<T, const N: usize>(word: &[u8], meanings: [(&str, T); N]) -> Result<T, Error> {
+    meanings.into_iter().find_map(|(name, it)| is(word, name).then_some(it)).ok_or(Error::Syntax)
+}
+
+/// The ranks from `start` through `stop` among `total`. A negative one counts from the end.
+pub(crate) fn ranks(start: i64, stop: i64, total: usize) -> Range<usize> {
+    let place = |index: i64| if index < 0 { index + total as i64 } else { index };
+    let (start, end) = (place(start).max(0), place(stop).saturating_add(1).min(total as i64));
+    if start < end { start as usize..end as usize } else { 0..0 }
+}
+
+/// Checks the count of keys with which the words of `LMPOP` or `ZMPOP` begin.
+pub(crate) fn pop_key_count(_: &str, words: &[Bytes]) -> Result<(), Error> {
+    if at_least(1, &words[0], NO_KEYS)? < words.len() - 1 { Ok(()) } else { Err(Error::Syntax) }
+}
+
+/// Reads what follows their keys: `end [COUNT n]`.
+pub(crate) fn pop_options<T>(
+    words: &[Bytes],
+    end: fn(&[u8]) -> Result<T, Error>,
+) -> Result<(T, usize), Error> {
+    let end = end(&words[0])?;
+    let (count, rest) = match &words[1..] {
+        [name, word, rest @ ..] if is(name, "count") => {
+            (at_least(1, word, "ERR count should be greater than 0")?, rest)
+        }
+        rest => (1, rest),
+    };
+    if rest.is_empty() { Ok((end, count)) } else { Err(Error::Syntax) }
 }
 
 /// Reads a number of any type, however it is written.
@@ -53,7 +109,7 @@ pub fn unknown_subcommand(command: &str, verb: &[u8]) -> Error {
     format!("ERR unknown subcommand or wrong number of arguments for '{command} {verb}'").into()
 }
 
-/// The options of `SCAN`, `HSCAN` and `SSCAN`.
+/// The options of `SCAN` and its like.
 #[derive(Debug)]
 pub struct PageOptions {
     /// `MATCH`, unless it matches everything.

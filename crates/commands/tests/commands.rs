@@ -83,13 +83,14 @@ fn shown(reply: &Reply) -> String {
 
 /// Any command with words that often make sense.
 fn draw(random: &mut SmallRng) -> Option<Command> {
-    let words = "a a a b b 0 1 1 2 -3 900 1.5 x nx xx get ifeq ex px pxat keepttl persist gt match * withvalues usage";
+    let words = "a a a b b 0 1 1 2 -3 900 1.5 x nx xx get ifeq ex px pxat keepttl persist gt match * withvalues usage \
+        left right min before withscores byscore bylex rev limit count - + (1 [a inf incr or bit set u8";
     let words: Vec<_> = words.split(' ').collect();
     let row = *Vec::from_iter(rows()).choose(random).unwrap();
     let count = row.arity.unsigned_abs() as usize - 1
         + if row.arity < 0 { random.random_range(0..4) } else { 0 };
     let word = |place| {
-        if place == 0 { ["a", "b"].choose(random) } else { words.choose(random) }
+        if place == 0 { ["a", "b", "1", "2"].choose(random) } else { words.choose(random) }
             .copied()
             .unwrap()
             .into()
@@ -108,7 +109,13 @@ fn every_command_keeps_its_number() {
         ttl=205 pttl=206 expiretime=207 pexpiretime=208 hget=300 hmget=301 hgetall=302 hkeys=303 hvals=304 \
         hlen=305 hexists=306 hstrlen=307 hscan=308 hrandfield=309 hset=310 hmset=311 hsetnx=312 hdel=313 \
         hincrby=314 hincrbyfloat=315 sadd=400 srem=401 spop=402 smembers=403 scard=404 sismember=405 \
-        smismember=406 srandmember=407 sscan=408";
+        smismember=406 srandmember=407 sscan=408 \
+        lpush=500 rpush=501 lpushx=502 rpushx=503 lpop=504 rpop=505 lrange=506 llen=507 lindex=508 lpos=509 \
+        lset=510 linsert=511 lrem=512 ltrim=513 zadd=600 zincrby=601 zrem=602 zscore=603 zmscore=604 zcard=605 \
+        zrank=606 zrevrank=607 zrange=608 zrevrange=609 zrangebyscore=610 zrevrangebyscore=611 zrangebylex=612 \
+        zrevrangebylex=613 zcount=614 zlexcount=615 zremrangebyrank=616 zremrangebyscore=617 zremrangebylex=618 \
+        zpopmin=619 zpopmax=620 zrandmember=621 zscan=622 setbit=700 getbit=701 bitcount=702 bitpos=703 \
+        bitfield=704 bitfield_ro=705 pfadd=800";
     assert_eq!(numbered, fixed.split(' ').map(String::from).collect());
 }
 
@@ -153,7 +160,7 @@ fn no_step_and_no_record_from_another_process_panics() {
             Bytes::from_iter((0..random.random_range(0..most)).map(|_| random.random_range(0..12)))
         };
         let (stored, words) = (bytes(24), [(); 3].map(|()| bytes(3)));
-        let command = CommandNumber(random.random_range(0..5) * 100 + random.random_range(0..35));
+        let command = CommandNumber(random.random_range(0..9) * 100 + random.random_range(0..35));
         let call = Call { command, words: words[..random.random_range(0..4)].to_vec() };
         let (mut keys, step) =
             (Keys::new(TIME, 0, usize::MAX), Step { key: "k".into(), action: Action::Call(call) });
@@ -267,6 +274,7 @@ fn work_and_sizes_have_limits() {
     let (store, half) = (&mut Store::default(), "x".repeat(COLLECTION_BYTES_MAX / 2));
     store.run(&[format!("HSET h a {half}"), "SADD s a".into(), "SET f 1e4000".into()]).unwrap();
     assert_eq!(store.run(&[format!("HSET h b {half}")]), Err(Limit::Collection));
+    store.run(&[format!("HSET h a {}", &half[..1 << 19])]).unwrap();
     assert_eq!(store.run(&[format!("SETRANGE k {VALUE_BYTES_MAX} x")]), Err(Limit::String));
     for (line, times) in
         [("HGET h a", 200), ("INCRBYFLOAT f 1", 2000), ("SRANDMEMBER s -400000", 4)]

@@ -212,7 +212,7 @@ impl Unit {
             (_, Part::Command(command)) if !runs_beside => return self.add_steps(command),
             (data, part) => *data = Some(Data::Parts(vec![part])),
         }
-        Member::Data(1, Combine::Last)
+        Member::Data(1, Combine::LAST)
     }
 
     fn add_steps(&mut self, command: Command) -> Member {
@@ -247,8 +247,8 @@ impl Unit {
     pub fn take_replies(&mut self, replies: &mut impl Iterator<Item = Reply>) {
         self.data = None;
         for (_, member) in &mut self.members {
-            if let Member::Data(count, combine) = *member {
-                *member = Member::Ready(combine.apply(replies.by_ref().take(count)));
+            if let Member::Data(count, combine) = member {
+                *member = Member::Ready(combine.apply(replies.by_ref().take(*count)));
             }
         }
     }

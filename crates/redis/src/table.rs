@@ -230,7 +230,7 @@ impl Spec {
             Keys::At(places) => (places, words),
             Keys::Counted => (KeyPlaces::All, &words[2..][..huddle_script::key_count(words).ok()?]),
         };
-        Some(places.among(words.len()).map(|place| &words[place]))
+        Some(places.among(words).map(|place| &words[place]))
     }
 
     pub(crate) fn is(&self, command: Own) -> bool {

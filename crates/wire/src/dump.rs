@@ -8,20 +8,21 @@ use bytes::{Buf, BufMut, Bytes};
 
 use crate::CellId;
 use crate::guard::Version;
-use crate::item::{Contents, Item};
+use crate::item::{Contents, Item, Score};
 use crate::keyspace::Database;
-use crate::limits::{COLLECTION_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use crate::limits::{COLLECTION_BYTES_MAX, ELEMENTS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_base::UnixMillis;
 
 /// The most entries in one `HUDDLE.LOAD`. Guessed: enough to share each sync among many.
 pub const LOAD_ENTRIES_MAX: usize = 2048;
-/// The most bytes of entries in one `HUDDLE.LOAD`, unless it has only a string. Derived: the largest hash or set
-/// takes under 3 MiB.
+/// The most bytes of entries in one `HUDDLE.LOAD`, unless it has only one. Guessed.
 pub const LOAD_BYTES_MAX: usize = 4 << 20;
 
 const IS_HASH: u8 = 1;
 const HAS_EXPIRY: u8 = 2;
 const IS_SET: u8 = 4;
+const IS_LIST: u8 = 8;
+const IS_SORTED_SET: u8 = 16;
 
 /// One item, and where it belongs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,6 +103,8 @@ impl Entry {
             Contents::String(_) => 0,
             Contents::Hash(_) => IS_HASH,
             Contents::Set(_) => IS_SET,
+            Contents::List(_) => IS_LIST,
+            Contents::SortedSet(_) => IS_SORTED_SET,
         };
         output.put_u8(self.database.number() as u8);
         output.put_u8(kind | expires_at.map_or(0, |_| HAS_EXPIRY));
@@ -118,7 +121,14 @@ impl Entry {
                     put_bytes(output, value);
                 }
             }
-            Contents::Set(members) => {
+            Contents::SortedSet(members) => {
+                output.put_u32_le(members.len() as u32);
+                for (member, score) in members {
+                    put_bytes(output, member);
+                    output.put_f64_le(score.get());
+                }
+            }
+            Contents::Set(members) | Contents::List(members) => {
                 output.put_u32_le(members.len() as u32);
                 members.iter().for_each(|member| put_bytes(output, member));
             }
@@ -138,6 +148,10 @@ impl Entry {
                 Contents::Hash(take_list(input, |it| Ok((take_bytes(it)?, take_bytes(it)?)))?)
             }
             IS_SET => Contents::Set(take_list(input, take_bytes)?),
+            IS_LIST => Contents::List(take_list(input, take_bytes)?),
+            IS_SORTED_SET => Contents::SortedSet(take_list(input, |it| {
+                Ok((take_bytes(it)?, Score::new(it.try_get_f64_le()?).ok_or(Malformed)?))
+            })?),
             _ => return Err(Malformed),
         };
         Ok(Self { database, key, item: Item { contents, expires_at } })
@@ -146,7 +160,8 @@ impl Entry {
     /// The same for any order of its fields or members.
     pub fn into_digest(mut self) -> Digest {
         match &mut self.item.contents {
-            Contents::String(_) => {}
+            Contents::String(_) | Contents::List(_) => {}
+            Contents::SortedSet(members) => members.sort_unstable_by(|a, b| a.0.cmp(&b.0)),
             Contents::Hash(pairs) => pairs.sort_unstable(),
             Contents::Set(members) => members.sort_unstable(),
         }
@@ -155,25 +170,29 @@ impl Entry {
         xxhash_rust::xxh3::xxh3_128(&encoded).to_le_bytes()
     }
 
-    /// Whether a cluster can hold its key and its value.
+    /// Whether a cluster may be able to hold it. A collection takes a little more as it is stored, which only its cell judges.
     pub fn is_within_limits(&self) -> bool {
-        // A cell stores each field and each value after its length, in seven bits a byte.
-        let stored = |bytes: &Bytes| bytes.len() + (bytes.len().max(1).ilog2() / 7 + 1) as usize;
-        let (value_bytes, bytes_max): (usize, _) = match &self.item.contents {
-            Contents::String(value) => (value.len(), VALUE_BYTES_MAX),
-            Contents::Hash(pairs) => {
-                (pairs.iter().map(|it| stored(&it.0) + stored(&it.1)).sum(), COLLECTION_BYTES_MAX)
+        let (count, bytes): (_, usize) = match &self.item.contents {
+            Contents::String(value) => {
+                return self.key.len() <= KEY_BYTES_MAX && value.len() <= VALUE_BYTES_MAX;
             }
-            // A member is stored as a field with an empty value.
-            Contents::Set(members) => {
-                (members.iter().map(|it| stored(it) + 1).sum(), COLLECTION_BYTES_MAX)
+            Contents::Hash(pairs) => {
+                (pairs.len(), pairs.iter().map(|it| it.0.len() + it.1.len()).sum())
+            }
+            Contents::Set(all) | Contents::List(all) => {
+                (all.len(), all.iter().map(Bytes::len).sum())
+            }
+            Contents::SortedSet(all) => {
+                (all.len(), all.iter().map(|it| it.0.len() + size_of::<Score>()).sum())
             }
         };
-        self.key.len() <= KEY_BYTES_MAX && value_bytes <= bytes_max
+        self.key.len() <= KEY_BYTES_MAX
+            && count <= ELEMENTS_MAX
+            && count + bytes <= COLLECTION_BYTES_MAX
     }
 }
 
-/// Whether `input` is exactly one entry, and that is a string. Unlike a hash or a set, it takes no memory to decode.
+/// Whether `input` is exactly one entry, and that is a string. Unlike a collection, it takes no memory to decode.
 pub fn is_one_string(input: &Bytes) -> bool {
     count_strings(input) == Some(1)
 }
@@ -242,8 +261,8 @@ fn take_list<T>(
     input: &mut Bytes,
     take: fn(&mut Bytes) -> Result<T, Malformed>,
 ) -> Result<Vec<T>, Malformed> {
-    match input.try_get_u32_le()? {
-        0 => Err(Malformed),
-        count => (0..count).map(|_| take(input)).collect(),
+    match input.try_get_u32_le()? as usize {
+        count @ 1..=ELEMENTS_MAX => (0..count).map(|_| take(input)).collect(),
+        _ => Err(Malformed),
     }
 }

@@ -1,6 +1,6 @@
 //! What an item can be, what a read can ask of it, and what a write can do to it.
 //!
-//! An item is a string, a hash or a set, and may have an expiry. [`Projection`], [`Operation`] and [`Value`] are
+//! An item is a string or a collection, and may have an expiry. [`Projection`], [`Operation`] and [`Value`] are
 //! the client library's typed calls and their results, and the contents of log entries of formats 5 to 7.
 //! No message carries them: `huddle-commands` translates them to commands.
 
@@ -23,6 +23,26 @@ pub enum Kind {
     Hash,
     /// Distinct strings, its *members*. It has at least one.
     Set,
+    /// Strings in an order, its *elements*. It has at least one.
+    List,
+    /// Members, each with a score. It has at least one.
+    SortedSet,
+}
+
+/// What a sorted set's members are ordered by: a double that is a number, and not the negative zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Score(u64);
+
+impl Score {
+    /// None if it is not a number.
+    pub fn new(score: f64) -> Option<Self> {
+        (!score.is_nan()).then_some(Self((score + 0.0).to_bits()))
+    }
+
+    /// Its value.
+    pub fn get(self) -> f64 {
+        f64::from_bits(self.0)
+    }
 }
 
 /// A whole item, as a backup reads and writes it.
@@ -39,10 +59,14 @@ pub struct Item {
 pub enum Contents {
     /// A string.
     String(Bytes),
-    /// A hash's fields and values, in the order in which the fields were added.
+    /// A hash's fields and values. Those of a small one are in the order in which they were added.
     Hash(Vec<(Bytes, Bytes)>),
-    /// A set's members, in the order in which they were added.
+    /// A set's members, likewise.
     Set(Vec<Bytes>),
+    /// A list's elements, from its head.
+    List(Vec<Bytes>),
+    /// A sorted set's members, from the lowest score.
+    SortedSet(Vec<(Bytes, Score)>),
 }
 
 /// A question about one item. If the key doesn't exist, the answer is [`Value::Absent`], but to
@@ -323,7 +347,10 @@ impl Item {
         match &self.contents {
             Contents::String(value) => sized(value),
             Contents::Hash(pairs) => sized_pairs(pairs),
-            Contents::Set(members) => members.iter().map(sized).sum(),
+            Contents::Set(members) | Contents::List(members) => members.iter().map(sized).sum(),
+            Contents::SortedSet(members) => {
+                members.iter().map(|it| sized(&it.0) + 2 * size_of::<Score>()).sum()
+            }
         }
     }
 }
@@ -357,7 +384,8 @@ impl Value {
             Self::Item(item) => match &item.contents {
                 Contents::String(_) => 0,
                 Contents::Hash(pairs) => 2 * pairs.len(),
-                Contents::Set(members) => members.len(),
+                Contents::Set(members) | Contents::List(members) => members.len(),
+                Contents::SortedSet(members) => members.len(),
             },
             _ => 0,
         };

@@ -9,14 +9,18 @@ pub const KEY_BYTES_MAX: usize = 480;
 pub const QUALIFIED_KEY_BYTES_MAX: usize = KEY_BYTES_MAX + crate::keyspace::PREFIX_BYTES;
 /// The longest string.
 pub const VALUE_BYTES_MAX: usize = 16 << 20;
-/// The most that a hash's fields and values, or a set's members, may take with their lengths.
-pub const COLLECTION_BYTES_MAX: usize = 1 << 20;
+/// The most that a collection may take when it is stored whole. Derived: it travels in one frame, as a string does.
+pub const COLLECTION_BYTES_MAX: usize = VALUE_BYTES_MAX;
+/// The most fields, members or elements of one collection. Guessed: it bounds the memory of one that is decoded.
+pub const ELEMENTS_MAX: usize = 1 << 20;
+/// Limits on work and replies make room for one item that is larger than this. Guessed.
+pub const USUAL_ITEM_BYTES_MAX: usize = 1 << 20;
 /// The most keys in one command. Guessed.
 pub const COMMAND_KEYS_MAX: usize = 1 << 16;
 /// The work that one cell's share of a commit may do, counted in bytes read, made or copied. Guessed: on the
-/// widest hashes, a server's thread takes a tenth of a second for it. A string that is longer than any hash adds
-/// twice its length, since it is only copied.
-pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * COLLECTION_BYTES_MAX;
+/// widest hashes, a server's thread takes a tenth of a second for it. An item that is larger than usual adds
+/// twice its size.
+pub const WORK_BYTES_MAX: usize = (8 << 20) + 2 * USUAL_ITEM_BYTES_MAX;
 /// The longest script. Guessed.
 pub const SCRIPT_BYTES_MAX: usize = 1 << 20;
 /// The most that a script's keys and arguments may take. Guessed: any string, and several large hashes.
@@ -28,8 +32,8 @@ pub const REQUEST_KEYS_MAX: usize = 4096;
 pub const WRITE_OVERHEAD_BYTES: usize = 256;
 /// The most bytes of operations in one write, and of asks in one query.
 pub const ARGUMENTS_BYTES_MAX: usize = 3 << 20;
-/// The most bytes that the answers to one key's asks may take. It fits any hash whole. A longer
-/// string has room for itself.
+/// The most bytes that the answers to one key's asks may take. It fits any usual hash whole. A larger
+/// item has room for itself.
 pub const RESULTS_BYTES_MAX: usize = 8 << 20;
 /// A reply stops adding values once it holds this many bytes; the router asks again for the rest.
 pub const REPLY_BYTES_MAX: usize = 4 << 20;

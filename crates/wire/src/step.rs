@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX,
-    SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
+    COLLECTION_BYTES_MAX, COMMAND_KEYS_MAX, ELEMENTS_MAX, KEY_BYTES_MAX,
+    SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX, VALUE_BYTES_MAX, WORK_BYTES_MAX,
 };
 
 /// What each step or word counts toward a limit on bytes, beside its own bytes. Derived: no less
@@ -60,7 +60,7 @@ pub struct Call {
 pub enum Limit {
     #[error("ERR string exceeds maximum allowed size ({} MiB)", VALUE_BYTES_MAX >> 20)]
     String,
-    #[error("ERR hash or set exceeds maximum allowed size ({} MiB)", COLLECTION_BYTES_MAX >> 20)]
+    #[error("ERR collection exceeds maximum allowed size ({} MiB, or {ELEMENTS_MAX} elements)", COLLECTION_BYTES_MAX >> 20)]
     Collection,
     #[error("ERR a key is longer than {KEY_BYTES_MAX} bytes")]
     Key,

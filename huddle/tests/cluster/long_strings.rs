@@ -81,9 +81,9 @@ fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
     assert_eq!(pipe().atomic().del("a").query(redis), Ok(None::<(u8,)>));
     assert!(redis.get_del("a") == Ok(one) && redis.get("b") == Ok(two));
 
-    // A hash is no larger for it.
-    let error = redis.hset::<_, _, _, ()>("hash", "field", vec![7_u8; 1 << 20]).unwrap_err();
-    assert!(error.to_string().contains("1 MiB"), "{error}");
+    // A hash has the same limit.
+    let error = redis.hset::<_, _, _, ()>("hash", "field", vec![7_u8; 16 << 20]).unwrap_err();
+    assert!(error.to_string().contains("16 MiB"), "{error}");
 }
 
 #[test]

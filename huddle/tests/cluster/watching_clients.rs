@@ -124,8 +124,8 @@ fn commands_errors_and_unsupported_commands_are_counted_by_name() {
         MGET a              -> *1 $-1
         GET b               -> $-1
         GET                 -> -ERR wrong number...
-        LPUSH a 1           -> -ERR unknown command...
-        lpush a 2           -> -ERR unknown command...
+        BLPOP a 1           -> -ERR unknown command...
+        blpop a 2           -> -ERR unknown command...
         CLIENT TRACKING on  -> -ERR unknown subcommand...
         ",
     );
@@ -141,13 +141,13 @@ fn commands_errors_and_unsupported_commands_are_counted_by_name() {
     let counted =
         |line: &str| line.strip_prefix("huddle_unsupported_commands_total").map(str::to_owned);
     let counts: Vec<_> = metrics.lines().filter_map(counted).collect();
-    for count in [r#"{command="lpush"} 2"#, r#"{command="client|tracking"} 1"#] {
+    for count in [r#"{command="blpop"} 2"#, r#"{command="client|tracking"} 1"#] {
         assert!(counts.iter().any(|it| it == count), "{count} in {counts:?}");
     }
     assert!(counts.len() <= 129 && !metrics.contains("xadd"), "a stranger's are not counted");
     let log =
         fs::read_to_string(cluster.scratch.path().join("cluster/logs/gateway-0.log")).unwrap();
-    assert_eq!(log.matches("lpush").count(), 1, "{log}");
+    assert_eq!(log.matches("blpop").count(), 1, "{log}");
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn what_a_script_lacks_is_counted_once_for_each_call_and_logged() {
     let cluster = start();
     log_in(&cluster, "low").script(
         r#"
-        EVAL "redis.pcall('ZADD', 'k', 1, 'a') return redis.call('INCR', 'k')" 0 -> :1
+        EVAL "redis.pcall('XADD', 'k', 1, 'a') return redis.call('INCR', 'k')" 0 -> :1
         EVAL "redis.call('MEMORY', 'DOCTOR')" 1 k       -> -ERR...
         EVAL "pcall(function() return cjson.new end)" 1 k -> $-1
         EVAL "redis.call('KEYS', '*')" 1 k              -> -ERR...
@@ -166,7 +166,7 @@ fn what_a_script_lacks_is_counted_once_for_each_call_and_logged() {
         http_get(&cluster.manifest.gateways[0].http, "/metrics", Some("low")).unwrap();
     let log =
         fs::read_to_string(cluster.scratch.path().join("cluster/logs/gateway-0.log")).unwrap();
-    let once = ["zadd", "memory|doctor", "eval|new", "eval|keys", "eval|limit"];
+    let once = ["xadd", "memory|doctor", "eval|new", "eval|keys", "eval|limit"];
     for name in once {
         let line = format!("huddle_unsupported_commands_total{{command=\"{name}\"}} 1");
         assert!(metrics.lines().any(|it| it == line), "no {line}");

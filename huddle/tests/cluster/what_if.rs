@@ -50,14 +50,14 @@ fn the_verdict_names_what_limits_the_gain() {
 #[test]
 fn the_verdict_names_what_a_gateway_lacks_with_its_count_and_its_reason() {
     let others = [
-        "ZADD a 1 b",
-        "LPUSH a b",
-        "LPUSH a c",
+        "XADD a 1 b",
+        "BLPOP a b",
+        "BLPOP a c",
         "MSET {a}b 1 {a}c 2",
         "client tracking on",
         "SELECT 16",
     ];
     let report = simulate(pages(10).chain(others.map(String::from)), 0.04, "");
-    let named = "these: 2 LPUSH, 1 CLIENT TRACKING, 1 SELECT (DB index is out of range), 1 ZADD. ";
+    let named = "these: 2 BLPOP, 1 CLIENT TRACKING, 1 SELECT (DB index is out of range), 1 XADD. ";
     says(report.split("\n\n").next().unwrap(), &["lacks some of your commands", named]);
 }

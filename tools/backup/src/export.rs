@@ -136,6 +136,12 @@ fn transaction(Entry { key, item, .. }: &Entry) -> Vec<Cmd> {
         Contents::Hash(pairs) => adding(&on_key("HSET"), pairs, |command, (field, value)| {
             command.arg(&field[..]).arg(&value[..]);
         }),
+        Contents::List(elements) => adding(&on_key("RPUSH"), elements, plain),
+        Contents::SortedSet(members) => {
+            adding(&on_key("ZADD"), members, |command, (member, score)| {
+                command.arg(score.get()).arg(&member[..]);
+            })
+        }
         Contents::Set(members) => adding(&on_key("SADD"), members, plain),
     });
     commands.extend(item.expires_at.map(|at| on_key("PEXPIREAT").arg(at.0).clone()));

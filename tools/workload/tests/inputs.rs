@@ -30,7 +30,7 @@ const CAPTURE: &str = r#"OK
 1700000000.005000 [0 10.0.0.1:1] "GET" "m2"
 1700000000.005001 [0 10.0.0.1:1] "EXEC"
 1700000000.006000 [3 unix:/redis.sock] "MSET" "a" "1" "b" "2"
-1700000000.007000 [0 10.0.0.1:1] "LPUSH" "list" "x"
+1700000000.007000 [0 10.0.0.1:1] "BLPOP" "list" "x"
 1700000000.008000 [0 lua] "GET" "scripted"
 1700000000.009000 [0 10.0.0.1:1] "MGET" "cut sh"#;
 
@@ -40,7 +40,7 @@ fn reads_that_a_connection_sent_together_are_one_query() {
     assert_eq!(read(CAPTURE).unwrap(), expected);
     let input = Input::read(CAPTURE.as_bytes(), &InputOptions::default()).unwrap();
     assert!(input.describe().contains("MONITOR"), "{}", input.describe());
-    assert_eq!(input.capture.unwrap().lacking, [("LPUSH".to_owned(), 1)]);
+    assert_eq!(input.capture.unwrap().lacking, [("BLPOP".to_owned(), 1)]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use huddle_base::probe;
 use huddle_history::commands::{
-    Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_reads, draw_writes, search,
+    Call, Command, Reply, UNKNOWN_CALLS_MAX, draw_on_collection, draw_reads, draw_writes, search,
 };
 use huddle_router::{Answered, Ticket, Uncommitted};
 use huddle_wire::KeyHash;
@@ -23,8 +23,9 @@ use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use crate::Workload;
 use crate::checks::{Checked, Promise, ensure};
-use crate::scenario::pick;
+use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, Micros, World};
 use guarded::Guarded;
 use pipelines::{Client, Request};
@@ -45,6 +46,7 @@ pub(crate) struct Commands {
     /// Each router's connections that have no pipeline.
     idle: BTreeMap<usize, Vec<Client>>,
     has_scripts: bool,
+    has_collections: bool,
     /// Scripts and watched transactions that are between two steps.
     waiting: Vec<Open>,
     /// When the last of each key's saved scripts that read the time was sent.
@@ -76,12 +78,18 @@ enum Asked {
 }
 
 impl Commands {
+    /// Such items are some hundred times as large as the others.
+    pub fn make_room_for_collections(scenario: &mut Scenario) {
+        scenario.settings.capacity_bytes *= 256;
+        scenario.settings.inbound_bytes_per_second *= 256;
+    }
+
     /// Puts `keys` into their databases.
     pub fn new(
         random: &mut SmallRng,
         servers: usize,
         keys: &mut [Bytes],
-        has_scripts: bool,
+        workload: Workload,
     ) -> Self {
         keys.iter_mut().for_each(|key| any_database(random).qualify(key));
         Self {
@@ -90,7 +98,8 @@ impl Commands {
             unknown_calls: vec![0; keys.len()],
             open: BTreeMap::new(),
             idle: BTreeMap::new(),
-            has_scripts,
+            has_scripts: workload == Workload::Scripts,
+            has_collections: workload == Workload::Collections,
             waiting: Vec::new(),
             timed_saves: vec![0; keys.len()],
             scan: List { count: 2, ..List::default() },
@@ -159,7 +168,11 @@ impl World {
     }
 
     fn draw_read(&mut self, key: usize) -> Request {
-        draw_reads(&mut self.random, key).into_iter().map(|command| (key, command)).collect()
+        let mut reads = draw_reads(&mut self.random, key);
+        if self.commands().has_collections {
+            draw_on_collection(&mut self.random, key, &mut reads, false);
+        }
+        reads.into_iter().map(|command| (key, command)).collect()
     }
 
     fn send_writes(&mut self, router: usize) -> Checked {
@@ -175,7 +188,10 @@ impl World {
         keys.retain(|&key| self.commands().may_write(key));
         let mut requests = Vec::new();
         for &key in &keys {
-            let writes = draw_writes(&mut self.random, key, time);
+            let mut writes = draw_writes(&mut self.random, key, time);
+            if self.commands().has_collections {
+                draw_on_collection(&mut self.random, key, &mut writes, true);
+            }
             requests.push(Request::from_iter(writes.into_iter().map(|command| (key, command))));
             // One that lies between two writes shares their commit. The last must wait for it.
             if self.random.random_ratio(1, 4) {

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 use huddle_commands::{Error, Reply as Given};
-use huddle_history::commands::{Command, ExpireOption, Lifetime, Reply};
+use huddle_history::commands::{Command, ExpireOption, Lifetime, OnCollection, Reply};
 use huddle_router::Found;
 use huddle_wire::keyspace::{Database, unqualified};
 use huddle_wire::step::Step;
@@ -44,6 +44,10 @@ pub(super) fn words(key: &Bytes, command: &Command) -> Vec<Bytes> {
         Command::Hsetnx(field, value) => ("HSETNX", vec![field, value], "".into()),
         Command::Hdel(field) => ("HDEL", vec![field], "".into()),
         Command::Hincrby(field, by) => ("HINCRBY", vec![field], by.to_string()),
+        Command::Collection(command) => {
+            let (name, words) = command.words();
+            (name, vec![], words)
+        }
     };
     let rest = values.into_iter().map(String::as_str).chain(options.split_whitespace());
     [name.into(), key.clone()]
@@ -94,7 +98,7 @@ pub(super) fn found(found: &Found) -> Option<Given> {
 pub(super) fn reply(command: &Command, given: Given) -> Reply {
     let text = |given: Given| match given {
         Given::Bulk(bytes) | Given::Status(bytes) => {
-            Some(String::from_utf8_lossy(&bytes).into_owned())
+            Some(OnCollection::shortened(String::from_utf8_lossy(&bytes).into_owned()))
         }
         _ => None,
     };

@@ -5,7 +5,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::{Command, ExpireOption, Lifetime};
+use super::{Command, ExpireOption, Lifetime, OnCollection};
 
 const FIELDS: [&str; 4] = ["a", "b", "c", "d"];
 /// From far less than a write takes under faults, to more than a copy's lease.
@@ -27,6 +27,24 @@ pub fn draw_writes(random: &mut impl Rng, key: usize, now_unix_millis: i64) -> V
         });
     }
     commands
+}
+
+/// Replaces most of these commands, which either write or don't, with ones on a list or a sorted set.
+pub fn draw_on_collection(
+    random: &mut impl Rng,
+    key: usize,
+    commands: &mut [Command],
+    writes: bool,
+) {
+    for command in commands {
+        let is_for_any_type = matches!(
+            command,
+            Command::Del | Command::Persist | Command::Pexpireat(..) | Command::Type
+        );
+        if !random.random_ratio(1, if is_for_any_type { 2 } else { 50 }) {
+            *command = Command::Collection(OnCollection::draw(random, key, writes));
+        }
+    }
 }
 
 enum Type {

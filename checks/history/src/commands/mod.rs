@@ -8,6 +8,7 @@
 //! A write of unknown outcome may take effect once, at any later time, or never. Each multiplies the
 //! search, so a client should stop writing to a key that has [`UNKNOWN_CALLS_MAX`] of them.
 
+mod collections;
 mod draw;
 mod model;
 
@@ -16,7 +17,8 @@ use std::time::Instant;
 use porcupine_rs::{CheckResult, Operation};
 
 use crate::SEARCH_MAX;
-pub use draw::{draw_reads, draw_writes};
+pub use collections::OnCollection;
+pub use draw::{draw_on_collection, draw_reads, draw_writes};
 use model::Key;
 
 /// Guessed: the search then takes at most a few hundred times as long as without them.
@@ -72,6 +74,7 @@ pub enum Command {
     Hsetnx(String, String),
     Hdel(String),
     Hincrby(String, i64),
+    Collection(OnCollection),
 }
 
 /// What `SET` or `GETEX` does to the expiry.

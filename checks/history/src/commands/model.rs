@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use porcupine_rs::Model;
 
+use super::collections::Elements;
 use super::{Call, Command, ExpireOption, Lifetime, Reply, Span};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,6 +20,10 @@ enum Body {
     Absent,
     Text(String),
     Hash(BTreeMap<String, String>),
+    Collection {
+        is_sorted: bool,
+        elements: Elements,
+    },
 }
 
 /// The replies that a command may give.
@@ -99,14 +104,16 @@ impl Item {
         };
         let same = |reply| all(vec![self.clone()], reply);
         let between = |span| vec![(self.clone(), Expected::Between(span))];
-        let (got, is_hash) = (self.get(), matches!(self.body, Body::Hash(_)));
+        let got = self.get();
         match (command, self.expiry) {
             (Command::Pttl | Command::Pexpiretime, None) => {
                 same(Reply::Integer(if self.exists() { -1 } else { -2 }))
             }
             (Command::Pttl, Some(at)) => between(Span((at.0 - clocks.1).max(0), at.1 - clocks.0)),
             (Command::Pexpiretime, Some(at)) => between(at),
-            (Command::Set { get: true, .. } | Command::Getex(_), _) if is_hash => same(got),
+            (Command::Set { get: true, .. } | Command::Getex(_), _) if got == Reply::WrongType => {
+                same(got)
+            }
             (Command::Set { only_if_exists: Some(must), get, .. }, _) if *must != self.exists() => {
                 same(if *get { got } else { Reply::Nil })
             }
@@ -148,7 +155,7 @@ impl Item {
         match &self.body {
             Body::Absent => Reply::Nil,
             Body::Text(text) => Reply::Text(text.clone()),
-            Body::Hash(_) => Reply::WrongType,
+            _ => Reply::WrongType,
         }
     }
 
@@ -156,7 +163,7 @@ impl Item {
         match &self.body {
             Body::Absent => Ok(None),
             Body::Text(text) => Ok(Some(text)),
-            Body::Hash(_) => Err(Reply::WrongType),
+            _ => Err(Reply::WrongType),
         }
     }
 
@@ -169,6 +176,8 @@ impl Item {
                 Body::Absent => "none",
                 Body::Text(_) => "string",
                 Body::Hash(_) => "hash",
+                Body::Collection { is_sorted: false, .. } => "list",
+                Body::Collection { is_sorted: true, .. } => "zset",
             })),
             Command::Strlen => count(self.text()?.map_or(0, String::len)),
             Command::Del => count(std::mem::take(self).exists()),
@@ -184,11 +193,28 @@ impl Item {
                 self.body = Body::Text(text.clone());
                 count(text.len())
             }
+            Command::Collection(command) => {
+                let mut elements = match std::mem::take(&mut self.body) {
+                    Body::Absent => Elements::new(),
+                    Body::Collection { is_sorted, elements } if is_sorted == command.is_sorted => {
+                        elements
+                    }
+                    _ => return Err(Reply::WrongType),
+                };
+                let reply = command.run(&mut elements);
+                match elements.is_empty() {
+                    true => self.expiry = None,
+                    false => {
+                        self.body = Body::Collection { is_sorted: command.is_sorted, elements }
+                    }
+                }
+                reply
+            }
             _ => {
                 let mut fields = match std::mem::take(&mut self.body) {
                     Body::Absent => BTreeMap::new(),
                     Body::Hash(fields) => fields,
-                    Body::Text(_) => return Err(Reply::WrongType),
+                    _ => return Err(Reply::WrongType),
                 };
                 let reply = run_on_hash(&mut fields, command)?;
                 match fields.is_empty() {

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use huddle_base::SeededMap;
-use huddle_commands::{growth_bytes_max, needs_value, only_reads};
+use huddle_commands::{growth_bytes_max, needs_value, only_reads, page_bytes_max};
 use huddle_store::{HEADS_ONLY, Table};
 use huddle_wire::KeyHash;
 use huddle_wire::commit::shares::Share;
@@ -74,12 +74,15 @@ impl Work {
             (context.replica.table(), &context.state.shares, &share.commit);
         let (is_known, prepared_bytes) =
             (are_sizes_in_memory(table, &commit.steps), OnceCell::new());
-        let stored_bytes = |key: ItemKey<'_>| {
+        let stored_bytes = |step: &Step, key: ItemKey<'_>| {
             let prepared = shares
                 .locks()
                 .has(key.bytes)
                 .then(|| *prepared_bytes.get_or_init(|| shares.item_bytes_max()));
             let stored = match State::header(table, key).and_then(Header::owned) {
+                Some(item) if item.has_pages => {
+                    item.value_bytes.unwrap_or(0).min(page_bytes_max(step))
+                }
                 Some(item) => item.value_bytes.unwrap_or(0),
                 // The item may be on its way here.
                 None if !share.proofs.is_empty() => UNKNOWN_ITEMS_BYTES,
@@ -95,7 +98,7 @@ impl Work {
             let mut bytes = 0;
             if passes > 0 {
                 let stored = if is_known {
-                    stored_bytes(ItemKey { hash: item, bytes: &step.key })
+                    stored_bytes(step, ItemKey { hash: item, bytes: &step.key })
                 } else {
                     0
                 };

@@ -16,7 +16,8 @@ use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
 
 use super::records::{Got, frame_strings, is_unchanged, lend_changed};
 use crate::state::{
-    Changes, Item, ItemKey, Location, Record, Section, Slots, Versions, lend_all, missing_records,
+    Changes, Item, ItemKey, Location, PageReader, Record, Section, Slots, Versions, lend_all,
+    missing_records,
 };
 
 /// A change that is older than so many entries is called joint, which spares a look-up. Guessed:
@@ -203,9 +204,11 @@ pub(super) fn look_up(
             stored => {
                 let version = versions.of(index, true);
                 let version = if stored.is_some() { version } else { Version::ABSENT };
+                let (seen, pages) =
+                    (Seen { stored, version, wall_time }, PageReader::new(table, key));
                 let (answer, spent_bytes) =
-                    commands::answer(key.bytes, &Seen { stored, version, wall_time }, asks);
-                work_bytes += spent_bytes;
+                    commands::answer(key.bytes, &seen, asks, &|page| pages.get(page));
+                work_bytes += spent_bytes + pages.read_bytes();
                 answer
             }
         };

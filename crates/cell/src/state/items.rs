@@ -1,7 +1,7 @@
 //! Finding an item, and replacing its record while keeping the totals and indexes true.
 //!
 //! Invariant: every record is written through `replace_known`, which updates the totals, the key
-//! counts and the indexes with it. It doesn't check capacity: its callers do.
+//! counts, the pages and the indexes with it. It doesn't check capacity: its callers do.
 
 use bytes::Bytes;
 use huddle_store::Table;
@@ -12,7 +12,7 @@ use huddle_wire::{CellId, KeyHash, MoveId};
 
 use super::layout::{Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, scan_keys};
 use super::slots::{SlotRole, Slots};
-use super::{Applier, State};
+use super::{Applier, PageReader, State};
 
 /// A look-up by hash alone gives up after this many keys with that hash. Guessed: only a client
 /// that chooses colliding keys makes more than two.
@@ -29,9 +29,10 @@ pub(crate) enum Location<'a> {
 }
 
 impl State {
-    /// The encoded record of a key.
+    /// The encoded record of a key, with its whole item.
     pub fn copy_of_record(table: &dyn Table, key: ItemKey<'_>) -> Option<Bytes> {
-        key.within(Section::Records, |name| table.get(name))
+        let record = key.within(Section::Records, |name| table.get(name))?;
+        Some(PageReader::new(table, key).whole_record(record))
     }
 
     /// An owned item as it is offered to another cell, where it is to have `tag`.
@@ -136,6 +137,13 @@ impl Applier<'_> {
         new: Option<Record<'_>>,
     ) {
         self.keep_old_value(key, old);
+        let head = self.replace_pages(key, old, new.and_then(Record::value));
+        let new = match (new, &head) {
+            (Some(Record::Owned(item)), Some(head)) => {
+                Some(Record::Owned(Item { value: Some(head), ..item }))
+            }
+            _ => new,
+        };
         let at_home = self.state.keeps_directory(key);
         let totals = &mut self.state.totals;
         // A tombstone exists only to stop a home's pointer from dangling.

@@ -85,7 +85,7 @@ impl State {
         keys
     }
 
-    /// Counts and indexes every item afresh, and compares.
+    /// Counts and indexes every item afresh, follows its pages, and compares.
     pub fn key_counts_are_correct(&self, table: &dyn Table) -> bool {
         let (mut counts, mut expiries) = ([KeyCount::default(); DATABASES], Vec::new());
         scan_keys(table, Section::Records, KeyHash(0), |key, head| {
@@ -103,7 +103,10 @@ impl State {
             entry.map(|(place, key)| indexed.push((place, key.to_vec()))).is_some()
         });
         let is_above_floor = indexed.first().is_none_or(|(place, _)| *place >= self.expiry_floor);
-        counts == self.totals.key_counts && indexed == expiries && is_above_floor
+        counts == self.totals.key_counts
+            && indexed == expiries
+            && is_above_floor
+            && super::pages::pages_are_correct(table)
     }
 }
 

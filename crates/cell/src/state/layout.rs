@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
+use huddle_commands::trees::{has_pages, whole_bytes};
 use huddle_commands::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::KeyHash;
@@ -32,6 +33,8 @@ pub(crate) enum Section {
     Records = 9,
     /// An index of the owned items that have an expiry, by that time and then by name.
     Expiries = 10,
+    /// The pages of large collections, by name and then by number.
+    Pages = 11,
     /// During a recovery, what other cells have said that they own.
     Announced = 16,
     /// In a cell that was ever salvaged.
@@ -201,8 +204,9 @@ pub(crate) struct ItemHeader {
     pub epoch: u64,
     pub version: u64,
     pub tag: PlacementTag,
-    /// None for a tombstone.
+    /// What it takes whole. None for a tombstone.
     pub value_bytes: Option<usize>,
+    pub has_pages: bool,
     /// Whether the key exists: this is neither a tombstone nor a placeholder.
     pub exists: bool,
     pub expires_at: Option<UnixMillis>,
@@ -215,10 +219,19 @@ impl From<Record<'_>> for Header {
         match record {
             Record::Pointer(pointer) => Self::Pointer(pointer),
             Record::Owned(Item { epoch, version, tag, value }) => {
-                let value_bytes = value.map(<[u8]>::len);
+                let value_bytes = value.map(whole_bytes);
+                let has_pages = value.is_some_and(has_pages);
                 let exists = value.is_some_and(|value| !is_placeholder(value));
                 let expires_at = value.and_then(|value| Stored::parse(value).expires_at);
-                Self::Owned(ItemHeader { epoch, version, tag, value_bytes, exists, expires_at })
+                Self::Owned(ItemHeader {
+                    epoch,
+                    version,
+                    tag,
+                    value_bytes,
+                    has_pages,
+                    exists,
+                    expires_at,
+                })
             }
         }
     }
@@ -260,7 +273,7 @@ impl Header {
 /// What a record counts toward capacity. A pointer or a tombstone never counts more than the item
 /// that it replaces, so a Release or a delete always fits.
 pub(crate) fn charge_bytes(key: &[u8], value: Option<&[u8]>) -> u64 {
-    (key.len() + value.map_or(0, <[u8]>::len).saturating_sub(HEAD_BYTES_MIN)) as u64
+    (key.len() + value.map_or(0, whole_bytes).saturating_sub(HEAD_BYTES_MIN)) as u64
         + RECORD_OVERHEAD_BYTES
 }
 

@@ -23,6 +23,7 @@ mod layout;
 #[cfg(test)]
 mod model;
 mod old_writes;
+mod pages;
 mod parts;
 mod reconciling;
 mod recovery;
@@ -55,6 +56,7 @@ pub(crate) use layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all, missing_records,
     scan_keys, scan_keys_after, with_names,
 };
+pub(crate) use pages::PageReader;
 use parts::Border;
 pub(crate) use parts::PART_KEYS_MAX;
 pub(crate) use reconciling::{ReconcileCommand, Reconciling};

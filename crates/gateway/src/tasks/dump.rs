@@ -7,7 +7,7 @@ use huddle_commands::Reply;
 use huddle_commands::words::{is, number};
 use huddle_wire::dump::{
     Entry, IfExists, LOAD_BYTES_MAX, LOAD_ENTRIES_MAX, Loaded, count_strings, decode_versions,
-    encode_versions, entries, is_one_string,
+    encode_versions, entries,
 };
 use huddle_wire::keyspace::Cursor;
 
@@ -108,11 +108,8 @@ async fn store(
 
 fn decode(encoded: &Bytes) -> Result<Vec<Entry>, Error> {
     let too_many = || Error::Refused("too many entries at once".into());
-    if encoded.len() > LOAD_BYTES_MAX && !is_one_string(encoded) {
-        return Err(too_many());
-    }
-    let entries =
-        entries(encoded.clone()).take(LOAD_ENTRIES_MAX + 1).collect::<Result<Vec<_>, _>>();
+    let count_max = if encoded.len() > LOAD_BYTES_MAX { 1 } else { LOAD_ENTRIES_MAX };
+    let entries = entries(encoded.clone()).take(count_max + 1).collect::<Result<Vec<_>, _>>();
     let entries = entries.map_err(|error| Error::Refused(error.to_string()))?;
-    if entries.len() > LOAD_ENTRIES_MAX { Err(too_many()) } else { Ok(entries) }
+    if entries.len() > count_max { Err(too_many()) } else { Ok(entries) }
 }

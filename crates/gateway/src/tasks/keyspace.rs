@@ -23,7 +23,7 @@ pub fn scan_count(task: &Task) -> usize {
 pub async fn scan(words: &[Bytes], setting: &Setting<'_>, client: &Client) -> Replied {
     let (cursor, PageOptions { pattern, count, type_name, .. }) = parse_scan(words)?;
     let kind = match type_name.map(|name| type_named(&name)) {
-        Some(None) => return Ok(Reply::last_page(Vec::new())),
+        Some(None) => return Ok(Reply::page(0, Vec::new())),
         kind => kind.flatten(),
     };
     let options = ScanOptions { pattern, count: count.min(SCAN_KEYS_MAX), kind };

@@ -105,7 +105,7 @@ pub struct Pushed {
     pub is_read: bool,
     /// If it is a read that forms one query with those sent along with it, how many keys it has.
     pub read_keys: usize,
-    /// If Huddle lacks it, its name as Redis writes it: `lpush`, or `client|tracking`.
+    /// If Huddle lacks it, its name as Redis writes it: `xadd`, or `client|tracking`.
     pub unsupported: Option<String>,
 }
 

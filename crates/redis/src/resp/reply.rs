@@ -47,6 +47,7 @@ impl Outbox {
         let is_resp2 = self.protocol == Protocol::Resp2;
         match reply {
             Reply::Null => self.null(),
+            Reply::NullArray => self.null_array(),
             Reply::Status(word) => self.status(&word),
             Reply::Error(error) => self.error(error.to_bytes()),
             Reply::Integer(number) => self.header(b':', number),

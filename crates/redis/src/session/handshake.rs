@@ -80,8 +80,9 @@ fn keys_of(name: &[u8], arguments: &[Bytes]) -> Result<Reply, Error> {
 
 fn first_last_and_step(keys: Keys) -> [i64; 3] {
     match keys {
-        Keys::None | Keys::Counted => [0, 0, 0],
-        Keys::At(KeyPlaces::First) => [1, 1, 1],
+        Keys::None | Keys::Counted | Keys::At(KeyPlaces::Counted) => [0, 0, 0],
+        Keys::At(KeyPlaces::First | KeyPlaces::FirstAndCounted) => [1, 1, 1],
+        Keys::At(KeyPlaces::Rest) => [2, -1, 1],
         Keys::At(KeyPlaces::Second) => [2, 2, 1],
         Keys::At(KeyPlaces::FirstTwo) => [1, 2, 1],
         Keys::At(KeyPlaces::All) => [1, -1, 1],
@@ -91,7 +92,11 @@ fn first_last_and_step(keys: Keys) -> [i64; 3] {
 
 /// A command's name, arity and flags, where its keys are, and four lists that Redis 7 adds.
 fn describe(spec: &Spec) -> Reply {
-    let movable = (spec.keys == Keys::Counted).then_some("movablekeys");
+    let movable = matches!(
+        spec.keys,
+        Keys::Counted | Keys::At(KeyPlaces::Counted | KeyPlaces::FirstAndCounted)
+    )
+    .then_some("movablekeys");
     let flags = Reply::Array([spec.flag].into_iter().chain(movable).map(Reply::status).collect());
     let mut fields = vec![Reply::bulk(spec.name), Reply::Integer(spec.arity), flags];
     fields.extend(first_last_and_step(spec.keys).map(Reply::Integer));

@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::words::{echoed, integer, is};
-use huddle_commands::{Command, Error, KeyPlaces, Reply};
+use huddle_commands::{Command, Error, KeyPlaces, Reply, doubles};
 use huddle_wire::keyspace::Database;
 use mlua::{Lua, MultiValue, Value};
 
 use super::errors::raise;
-use super::numbers;
+
 use super::replies::{number_of, value_of};
 use crate::overlay::Overlay;
 
@@ -180,7 +180,7 @@ impl State<'_, '_> {
         for value in values {
             words.push(match (&value, number_of(&value)) {
                 (Value::String(text), _) => Bytes::copy_from_slice(&text.as_bytes()),
-                (_, Some(number)) => numbers::argument(number).into(),
+                (_, Some(number)) => doubles::text(number + 0.0).into(),
                 _ => {
                     return Err(
                         "ERR Lua redis lib command arguments must be strings or integers".into()

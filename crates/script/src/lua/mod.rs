@@ -18,7 +18,7 @@ mod calls;
 mod cjson;
 mod cmsgpack;
 mod errors;
-mod numbers;
+
 mod packing;
 mod random;
 mod redis;

@@ -1,13 +1,11 @@
 //! A command's reply as a Lua value, and a script's value as its reply.
 
 use bytes::Bytes;
-use huddle_commands::limits::{COLLECTION_BYTES_MAX, REPLY_DEPTH_MAX, VALUE_BYTES_MAX};
+use huddle_commands::limits::{REPLY_DEPTH_MAX, USUAL_ITEM_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_commands::{Error as CommandError, Reply};
 use mlua::{Error, IntoLua, Lua, Table, Value};
 
-use super::numbers;
-
-/// The longest reply. Guessed: it fits the widest hash. One string that is longer than any hash doesn't count.
+/// The longest reply. Guessed: it fits any usual hash. One long string doesn't count.
 pub const REPLY_BYTES_MAX: usize = 8 << 20;
 /// What each element counts beside its bytes. Derived: the least that it takes in RESP.
 const ELEMENT_BYTES: usize = 4;
@@ -25,8 +23,8 @@ pub fn value_of(lua: &Lua, reply: Reply, is_resp3: bool) -> mlua::Result<Value> 
         table.into_lua(lua)
     };
     match reply {
-        Reply::Null if is_resp3 => Ok(Value::Nil),
-        Reply::Null => Ok(Value::Boolean(false)),
+        Reply::Null | Reply::NullArray if is_resp3 => Ok(Value::Nil),
+        Reply::Null | Reply::NullArray => Ok(Value::Boolean(false)),
         Reply::Boolean(truth) => Ok(Value::Boolean(truth)),
         Reply::Status(word) => named("ok", string(&word)?),
         Reply::Error(error) => named("err", string(&error.to_bytes())?),
@@ -96,7 +94,7 @@ impl Converter {
             return self.line(&status).map(Reply::Status);
         }
         if let Some(number) = number_of(&field("double")?) {
-            return Ok(Reply::Double(numbers::double(number).into()));
+            return Ok(Reply::double(number));
         }
         if let Value::String(digits) = field("big_number")? {
             return self.line(&digits).map(Reply::BigNumber);
@@ -145,7 +143,7 @@ impl Converter {
 
     fn copy(&mut self, text: &mlua::LuaString) -> mlua::Result<Bytes> {
         let text = text.as_bytes();
-        let is_long = (COLLECTION_BYTES_MAX + 1..=VALUE_BYTES_MAX).contains(&text.len());
+        let is_long = (USUAL_ITEM_BYTES_MAX + 1..=VALUE_BYTES_MAX).contains(&text.len());
         self.count(if is_long && !self.has_long_string { 0 } else { text.len() })?;
         self.has_long_string |= is_long;
         Ok(Bytes::copy_from_slice(&text))

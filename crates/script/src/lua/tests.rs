@@ -99,7 +99,7 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "pcall(redis.call, 'FLUSHALL')",
         "redis.call('DEL', 'k') redis.call('SADD', 'k', 1) pcall(redis.call, 'SRANDMEMBER', 'k', -1e7)",
         "pcall(redis.call, 'HUDDLE.LOCATE', 'k')",
-        "redis.call('LPUSH', 'k', 1)",
+        "redis.call('XADD', 'k', 1)",
         "pcall(string.rep, 'x', 1e8)",
         "xpcall(function() return string.rep('x', 1e8) end, function() end)",
         "return cjson.new()",
@@ -116,7 +116,7 @@ fn a_script_that_passes_one_of_our_limits_changes_nothing_even_if_it_catches_the
         "cjson.decode('[1e999]')",
         r#"pcall(cjson.decode, '[' .. string.rep('{"":0},', 1e6) .. '0]')"#,
         "local v = string.rep('x', 1e6) pcall(cjson.encode, {v, v, v, v, v, v, v, v, v, v})",
-        "return redis.pcall('LPUSH', 'k', 1)",
+        "return redis.pcall('XADD', 'k', 1)",
     ] {
         let ending = run(&format!("redis.call('SET', 'k', 1) {passing}"));
         assert!(matches!(ending, Ending::Stopped(_)), "{passing}: {ending:?}");

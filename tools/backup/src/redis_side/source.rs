@@ -9,12 +9,14 @@ use std::fmt::{self, Display};
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use huddle_base::UnixMillis;
+use huddle_commands::dump::can_be_stored;
+use huddle_commands::type_named;
 use huddle_launch::{convert, error_code};
 use huddle_net::clock;
 use huddle_wire::dump::Entry;
-use huddle_wire::item::{Contents, Item, Kind};
+use huddle_wire::item::{Contents, Item, Kind, Score};
 use huddle_wire::keyspace::Database;
-use huddle_wire::limits::{COLLECTION_BYTES_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
+use huddle_wire::limits::{ELEMENTS_MAX, KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use redis::{Cmd, Value, cmd};
 
 use super::address::Address;
@@ -28,10 +30,8 @@ const SCAN_KEYS: usize = 1000;
 const DATABASES_MAX: usize = 1 << 16;
 /// The values asked for in one pipeline weigh about this much. Guessed.
 const PIPELINE_BYTES: usize = 4 << 20;
-/// A hash or a set with more fields can't fit. Derived: nearly all of them take four bytes or more.
-const HASH_FIELDS_MAX: usize = COLLECTION_BYTES_MAX / 4;
-/// A hash that takes more of Redis's memory can't fit. Derived: over 200 bytes for each such field.
-const HASH_MEMORY_BYTES_MAX: usize = 64 << 20;
+/// A collection that takes more of Redis's memory can't fit. Derived: over 200 bytes for each element.
+const HASH_MEMORY_BYTES_MAX: usize = 256 << 20;
 /// What a field is taken to weigh, if Redis refuses `MEMORY USAGE`. Guessed.
 const FIELD_BYTES_ASSUMED: usize = 1024;
 /// How often one key may change under us before the import fails. Guessed.
@@ -214,10 +214,10 @@ impl Source {
             match convert::<String>(reply)?.as_str() {
                 "none" => {}
                 _ if key.len() > KEY_BYTES_MAX => visit(Found::Skipped(key, Skip::KeyTooLong))?,
-                "string" => wanted.push(Wanted { key, kind: Kind::String, size: 0 }),
-                "hash" => wanted.push(Wanted { key, kind: Kind::Hash, size: 0 }),
-                "set" => wanted.push(Wanted { key, kind: Kind::Set, size: 0 }),
-                other => visit(Found::Skipped(key, Skip::Type(other.to_owned())))?,
+                name => match type_named(name.as_bytes()) {
+                    Some(kind) => wanted.push(Wanted { key, kind, size: 0 }),
+                    None => visit(Found::Skipped(key, Skip::Type(name.to_owned())))?,
+                },
             }
         }
         Ok(wanted)
@@ -225,12 +225,12 @@ impl Source {
 
     /// Leaves out those that certainly don't fit. A reply that is an error tells nothing.
     fn learn_sizes(&mut self, mut all: Vec<Wanted>, visit: Visit) -> anyhow::Result<Vec<Wanted>> {
-        let length = |it: &Wanted| on_key(for_kind(it.kind, ["STRLEN", "HLEN", "SCARD"]), &it.key);
+        let length = |it: &Wanted| on_key(commands_for(it.kind).0, &it.key);
         let lengths = self.connection.pipeline(all.iter().map(length))?;
         all.iter_mut().zip(lengths).for_each(|(it, reply)| it.size = convert(reply).unwrap_or(0));
 
         // Redis walks a whole hash to weigh it, so only those of few enough fields are weighed.
-        let is_weighed = |it: &Wanted| it.kind != Kind::String && it.size <= HASH_FIELDS_MAX;
+        let is_weighed = |it: &Wanted| it.kind != Kind::String && it.size <= ELEMENTS_MAX;
         let weigh = |it: &Wanted| {
             cmd("MEMORY").arg("USAGE").arg(&it.key[..]).arg("SAMPLES").arg(0).to_owned()
         };
@@ -275,7 +275,7 @@ impl Source {
             if let Some(contents) = contents(kind, value)? {
                 let expires_at = (expiry >= 0).then(|| expiries_from.plus(expiry));
                 let entry = Entry { database, key, item: Item { contents, expires_at } };
-                visit(match entry.is_within_limits() {
+                visit(match can_be_stored(&entry) {
                     true if expiry < -1 => continue, // It expired between the two commands.
                     true if kind == Kind::Hash && self.has_field_expiries => {
                         hashes.push(entry);
@@ -364,7 +364,8 @@ impl Source {
 
 impl Wanted {
     fn value(&self) -> Cmd {
-        on_key(for_kind(self.kind, ["GET", "HGETALL", "SMEMBERS"]), &self.key)
+        let (_, name, words) = commands_for(self.kind);
+        on_key(name, &self.key).arg(words).to_owned()
     }
 
     fn expiry(&self, has_expiry_times: bool) -> Cmd {
@@ -390,11 +391,14 @@ fn field_expiries(key: &[u8], pairs: &[(Bytes, Bytes)]) -> Cmd {
     command
 }
 
-fn for_kind(kind: Kind, [on_string, on_hash, on_set]: [&str; 3]) -> &str {
+/// The command that gives an item's length, and the one that gives its value, with its words after the key.
+fn commands_for(kind: Kind) -> (&'static str, &'static str, &'static [&'static str]) {
     match kind {
-        Kind::String => on_string,
-        Kind::Hash => on_hash,
-        Kind::Set => on_set,
+        Kind::String => ("STRLEN", "GET", &[]),
+        Kind::Hash => ("HLEN", "HGETALL", &[]),
+        Kind::Set => ("SCARD", "SMEMBERS", &[]),
+        Kind::List => ("LLEN", "LRANGE", &["0", "-1"]),
+        Kind::SortedSet => ("ZCARD", "ZRANGE", &["0", "-1", "WITHSCORES"]),
     }
 }
 
@@ -413,11 +417,19 @@ fn contents(kind: Kind, reply: Value) -> anyhow::Result<Option<Contents>> {
         return Ok(convert::<Option<Vec<u8>>>(reply)?.map(|it| Contents::String(it.into())));
     }
     let mut parts = convert::<Vec<Vec<u8>>>(reply)?.into_iter().map(Bytes::from);
-    if kind == Kind::Set {
-        return Ok((parts.len() > 0).then(|| Contents::Set(parts.collect())));
+    if matches!(kind, Kind::Set | Kind::List) {
+        let contents = if kind == Kind::Set { Contents::Set } else { Contents::List };
+        return Ok((parts.len() > 0).then(|| contents(parts.collect())));
     }
     let pairs: Vec<_> = std::iter::from_fn(|| parts.next().zip(parts.next())).collect();
-    Ok((!pairs.is_empty()).then_some(Contents::Hash(pairs)))
+    if pairs.is_empty() || kind == Kind::Hash {
+        return Ok((!pairs.is_empty()).then_some(Contents::Hash(pairs)));
+    }
+    let scored = |(member, score): (Bytes, Bytes)| {
+        Some((member, Score::new(str::from_utf8(&score).ok()?.parse().ok()?)?))
+    };
+    let members = pairs.into_iter().map(scored).collect::<Option<_>>();
+    Ok(Some(Contents::SortedSet(members.context("a score is no number")?)))
 }
 
 impl Display for Skip {

@@ -8,6 +8,7 @@
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, probe};
+use huddle_commands::trees::whole_bytes;
 use huddle_commands::{
     Keys, Limit, Stored, is_blind, is_placeholder, needs_value, placeholder, watched_placeholder,
 };
@@ -23,7 +24,7 @@ use crate::state::items::Location;
 use crate::state::layout::{
     Header, Item, ItemHeader, ItemKey, Record, Section, charge_bytes, lend_all,
 };
-use crate::state::{Applier, State};
+use crate::state::{Applier, PageReader, State};
 
 /// A share of several keys is heavy if it has handled this much, and has steps left. Derived: replies
 /// count as work, so this keeps them within a frame.
@@ -78,8 +79,17 @@ impl RunKey<'_> {
 }
 
 impl Run<'_> {
+    /// A patch counts as itself, and not as its whole item.
     pub fn changed_bytes(&self) -> u64 {
-        self.keys.iter().filter(|key| key.new.is_some()).map(RunKey::new_bytes).sum()
+        let changed = |key: &RunKey<'_>| {
+            let unchanged_bytes = key
+                .new
+                .as_ref()?
+                .as_deref()
+                .map_or(0, |it| whole_bytes(it).saturating_sub(it.len()));
+            Some(key.new_bytes() - unchanged_bytes as u64)
+        };
+        self.keys.iter().filter_map(changed).sum()
     }
 }
 
@@ -202,9 +212,10 @@ impl Applier<'_> {
         let seed = (id.lane.0.0.0 ^ id.number).rotate_left(32) ^ self.index;
         let reply_bytes_max = commit.reply_bytes_max.min(LONGEST_REPLY_BYTES);
         let mut overlay = Keys::new(wall_time, seed, reply_bytes_max);
-        let mut loaded = 0_usize;
+        let (mut loaded, mut page_bytes) = (0_usize, 0);
         let mut run = |(position, (step, place)): (u32, (_, usize))| {
-            if keys.len() > 1 && overlay.work_bytes().max(overlay.reply_bytes()) >= WORK_BYTES_MAX {
+            let work_bytes = overlay.work_bytes() + page_bytes;
+            if keys.len() > 1 && work_bytes.max(overlay.reply_bytes()) >= WORK_BYTES_MAX {
                 probe::hit("cell: a share was too heavy for one entry");
                 return Err(Outcome::Heavy { keys: loaded as u32 - 1 });
             }
@@ -212,13 +223,16 @@ impl Applier<'_> {
                 overlay.load(keys[place].name.clone(), self.stored(&keys[place]));
                 loaded += 1;
             }
-            overlay.run(step).map_err(|limit| match limit {
+            let pages = PageReader::new(self.table, keys[place].key);
+            let reply = overlay.run_on_pages(step, &|page| pages.get(page));
+            page_bytes += pages.read_bytes();
+            reply.map_err(|limit| match limit {
                 Limit::Work if loaded > 1 => Outcome::Heavy { keys: loaded as u32 - 1 },
                 limit => Outcome::Limit { position, limit },
             })
         };
         let replies: Result<_, _> = (0..).zip(steps()).map(&mut run).collect();
-        self.state.work_bytes += overlay.work_bytes();
+        self.state.work_bytes += overlay.work_bytes() + page_bytes;
         let (replies, holds_until) = (replies?, overlay.holds_until());
         for (key, is_relative) in keys.iter_mut().zip(overlay.relative_expiries()) {
             key.is_expiry_relative = is_relative;
@@ -239,7 +253,7 @@ impl Applier<'_> {
     fn stored(&self, key: &RunKey<'_>) -> Option<Bytes> {
         let record = match key.needs_value {
             _ if !key.exists() => None,
-            true => State::copy_of_record(self.table, key.key),
+            true => key.key.within(Section::Records, |name| self.table.get(name)),
             false => lend_all(self.table, Section::Records, &[key.key], HEADS_ONLY, false).pop()?,
         };
         Record::into_value(record?).ok()?

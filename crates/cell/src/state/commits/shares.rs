@@ -14,6 +14,7 @@ use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, UnixMillis, probe};
 use huddle_commands::Stored;
+use huddle_commands::trees::has_pages;
 use huddle_store::Table;
 use huddle_wire::commit::shares::{Outcome, Share, ShareId, Verdict};
 use huddle_wire::commit::{CHANGED_BYTES_MAX, Committed, Rank, Times};
@@ -260,6 +261,11 @@ impl Applier<'_> {
                 None if is_new_here => None,
                 _ => continue,
             };
+            // A patch fits only the item that it was made from.
+            let is_same_item = old.is_some_and(|item| item.version <= share.index);
+            if change.value.as_deref().is_some_and(has_pages) && !is_same_item {
+                continue;
+            }
             self.state.changes.note_joint(self.index, key.hash);
             let value = change.into_value(time.0.saturating_sub(share.times.from.0));
             self.store(key, old, value.as_deref(), version);
