@@ -28,7 +28,7 @@ SETTLE_SECONDS, WARMUP_SECONDS = 5, 20
 # The load goes on for this long, while the last of a million sockets are read.
 READING_SECONDS_PER_SERVER = 0.01
 ITEMS_PER_SERVER, TALLOW_ITEMS = 1000, 2_000_000
-ROLES = "follower", "leader", "relay", "mirror", "coordinator"
+ROLES = "follower", "leader", "relay", "holder", "coordinator"
 DECIMALS = {"server_packets": 0, "gateway_packets": 0, "kilobytes": 1, "cpu_percent": 2, "connections": 0, "megabytes": 0}
 SOCKET = re.compile(r"\S+:(\d+) +\S+:(\d+) .*?ino:(\d+)(.*)")
 TOTALS = re.compile(r"\b(bytes_acked|bytes_received|data_segs_out|data_segs_in):(\d+)")
@@ -93,7 +93,7 @@ def print_roles(cluster, first, last):
         elif "cell" in state:
             # A relay sends each of its routers a notice at least once a second.
             is_relay = work["gateway_packets"] >= 1
-            roles["mirror" if state["mirror_copies"] else "relay" if is_relay else "follower"].append(work)
+            roles["holder" if state["bundle_copies"] else "relay" if is_relay else "follower"].append(work)
     for role in filter(roles.__contains__, ROLES):
         columns = [([work[name] for work in roles[role]], digits) for name, digits in DECIMALS.items()]
         figures = [f"{statistics.median(column):.{digits}f}/{max(column):.{digits}f}" for column, digits in columns]

@@ -22,7 +22,7 @@ from load import CONTENDED, ITEMS
 from record import Client, lines_of
 from scenarios.backups import saver_of
 from scenarios.commands import judge_structures, read_totals
-from scenarios.loud import COPIES, MIRRORS
+from scenarios.loud import COPIES, BUNDLES
 from scenarios.together import everything
 from structures import CELLS, STEPS, Session, prepare_scans, rarer_imitator
 from trial import Run
@@ -86,7 +86,7 @@ def load_with_commands(run, options, catalogue):
 def load_with_surges(run, options, _catalogue):
     """Locks and windows aren't judged: they last for less time than the machines' clocks may differ by."""
     end, is_ended = time.monotonic() + options.seconds, (run.folder / "end").exists
-    with everything(run, (MIRRORS, *COPIES) if options.mirrors else COPIES) as surge:
+    with everything(run, (BUNDLES, *COPIES) if options.bundles else COPIES) as surge:
         print("loading", flush=True)
         while time.monotonic() < end and not wait_for(is_ended, REST_SECONDS):
             with surge():
@@ -129,7 +129,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=3600)
     parser.add_argument("--no-drains", action="store_true")
     parser.add_argument("--together", action="store_true", help="surges, scripts and loud sets; give it to `judge` too")
-    parser.add_argument("--mirrors", action="store_true", help="with --together: mirrors must answer")
+    parser.add_argument("--bundles", action="store_true", help="with --together: bundles must answer")
     parser.add_argument("--clock-error", type=float, default=0.25, help="seconds by which the machines' clocks differ")
     parser.add_argument("--seed", default="1")
     options = parser.parse_args()

@@ -1,5 +1,6 @@
 """One run of one scenario: its cluster, its load, its faults and its verdicts."""
 
+import contextlib
 import json
 import os
 import random
@@ -14,7 +15,7 @@ from pathlib import Path
 import faults
 from check import Audit, report
 from cluster import COMEBACK_SECONDS, Cluster, wait_for
-from record import lines_of
+from record import Connection, GatewayError, lines_of
 
 HERE = Path(__file__).parent
 DEADLINE_SECONDS = 3
@@ -63,6 +64,20 @@ class Run:
         command += ["--seed", self.options.seed, "--clients", "8", *([] if census else ["--no-census"])]
         self.load = subprocess.Popen([*command, *arguments])
         time.sleep(5)
+
+    def keep_bundled(self, sets, database=0):
+        """Until the load stops, orders copies of these sets onto a few servers, beside any that ledgers buy."""
+
+        def order():
+            rng = random.Random(self.options.seed)
+            while not (self.record / "stop").exists():
+                with contextlib.suppress(OSError, GatewayError):
+                    connection = Connection(self.cluster.gateways[2].address)
+                    connection.call(["SELECT", str(database)])
+                    connection.call(["HUDDLE.BUNDLE", str(rng.choice([2, 5, 8, 11])), *rng.choice(sets)])
+                time.sleep(0.3)
+
+        threading.Thread(target=order, daemon=True).start()
 
     def any_gateway(self):
         return random.choice(self.cluster.gateways).address

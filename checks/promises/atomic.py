@@ -91,8 +91,8 @@ def own_clock(process: Process) -> None:
 
 
 def found_with_copies(c: AtomicCluster, servers: int) -> None:
-    """Transactions write lists of which gateways and mirrors hold copies."""
-    gateways = ["", "--threads 2", "--copies 0 --mirrors on", ""]
+    """Transactions write lists of which gateways and bundles hold copies."""
+    gateways = ["", "--threads 2", "--copies 0", ""]
     c.found(servers, options=f"{scenarios.MANY_MOVES} --read-limit 3000", gateways=gateways, prepare=own_clock)
     c.fill(c.client("loader", c.gateways[-1]), load.REGISTERS + load.LOUD)
     c.open_accounts()
@@ -100,6 +100,7 @@ def found_with_copies(c: AtomicCluster, servers: int) -> None:
     client.pipeline(multi([("APPEND", key, client.unique()) for key in LOUD_LISTS]))
     for gateway in c.gateways[:3]:
         c.run_apart(atomic_load.loud_reader, gateway)
+    c.run(load.bundler, c.gateways[-1], keys=LOUD_LISTS)
     c.run_apart(atomic_load.appender, is_loud=True)
     c.run_apart(atomic_load.appender, c.gateways[-1], is_loud=True)
     time.sleep(15)

@@ -13,20 +13,25 @@ const WORKLOADS: [&str; 6] = [
     "--workload expiries",
     "--workload collections",
 ];
-const MODES: [&str; 10] = [
+const MODES: [&str; 11] = [
     "",
     " --reading-threads",
-    " --mirrors",
-    " --mirrors --freezes",
-    " --mirrors --freezes --ambushes",
-    " --mirrors --freezes --ambushes --panels",
+    " --bundles",
+    " --bundles --freezes",
+    " --bundles --freezes --ambushes",
+    " --bundles --freezes --ambushes --panels",
+    " --bundles --reading-threads --siblings --freezes",
     " --siblings --freezes",
     " --stalls",
     " --death",
     " --wide",
 ];
 /// Only histories of strings can be judged after a loss.
-const RECOVERY_MODES: [&str; 2] = [" --wide --recoveries", " --wide --recoveries --freezes"];
+const RECOVERY_MODES: [&str; 3] = [
+    " --wide --recoveries",
+    " --wide --recoveries --freezes",
+    " --wide --recoveries --freezes --bundles",
+];
 
 #[derive(clap::Args)]
 pub struct Args {

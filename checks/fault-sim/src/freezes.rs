@@ -1,5 +1,5 @@
 //! Machines that are paused with their clocks, as a virtual machine may be: one alone, or several
-//! servers, mirrors and routers together. They wake with leases and copies that seem to hold.
+//! servers and routers together. They wake with leases and copies that seem to hold.
 
 use huddle_base::probe;
 use huddle_router::Reads;
@@ -67,8 +67,10 @@ impl World {
         let (clock, paused_until) = match process {
             Process::Server(server) => {
                 let host = &mut self.servers[server];
-                if host.node.as_ref().is_some_and(|node| node.mirror_counters().copies > 0) {
-                    probe::hit("sim: a mirror froze with copies");
+                let cell =
+                    host.node.as_ref().and_then(|node| node.status(host.clock.read(self.now)).cell);
+                if cell.is_some_and(|it| it.bundles.copies > 0) {
+                    probe::hit("sim: a holder froze with copies");
                 }
                 (&mut host.clock, &mut host.paused_until)
             }

@@ -120,8 +120,6 @@ pub struct Options {
     pub reading_threads: bool,
     /// Whether some routers are threads of one process.
     pub siblings: bool,
-    /// Whether routers read at mirrors.
-    pub mirrors: bool,
     /// Whether an operator keeps ordering bundles.
     pub bundles: bool,
     /// Whether machines are paused with their clocks. No router then trusts clocks. Not beside `death`.
@@ -156,9 +154,6 @@ pub fn run(seed: u64, options: Options) -> Tally {
     }
     planted::plant(options.bug);
     probe::take();
-    if options.mirrors {
-        world.scenario.routers.iter_mut().for_each(|it| it.mirrors = huddle_router::Mirrors::On);
-    }
     let result = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

@@ -30,9 +30,6 @@ struct Args {
     /// Make some routers threads of one process.
     #[arg(long)]
     siblings: bool,
-    /// Let routers read at mirrors.
-    #[arg(long)]
-    mirrors: bool,
     /// Keep ordering bundles, beside the few that ledgers buy.
     #[arg(long)]
     bundles: bool,
@@ -92,7 +89,6 @@ fn main() -> ExitCode {
         workload: args.workload,
         reading_threads: args.reading_threads,
         siblings: args.siblings,
-        mirrors: args.mirrors,
         bundles: args.bundles,
         freezes: args.freezes,
         ambushes: args.ambushes,

@@ -8,7 +8,7 @@ fn threads() -> usize {
 }
 
 fn usual() -> Options {
-    Options { freezes: true, ambushes: true, mirrors: true, ..Options::default() }
+    Options { freezes: true, ambushes: true, bundles: true, ..Options::default() }
 }
 
 fn check(seeds: u64, options: Options, probes: &[&str]) {
@@ -28,6 +28,8 @@ fn no_copy_is_old_when_holders_and_their_grantors_are_ambushed() {
         "cell: a session was fenced",
         "cell: a holder opened a later session",
         "holder: a grant came too late",
+        "cell: a list had another page",
+        "bundles: answered from a copy",
         "holder: a copy was granted again by its version",
         "router: a copy's session had been fenced",
     ];
@@ -44,10 +46,10 @@ fn nor_has_one_expired_or_a_part_of_a_transaction() {
 #[test]
 fn nor_is_one_old_when_panels_speak_for_the_owners() {
     let probes = ["cell: a fence was saved for another cell", "router: a panel spoke for owners"];
-    for (workload, mirrors) in
+    for (workload, bundles) in
         [(Workload::Strings, false), (Workload::Strings, true), (Workload::Transactions, true)]
     {
-        check(20, Options { workload, mirrors, panels: true, ..usual() }, &probes);
+        check(20, Options { workload, bundles, panels: true, ..usual() }, &probes);
     }
 }
 
@@ -64,12 +66,16 @@ fn a_planted_bug_in_any_rule_for_copies_is_caught() {
         Bug::ListUndoesGrant,
         Bug::DismissWithoutFence,
         Bug::HideUnappliedFence,
+        Bug::ForgetPush,
+        Bug::TakeLatePush,
+        Bug::TakePushOfEndedSession,
+        Bug::TakePageForList,
         Bug::FenceMissesPanel,
         Bug::TrustPartOfPanel,
     ] {
         let panels = matches!(bug, Bug::FenceMissesPanel | Bug::TrustPartOfPanel);
         let options =
-            Options { bug: Some(bug), panels, mirrors: !panels, stop_at_first: true, ..usual() };
+            Options { bug: Some(bug), panels, bundles: !panels, stop_at_first: true, ..usual() };
         let found = run_all(0..SEEDS, threads(), options).violations;
         assert!(found.values().any(|it| it.promise == Promise::Latest), "{bug:?}: {found:?}");
     }

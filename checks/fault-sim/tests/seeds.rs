@@ -132,18 +132,18 @@ fn reads_on_other_threads_keep_every_promise() {
 }
 
 #[test]
-fn reads_at_mirrors_keep_every_promise() {
+fn reads_from_bundles_keep_every_promise() {
     for (seeds, workload) in [(600, Workload::Strings), (200, Workload::Commands)] {
-        let tally = run(seeds, Options { workload, mirrors: true, ..Options::default() });
+        let tally = run(seeds, Options { workload, bundles: true, ..Options::default() });
         assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
         for probe in [
-            "mirror: answered from a copy",
-            "mirror: a copy was revoked",
-            "mirror: declined an item",
-            "mirror: a read waited for a refill",
+            "bundles: answered from a copy",
+            "bundles: a copy was revoked",
+            "bundles: a copy was turned down",
+            "bundles: a read waited for a new value",
             "holder: ignored a message for an earlier incarnation",
             "holder: a grant came too late",
-            "router: a mirrored key went to its owner",
+            "router: a key went on from a holder",
         ] {
             let ran = tally.probes.contains_key(probe);
             assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
@@ -224,12 +224,12 @@ fn machines_that_are_given_up_while_they_are_frozen_give_no_old_value() {
 
 #[test]
 fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
-    for (seeds, workload, mirrors) in [
+    for (seeds, workload, bundles) in [
         (300, Workload::Strings, false),
         (300, Workload::Strings, true),
         (150, Workload::Scripts, true),
     ] {
-        let tally = run(seeds, Options { workload, mirrors, freezes: true, ..Options::default() });
+        let tally = run(seeds, Options { workload, bundles, freezes: true, ..Options::default() });
         assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
         let probes = [
             "sim: a server froze",
@@ -238,7 +238,7 @@ fn machines_that_are_paused_with_their_clocks_give_no_old_value() {
             "sim: many froze together",
             "router: a copy wasn't confirmed",
         ];
-        for probe in probes.into_iter().chain(mirrors.then_some("sim: a mirror froze with copies"))
+        for probe in probes.into_iter().chain(bundles.then_some("sim: a holder froze with copies"))
         {
             let ran = tally.probes.contains_key(probe);
             assert!(ran || !cfg!(debug_assertions), "never ran: {probe}");
@@ -321,7 +321,6 @@ fn every_planted_bug_is_caught() {
                 | Bug::ReaderUsesEarlierCheck
                 | Bug::AnswerAnyHistory
                 | Bug::UseUnconfirmedCopy
-                | Bug::MirrorUsesUnconfirmedCopy
         );
         let broken: &[Promise] = match bug {
             Bug::AcknowledgeBeforeSync | Bug::CountHeldAsSynced => &[Promise::Durable],
@@ -332,7 +331,6 @@ fn every_planted_bug_is_caught() {
             | Bug::ForgetOwnAcknowledgement
             | Bug::ReaderUsesEarlierCheck
             | Bug::UseUnconfirmedCopy
-            | Bug::MirrorUsesUnconfirmedCopy
             | Bug::ReleaseChangedItem
             | Bug::OmitKey
             | Bug::VouchForShorterLog
@@ -340,7 +338,7 @@ fn every_planted_bug_is_caught() {
             | Bug::ReadPastPendingWrite
             | Bug::PublishAfterSending
             | Bug::IgnoreLeaseHolders
-            | Bug::MirrorKeepsRevoked
+            | Bug::BundleKeepsRevoked
             | Bug::ForgetRefill
             | Bug::SkipRevocation => &[Promise::Latest],
             Bug::DropStagedOnTimeout | Bug::CancelBeforeDecision => &[Promise::OneOwner],
@@ -362,7 +360,7 @@ fn every_planted_bug_is_caught() {
             | Bug::ExpireInMidQuery
             | Bug::LiveFromOwnShare
             | Bug::MixCopies
-            | Bug::MixMirrorsCopies
+            | Bug::MixBundledCopies
             | Bug::ForgetDelete
             | Bug::ForgetJointWrite
             | Bug::IgnoreHold => continue,
@@ -379,12 +377,12 @@ fn every_planted_bug_is_caught() {
             | Bug::TrustPartOfPanel
             | Bug::ExpireWithoutRevoking
             | Bug::HideRetirement => continue,
-            // `bundles.rs` catches these.
-            Bug::BundleKeepsRevoked
-            | Bug::ForgetPush
+            // `ambushes.rs` catches these, and `sessions::` and `bundles::` in the node's tests the last three.
+            Bug::ForgetPush
             | Bug::TakeLatePush
             | Bug::TakePushOfEndedSession
             | Bug::TakePageForList
+            | Bug::UseUnconfirmedBundle
             | Bug::UseCopyAfterClosing
             | Bug::LendWithoutExpiry => continue,
             // `siblings.rs` is for these.
@@ -407,9 +405,7 @@ fn every_planted_bug_is_caught() {
             }
             Bug::AdmitEverything => &[Promise::Overload],
             Bug::NeverSweep | Bug::RepeatWithoutPause => &[Promise::Rest],
-            Bug::StageBeyondCapacity | Bug::MirrorBeyondCapacity | Bug::BundleBeyondCapacity => {
-                &[Promise::Capacity]
-            }
+            Bug::StageBeyondCapacity | Bug::BundleBeyondCapacity => &[Promise::Capacity],
             Bug::AnswerAnyHistory => &[Promise::Latest],
             // Few runs freeze at the right moment. `read_checks::` in the replica's tests catches the first two,
             // and `frozen_clocks::` in the node's the last.
@@ -447,14 +443,8 @@ fn every_planted_bug_is_caught() {
         let options = Options {
             workload,
             reading_threads,
-            mirrors: matches!(
-                bug,
-                Bug::MirrorKeepsRevoked
-                    | Bug::MirrorBeyondCapacity
-                    | Bug::MirrorUsesUnconfirmedCopy
-            ),
+            bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),
             freezes,
-            bundles: bug == Bug::BundleBeyondCapacity,
             siblings: false,
             ambushes: false,
             panels: false,

@@ -40,9 +40,13 @@ fn they_are_so_on_reading_threads() {
 }
 
 #[test]
-fn they_are_so_at_mirrors_and_while_machines_are_paused_with_their_clocks() {
+fn they_are_so_from_bundles_and_while_machines_are_paused_with_their_clocks() {
     for freezes in [false, true] {
-        check(60, Options { mirrors: true, freezes, ..usual() }, &["mirror: answered from a copy"]);
+        check(
+            60,
+            Options { bundles: true, freezes, ..usual() },
+            &["bundles: answered from a copy"],
+        );
     }
 }
 
@@ -54,16 +58,16 @@ fn planted_bugs_in_commits_and_in_snapshots_are_caught() {
         Bug::MixOwnersAnswers,
         Bug::JudgeByLaterNews,
         Bug::MixCopies,
-        Bug::MixMirrorsCopies,
+        Bug::MixBundledCopies,
         Bug::ForgetDelete,
         Bug::ForgetJointWrite,
         Bug::ReadPastLock,
         Bug::AbortShareOnTimeout,
         Bug::AbortWithoutCancelling,
     ] {
-        let mirrors = bug == Bug::MixMirrorsCopies;
+        let bundles = bug == Bug::MixBundledCopies;
         let freezes = bug == Bug::JudgeByLaterNews;
-        let options = Options { bug: Some(bug), mirrors, freezes, stop_at_first: true, ..usual() };
+        let options = Options { bug: Some(bug), bundles, freezes, stop_at_first: true, ..usual() };
         let found = run_all(0..SEEDS, threads(), options).violations;
         assert!(found.values().any(|it| it.promise == Promise::Serializable), "{bug:?}: {found:?}");
     }

@@ -1,4 +1,4 @@
-"""Scenarios in which loud sets and hot keys are read hard, from copies and mirrors, and are written too."""
+"""Scenarios in which loud sets and hot keys are read hard, from copies and bundles, and are written too."""
 
 import contextlib
 import json
@@ -19,7 +19,7 @@ SETS = [[f"fan:0:set:{first}:{n}" for n in range(20)] for first in range(26)]
 LOUD, HOT = SETS[:2], [f"fan:0:hot:{n}" for n in range(6)]
 WRITTEN, RIVALLED = HOT[2:] + LOUD[0][:8] + LOUD[1][:4], HOT[:2] + LOUD[0][8:10]
 COPIES = "huddle_copy_hits_total", "huddle_copies_revoked_total"
-MIRRORS = "huddle_mirror_hits_total"
+BUNDLES = "huddle_bundle_hits_total"
 SET_BY_SCRIPT = "return redis.call('set', KEYS[1], ARGV[1])"
 
 
@@ -91,17 +91,19 @@ def loudness(run, *bench_arguments, is_scripted=True, query=query):
             yield
 
 
-def start(run, *arguments):
+def start(run, *arguments, bundled=False):
     """Gateways have three threads, and all servers share two cores."""
     run.start("--servers", 12, "--server-arg=--replace-after=0", *arguments, threads=1, copies=None)
     for gateway in run.cluster.gateways:
         gateway.command[gateway.command.index("--threads") + 1] = "3"
-    if "--gateway-arg=--mirrors=on" in arguments and "--copies" not in arguments:
-        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the mirrors' place
+    if bundled and "--copies" not in arguments:
+        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the bundles' place
     run.inflict(lambda cluster, _: faults.restart(cluster.gateways, 0))
     first = run.rng.randrange(64)
     pin(run.cluster.servers, [first, first + 1])
     run.start_load("--clients", "0", "--think", "0.5")
+    if bundled:
+        run.keep_bundled([*LOUD, HOT])
 
 
 def freeze_gateway_thread(cluster, rng):
@@ -126,18 +128,18 @@ def disorder(cluster, _rng):
     cuts.lose(cuts.cut(cluster.servers + cluster.gateways, cluster.servers), per_cent=4)
 
 
-def on_a_mirror(cluster, rng):
-    """The server with the most mirrored items is paused, or cut off from other servers while gateways reach it."""
-    mirror = [
-        max(cluster.servers, key=lambda server: (server.metric("huddle_server_mirror_copies") or 0, rng.random()))
+def on_a_holder(cluster, rng):
+    """The server with the most copies is paused, or cut off from other servers while gateways reach it."""
+    holder = [
+        max(cluster.servers, key=lambda server: (server.metric("huddle_server_bundle_copies") or 0, rng.random()))
     ]
     dice = rng.random()
     if dice < 0.2:
-        faults.restart(mirror, 1)
+        faults.restart(holder, 1)
     elif dice < 0.5:
-        faults.pause(mirror, rng.uniform(0.3, 2))
+        faults.pause(holder, rng.uniform(0.3, 2))
     else:
-        cuts.lose(cuts.cut(mirror, cluster.servers), cuts.cut(cluster.servers, mirror))
+        cuts.lose(cuts.cut(holder, cluster.servers), cuts.cut(cluster.servers, holder))
 
 
 FAULTS = [
@@ -166,18 +168,18 @@ def loud_sets_limited(run):
     loud_sets(run, "--read-limit", 3000)
 
 
-def loud_mirrors(run):
-    """The same with mirrors, and with faults aimed at them."""
-    start(run, "--read-limit", 3000, "--gateway-arg=--mirrors=on")
-    with counting(run, run.cluster.gateways, MIRRORS, at_least=100):
-        with counting(run, run.cluster.servers, "huddle_server_mirror_revoked_total", at_least=10), loudness(run):
-            run.inflict_all(FAULTS + [on_a_mirror] * 8)
+def loud_bundles(run):
+    """The same with bundles, and with faults aimed at them."""
+    start(run, "--read-limit", 3000, bundled=True)
+    with counting(run, run.cluster.gateways, BUNDLES, at_least=100):
+        with counting(run, run.cluster.servers, "huddle_server_bundle_revoked_total", at_least=10), loudness(run):
+            run.inflict_all(FAULTS + [on_a_holder] * 8)
 
 
-def full_mirrors(run):
-    """Servers fill up and empty again while they mirror. Their own items and the copies together must fit."""
-    capacity, names = 150_000, ("huddle_server_held_bytes", "huddle_server_mirror_bytes")
-    start(run, "--read-limit", 3000, "--gateway-arg=--mirrors=on", "--capacity", capacity)
+def full_bundles(run):
+    """Servers fill up and empty again while they hold bundles. Their own items and the copies together must fit."""
+    capacity, names = 150_000, ("huddle_server_held_bytes", "huddle_server_bundle_bytes")
+    start(run, "--read-limit", 3000, "--capacity", capacity, bundled=True)
 
     def filler(client, gateway, rng):
         key, is_rising = f"fill:{rng.randrange(300)}", time.monotonic() % 12 < 8
@@ -188,21 +190,21 @@ def full_mirrors(run):
         lines = (rng.choice(run.cluster.servers).get("/metrics") or "").splitlines()
         total = round(sum(float(line.split()[1]) for line in lines if line.split(" ")[0] in names))
         run.counts["most bytes of items and copies"] = max(run.counts.get("most bytes of items and copies", 0), total)
-        run.expect("a mirror's copies count toward its capacity (4)", total <= capacity, f"{total} bytes")
+        run.expect("a server's copies count toward its capacity (4)", total <= capacity, f"{total} bytes")
         time.sleep(0.02)
 
-    with counting(run, run.cluster.gateways, MIRRORS, at_least=100), loudness(run), beside(run, filler, gauge):
-        run.inflict_all([on_a_mirror, faults.kill_leader, faults.stutter])
+    with counting(run, run.cluster.gateways, BUNDLES, at_least=100), loudness(run), beside(run, filler, gauge):
+        run.inflict_all([on_a_holder, faults.kill_leader, faults.stutter])
 
 
 def loud_crowd(run):
-    """The same with default options and 70 more routers, so that relays and mirrors start by themselves."""
+    """The same with default options and 70 more routers, so that relays and bundles start by themselves."""
     start(run, "--read-limit", 3000)
     crowd = "--direct", "--clients", 70, "--rate", 1500
-    with counting(run, run.cluster.gateways, *COPIES, MIRRORS), loudness(run):
+    with counting(run, run.cluster.gateways, *COPIES, BUNDLES), loudness(run):
         with noise(run, [query(run.rng) for _ in range(2000)], run.cluster.gateways[:1], *crowd):
             time.sleep(10)
-            run.inflict_all(FAULTS + [on_a_mirror] * 4)
+            run.inflict_all(FAULTS + [on_a_holder] * 4)
 
 
 def paused_holder(run):
@@ -251,7 +253,7 @@ class LoudObserver(Observer):
 
 def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_seconds=0.1, is_placed=False):
     """Fan-out is counted from a capture, while loud sets are copied and rewritten, and servers fail."""
-    start(run, "--read-limit", read_limit, *arguments)
+    start(run, "--read-limit", read_limit, *arguments, bundled=proof == BUNDLES)
     watched, *others = run.cluster.gateways
     cuts.nft(f"""table ip marks {{
         chain leaving {{ type filter hook output priority 0; meta skgid {watched.group} ip dscp set cs1; }}
@@ -269,16 +271,15 @@ def loud_fanout(run, *arguments, proof=COPIES[0], read_limit=1000, rewrite_secon
         with noise(run, [query(run.rng) for _ in range(2000)], others[:1], "--clients", 4), beside(run, rewrite):
             with counting(run, [watched], proof, at_least=100):
                 time.sleep(15)
-                run.inflict_all([faults.kill_leader, faults.pause_leader, faults.pause_follower, on_a_mirror])
+                run.inflict_all([faults.kill_leader, faults.pause_leader, faults.pause_follower, on_a_holder])
     finally:
         run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()
         run.counts.update(observer.counts)
 
 
-def mirror_fanout(run):
-    """The same with mirrors."""
-    arguments = "--gateway-arg=--mirrors=on", "--copies", 0
-    loud_fanout(run, *arguments, proof=MIRRORS, read_limit=3000, rewrite_seconds=0.4, is_placed=True)
+def bundle_fanout(run):
+    """The same with bundles."""
+    loud_fanout(run, "--copies", 0, proof=BUNDLES, read_limit=3000, rewrite_seconds=0.4, is_placed=True)
 
 
-ALL = [loud_sets, loud_sets_limited, loud_mirrors, full_mirrors, loud_crowd, paused_holder, loud_fanout, mirror_fanout]
+ALL = [loud_sets, loud_sets_limited, loud_bundles, full_bundles, loud_crowd, paused_holder, loud_fanout, bundle_fanout]

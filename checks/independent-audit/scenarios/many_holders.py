@@ -10,7 +10,7 @@ from beside import beside, write_all
 from expectations import counting
 from noise import noise, pin
 from record import Client, GatewayError, shorten
-from scenarios.loud import COPIES, MIRRORS, disorder, on_a_mirror
+from scenarios.loud import COPIES, BUNDLES, disorder, on_a_holder
 from scenarios.written_sets import add_gateways
 
 HELD = [f"held:{n}" for n in range(24)]
@@ -95,12 +95,12 @@ def faults_of(run):
         sleepers, leader = rng.sample(keepers, 6), owner(cluster)[:1]
         write_behind(sleepers, lambda: faults.pause(leader + sleepers, 2.5))
 
-    on_servers = [kill_leader, kill_follower, pause_leader, pause_follower, on_a_mirror, disorder]
+    on_servers = [kill_leader, kill_follower, pause_leader, pause_follower, on_a_holder, disorder]
     return [*on_servers, kill_holders, pause_holders, cut_holders, pause_leader_and_holders]
 
 
 def many_holders(run, *arguments, total=60, proofs=COPIES):
-    """60 gateways, just under the number at which mirrors start. Servers share two cores."""
+    """60 gateways, just under the number from which they copy only steady items. Servers share two cores."""
     run.start("--servers", 12, "--read-limit", 3000, *arguments, threads=1, copies=None)
     run.start_load("--clients", "0", "--think", "0.5", census=False)
     add_gateways(run, total)
@@ -110,6 +110,8 @@ def many_holders(run, *arguments, total=60, proofs=COPIES):
     cluster.call("MSET", *[word for keys in OTHER_SETS for key in keys for word in (key, "v" * 200)])
     trace = [HELD if run.rng.random() < 0.8 else run.rng.choice(OTHER_SETS) for _ in range(2000)]
     keepers = cluster.gateways[:2] + cluster.gateways[3:]
+    if BUNDLES in proofs:
+        run.keep_bundled([HELD])
 
     def count_holders(run):
         holders = sum(bool(gateway.metric("huddle_copies")) for gateway in keepers)
@@ -125,14 +127,9 @@ def many_holders(run, *arguments, total=60, proofs=COPIES):
         run.expect("most gateways really held copies", run.counts["most holders at once"] > total / 2, "few did")
 
 
-def more_holders(run):
-    """The same with 96 gateways that are told not to use mirrors."""
-    many_holders(run, "--gateway-arg=--mirrors=off", total=96)
+def many_at_bundles(run):
+    """The same with 96 gateways, which read from bundles."""
+    many_holders(run, total=96, proofs=(BUNDLES,))
 
 
-def many_mirrored(run):
-    """The same with 96 gateways and the default options, so that they read at mirrors."""
-    many_holders(run, total=96, proofs=(MIRRORS,))
-
-
-ALL = [many_holders, more_holders, many_mirrored]
+ALL = [many_holders, many_at_bundles]

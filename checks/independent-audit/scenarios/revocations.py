@@ -11,7 +11,7 @@ import shim
 from beside import beside
 from expectations import TRUST_CLOCKS, counting
 from load import ITEMS, SHARED, query
-from scenarios.loud import COPIES, FAULTS, MIRRORS, on_a_mirror
+from scenarios.loud import COPIES, FAULTS, BUNDLES, on_a_holder
 from structures import CELLS, Session, is_error
 
 DATABASE, EXPIRY_MILLIS = 9, 80
@@ -117,10 +117,11 @@ def changed_copies(run):
     run.expect("the changed keys really had copies", copied >= 20, f"{copied} times")
 
 
-def changed_mirrors(run):
-    """The same when mirrors hold them."""
-    run.start("--servers", 12, "--copies", 0, "--gateway-arg=--mirrors=on", copies=0)
-    change_shared_keys(run, [MIRRORS], [faults.kill_leader, faults.stutter, on_a_mirror, on_a_mirror])
+def changed_bundles(run):
+    """The same when bundles hold them."""
+    run.start("--servers", 12, "--copies", 0, copies=0)
+    run.keep_bundled([SHARED], DATABASE)
+    change_shared_keys(run, [BUNDLES], [faults.kill_leader, faults.stutter, on_a_holder, on_a_holder])
 
 
 def sabotaged_copies(run):
@@ -138,4 +139,4 @@ def sabotaged_copies(run):
     change_shared_keys(run, COPIES, [cut_off_timelessly], writers=run.cluster.gateways[1:])
 
 
-ALL = [changed_copies, changed_mirrors, sabotaged_copies]
+ALL = [changed_copies, changed_bundles, sabotaged_copies]

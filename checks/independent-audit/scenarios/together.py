@@ -1,4 +1,4 @@
-"""Scenarios with overload, scripts, copies or mirrors, and faults, all at once. Each proves that all were at work."""
+"""Scenarios with overload, scripts, copies or bundles, and faults, all at once. Each proves that all were at work."""
 
 import contextlib
 import json
@@ -12,7 +12,7 @@ from expectations import check_pipelines, counting, make_certificates
 from hasty import hasty_of
 from noise import noise, pin
 from record import Client, Connection, GatewayError, lines_of, name_of, value_of
-from scenarios.loud import COPIES, FAULTS, HOT, LOUD, MIRRORS, loudness, on_a_mirror, query
+from scenarios.loud import COPIES, FAULTS, HOT, LOUD, BUNDLES, loudness, on_a_holder, query
 from scenarios.membership import drain_and_add
 from scenarios.power import LAZIER, cut_power, give_disks
 from scenarios.scripts import scripting
@@ -105,12 +105,13 @@ def everything(run, proofs=COPIES):
     run.expect("all was at work at once", run.counts.get("swaps by script, won"), "no script changed a loud key")
 
 
-def start(run, *arguments, short_of_cpu="servers"):
+def start(run, *arguments, short_of_cpu="servers", bundled=False):
     run.start("--servers", 12, *arguments, threads=1, copies=None)
     for gateway in run.cluster.gateways:
         gateway.command[gateway.command.index("--threads") + 1] = "2"
-    if "--gateway-arg=--mirrors=on" in arguments:
-        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the mirrors' place
+    if bundled:
+        run.keep_bundled([*LOUD, HOT])
+        run.cluster.gateways[0].command += ["--copies", "0"]  # or its own copies would answer in the bundles' place
     run.inflict(lambda cluster, _: faults.restart(cluster.gateways, 0))
     pin(getattr(run.cluster, short_of_cpu), [run.rng.randrange(64)])
     run.start_load("--clients", "1", "--write-once", "0.02", "--think", "0.05", "--pipeliners", "1", census=False)
@@ -145,22 +146,22 @@ def together_at_gateways(run):
     together(run, short_of_cpu="gateways")
 
 
-def together_with_mirrors(run):
-    """The same with mirrors, faults aimed at them, and mutual TLS."""
-    arguments = "--gateway-arg=--mirrors=on", "--certs", make_certificates(run, "certificates")
-    together(run, *arguments, proofs=(MIRRORS, *COPIES), kinds=KINDS + [on_a_mirror] * 8)
+def together_with_bundles(run):
+    """The same with bundles, faults aimed at them, and mutual TLS."""
+    arguments = "--certs", make_certificates(run, "certificates")
+    together(run, *arguments, proofs=(BUNDLES, *COPIES), kinds=KINDS + [on_a_holder] * 8, bundled=True)
 
 
 def together_in_a_crowd(run):
-    """The same with 70 more routers, so that relays and mirrors start by default. One gateway keeps no copies."""
+    """The same with 70 more routers, so that relays and bundles start by default. One gateway keeps no copies."""
     start(run, short_of_cpu="gateways")
     run.cluster.gateways[0].command += ["--copies", "0"]
     run.inflict(lambda cluster, _: faults.restart(cluster.gateways[:1], 0))
     crowd = "--direct", "--clients", 70, "--rate", 1000
-    with everything(run, (MIRRORS,)) as surge:
+    with everything(run, (BUNDLES,)) as surge:
         with noise(run, [query(run.rng) for _ in range(2000)], run.cluster.gateways[1:2], *crowd):
             time.sleep(15)
-            in_waves(run, surge, KINDS + [on_a_mirror] * 8)
+            in_waves(run, surge, KINDS + [on_a_holder] * 8)
     check_pipelines(run)
 
 
@@ -192,6 +193,6 @@ def together_while_draining(run):
 
 
 ALL = [
-    together, together_at_gateways, together_with_mirrors, together_in_a_crowd, together_without_power,
+    together, together_at_gateways, together_with_bundles, together_in_a_crowd, together_without_power,
     together_while_draining,
 ]  # fmt: skip

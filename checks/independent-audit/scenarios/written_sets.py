@@ -141,7 +141,7 @@ def written_set(run, *arguments, library_clients=LIBRARY_CLIENTS, loads_leader=F
 
 
 def written_set_limited(run):
-    """The same under a fixed read limit, so that the set is copied however busy the machine is, and with mirrors."""
+    """The same under a fixed read limit, so that the set is copied however busy the machine is, and with bundles."""
     written_set(run, "--read-limit", 3000, library_clients=70)
 
 

@@ -47,8 +47,8 @@ pub enum Bug {
     ReaderUsesEarlierCheck,
     /// A router uses its own copy before any cell has shown that its session has no fence.
     UseUnconfirmedCopy,
-    /// It so uses a mirror's.
-    MirrorUsesUnconfirmedCopy,
+    /// It so uses a bundle's.
+    UseUnconfirmedBundle,
     /// A leader grants copies to a session that isn't on the roster yet.
     GrantBeforeRoster,
     /// A leader grants a copy while a change to the item is on its way.
@@ -119,10 +119,6 @@ pub enum Bug {
     LeaveLogFileWithoutHeader,
     /// Two replicas count a third again while their disks still say that it is excluded.
     CountExcludedReplica,
-    /// A mirror confirms a revocation, and keeps the copy.
-    MirrorKeepsRevoked,
-    /// A mirror keeps its copies when the server's own items need the room.
-    MirrorBeyondCapacity,
     /// A server confirms a revocation, and keeps the copy in its bundle.
     BundleKeepsRevoked,
     /// A server keeps its bundles when its own items need the room.
@@ -195,8 +191,8 @@ pub enum Bug {
     JudgeByLaterNews,
     /// A router takes its own copies to be no newer than the query.
     MixCopies,
-    /// It takes a mirror's copies to be.
-    MixMirrorsCopies,
+    /// It takes a bundle's copies to be.
+    MixBundledCopies,
     /// A cell dates an absent key as if it had always been absent.
     ForgetDelete,
     /// A cell dates a write of several keys as if each had been written alone.
@@ -223,7 +219,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 105] = [
+    pub const ALL: [Self; 103] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -231,7 +227,7 @@ impl Bug {
         Self::MixOwnersAnswers,
         Self::JudgeByLaterNews,
         Self::MixCopies,
-        Self::MixMirrorsCopies,
+        Self::MixBundledCopies,
         Self::ForgetDelete,
         Self::ForgetJointWrite,
         Self::IgnoreHold,
@@ -266,7 +262,7 @@ impl Bug {
         Self::TrustPartOfPanel,
         Self::HideRetirement,
         Self::UseUnconfirmedCopy,
-        Self::MirrorUsesUnconfirmedCopy,
+        Self::UseUnconfirmedBundle,
         Self::ReleaseChangedItem,
         Self::CancelBeforeDecision,
         Self::DropStagedOnTimeout,
@@ -290,8 +286,6 @@ impl Bug {
         Self::RepeatWithoutPause,
         Self::LeaveLogFileWithoutHeader,
         Self::CountExcludedReplica,
-        Self::MirrorKeepsRevoked,
-        Self::MirrorBeyondCapacity,
         Self::BundleKeepsRevoked,
         Self::BundleBeyondCapacity,
         Self::ForgetPush,

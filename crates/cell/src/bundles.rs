@@ -4,11 +4,10 @@
 
 use huddle_base::Time;
 use huddle_copies::Address;
-use huddle_wire::bundles::CopyHolders;
+use huddle_wire::ServerId;
 use huddle_wire::copies::{GrantorSays, ToGrantor, ToHolder};
 use huddle_wire::peer::PeerMessage;
 use huddle_wire::policy::ShelfReport;
-use huddle_wire::{KeyHash, ServerId};
 
 use crate::Cell;
 
@@ -35,28 +34,15 @@ impl Cell {
         self.copies.handle_message(now, &mut self.context, Address::Server(from), message);
     }
 
-    /// Gives up this server's bundles for good, so that no write waits for them once it has stopped.
+    /// Gives up this server's bundles for good, so that no write waits for them once it has stopped or left.
     pub fn close_bundles(&mut self, now: Time) {
         self.bundles.close(now);
+        self.advance_bundles(now);
     }
 
     /// What the market is to hear of them, with each heartbeat.
     pub fn report_on_bundles(&mut self, now: Time) -> ShelfReport {
         self.bundles.report(now)
-    }
-
-    /// Those that may hold a copy of the item; none if this replica doesn't lead.
-    pub fn copy_holders(&self, item: KeyHash) -> Option<CopyHolders> {
-        let mut holders = CopyHolders::default();
-        for address in self.copies.grantor.as_ref()?.holders(item) {
-            match address {
-                Some(Address::Server(server)) => holders.servers.push(server),
-                Some(Address::Router(_)) | None => holders.routers += 1,
-            }
-        }
-        holders.servers.sort_unstable();
-        holders.servers.dedup();
-        Some(holders)
     }
 
     /// Call it after applying entries, so that copies give way in the same turn.

@@ -112,7 +112,6 @@ impl Cell {
             RequestBody::List(list) => {
                 self.reading().answer_after_check(now, Question::List(requester, list))
             }
-            RequestBody::Mirror(_) => self.context.refuse(requester, Refusal::Invalid),
         }
     }
 
@@ -158,6 +157,12 @@ impl Cell {
             (Control::Copy { id, holder, keys }, Some(leader)) => {
                 leader.order_copies(now, context, Requester::new(connection, id), (holder, keys));
             }
+            (Control::GetCopyHolders { id, item }, Some(_)) => {
+                context.notify(
+                    connection,
+                    Notice::CopyHolders { id, holders: self.copies.holders(item) },
+                );
+            }
             (Control::Explain { id, key }, Some(leader)) => {
                 context.notify(connection, leader.explain(id, &key));
             }
@@ -175,6 +180,7 @@ impl Cell {
                 | Control::Copy { id, .. }
                 | Control::Explain { id, .. }
                 | Control::CountKeys { id }
+                | Control::GetCopyHolders { id, .. }
                 | Control::Backup { id, .. },
                 None,
             ) => {

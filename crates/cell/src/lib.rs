@@ -68,7 +68,7 @@
 //! *applied* (`applying`), because a Release may have landed first. The entry also records the outcome, so
 //! the router may send it again. Until then its keys are `pending`: a follower makes their readers wait.
 //!
-//! Before it enters the log, it waits until routers and mirrors have given up their `copies` of its keys,
+//! Before it enters the log, it waits until routers and servers have given up their `copies` of its keys,
 //! and while the log holds as much work as can be applied in a moment (`backlog`).
 //!
 //! A commit across cells is a two-phase commit too, but with locks. Each cell but one *prepares* its share,
@@ -107,7 +107,6 @@ mod leader;
 mod listing;
 mod losses;
 mod meter;
-mod mirrors;
 mod outbox;
 mod pending;
 mod proposal;

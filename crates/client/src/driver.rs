@@ -45,6 +45,8 @@ pub(crate) enum Call {
     Lock(Lock, Caller<Result<Locked, Vec<Bytes>>>),
     List(List, Caller<Option<Page>>),
     MakeWay,
+    /// The sender is dropped once that has been said.
+    CloseSession(oneshot::Sender<()>),
 }
 
 /// How long a call waits for the cluster.
@@ -129,8 +131,14 @@ impl Driver {
         self.router.set_waker(context.waker());
         while self.taken.len() < CALLS_PER_TURN_MAX {
             match self.calls.poll_recv(context) {
+                Poll::Ready(Some((Call::CloseSession(_caller), _))) => {
+                    self.close_session(clock::now())
+                }
                 Poll::Ready(Some(call)) => self.taken.push(call),
-                Poll::Ready(None) => return Poll::Ready(()),
+                Poll::Ready(None) => {
+                    self.close_session(clock::now());
+                    return Poll::Ready(());
+                }
                 Poll::Pending => break,
             }
         }
@@ -173,6 +181,7 @@ impl Driver {
                 Call::Lock(lock, caller) => {
                     register(self.router.lock(now, lock, Time::NEVER), caller, &mut self.lockers)
                 }
+                Call::CloseSession(_) => None,
                 Call::MakeWay => {
                     self.router.make_way(now);
                     None
@@ -185,6 +194,12 @@ impl Driver {
                 self.router.end_by(ticket, deadline);
             }
         }
+    }
+
+    fn close_session(&mut self, now: Time) {
+        self.router.close_session(now);
+        self.carry_out(now);
+        self.connections.flush(now, &mut self.router);
     }
 
     fn publish(&mut self) {

@@ -40,8 +40,8 @@ pub use huddle_commands::changes::{Change, Edit, Written};
 pub use huddle_commands::{Glob, glob_matches};
 pub use huddle_net::Security;
 pub use huddle_router::{
-    Answered, Counters, Found, LongestWait, Mirrors, Options as RouterOptions, Reads, Rejected,
-    Resolution, Shedding, Uncommitted, Waits,
+    Answered, Counters, Found, LongestWait, Options as RouterOptions, Reads, Rejected, Resolution,
+    Shedding, Uncommitted, Waits,
 };
 pub use huddle_wire::commit::{Commit, Committed, Lock, Locked, Rank, Seen, Version};
 pub use huddle_wire::data::Condition;
@@ -87,7 +87,7 @@ struct Inner {
     /// The router's limit on all queries' values.
     value_bytes_max: usize,
     /// A sibling keeps the task that works for it from ending.
-    _first: Option<Arc<Inner>>,
+    first: Option<Arc<Inner>>,
 }
 
 impl Client {
@@ -110,7 +110,7 @@ impl Client {
         let admin = Arc::new(AdminConnections::new(dialer));
         let (task, settled) = Task::spawn(router, &admin.dialer);
         drop(tokio::time::timeout(LEADER_SEARCH_TIMEOUT, settled).await);
-        let inner = Arc::new(Inner { task, admin, deadline, value_bytes_max, _first: None });
+        let inner = Arc::new(Inner { task, admin, deadline, value_bytes_max, first: None });
         Ok(Self { inner, database: Database::default(), patience: Patience::default() })
     }
 
@@ -128,7 +128,7 @@ impl Client {
             Task::spawn(Router::sibling(Arc::clone(&task.common), clock::now()), &admin.dialer);
         let (admin, first) = (admin.clone(), Arc::clone(&self.inner));
         let (deadline, value_bytes_max) = (*deadline, *value_bytes_max);
-        let inner = Inner { task, admin, deadline, value_bytes_max, _first: Some(first) };
+        let inner = Inner { task, admin, deadline, value_bytes_max, first: Some(first) };
         Self { inner: Arc::new(inner), ..*self }
     }
 
@@ -157,6 +157,16 @@ impl Client {
     /// for a caller who needs their memory, and who repeats this while that lasts.
     pub fn make_way(&self) {
         let _it_may_be_busy = self.inner.task.calls.try_send((Call::MakeWay, Patience::default()));
+    }
+
+    /// Stops using copies, in this client and its siblings, and tells their owners. Call it before the program
+    /// ends, or the next write to one of those keys waits a quarter of a second. Dropping the last handle does it too.
+    pub async fn give_up_copies(&self) {
+        let first = std::iter::successors(Some(&self.inner), |it| it.first.as_ref()).last();
+        let (caller, said) = oneshot::channel();
+        let call = (Call::CloseSession(caller), Patience::default());
+        drop(first.unwrap_or(&self.inner).task.calls.send(call).await);
+        _ = said.await;
     }
 
     /// The latest value of each key; none where it is known to be absent. A key that holds

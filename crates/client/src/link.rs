@@ -222,10 +222,7 @@ fn push_if_fit(
     is_alone: bool,
     room_bytes: &mut Option<usize>,
 ) -> Option<usize> {
-    let (before, is_read) = (
-        writer.queued_bytes(),
-        matches!(request.body, RequestBody::Read(_) | RequestBody::Mirror(_)),
-    );
+    let (before, is_read) = (writer.queued_bytes(), matches!(request.body, RequestBody::Read(_)));
     let room_bytes = match is_read && !is_alone {
         true => *room_bytes.get_or_insert_with(|| writer.room_bytes()),
         false => usize::MAX,

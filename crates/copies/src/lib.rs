@@ -34,18 +34,17 @@
 //! | 4 | The gateway wakes, and a query finds `x`. A's answer to a ping shows the fence, so the query asks A for `x`. |
 //! | 5 | The gateway opens session 2, and asks for its copies again by their versions. Only `x` is sent. |
 //!
-//! A [`Mirror`] is a server that holds copies for all routers. `journal/sessions-and-fences.md` has the reasons.
+//! A server's [`Bundles`] are copies for all routers, which leaders send it unasked.
+//! `journal/sessions-and-fences.md` and `journal/holding-bundles.md` have the reasons.
 
 mod bundles;
 mod fences;
 mod grantor;
 mod holder;
-mod mirror;
 mod sharing;
 
 pub use bundles::{BundleConfig, Bundles};
 pub use fences::{Fences, KnownFences};
 pub use grantor::{Action, Address, Counts, Grantor, Member, RosterChange, Wish};
 pub use holder::{Copies, Copy, Held, Keeper, Uncounted};
-pub use mirror::{Mirror, MirrorCounters};
 pub use sharing::{Lock, POISONED, Signal};

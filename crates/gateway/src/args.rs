@@ -48,9 +48,6 @@ pub struct Args {
     /// Leased copies of shared items that the whole gateway may keep; 0 is off
     #[arg(long, value_name = "N", default_value_t = RouterOptions::default().copies)]
     pub copies: usize,
-    /// When to read much-read items at servers that mirror them; auto is above 64 gateways and clients
-    #[arg(long, value_name = "auto|on|off", default_value_t = RouterOptions::default().mirrors)]
-    pub mirrors: huddle_client::Mirrors,
     /// Memory for the whole gateway's hints
     #[arg(long, value_name = "BYTES", default_value_t = RouterOptions::default().hint_bytes_max)]
     #[arg(value_parser = huddle_base::bytes_from::<usize, 0>)]
@@ -90,6 +87,8 @@ pub struct Args {
     strict_multi: bool,
     #[arg(long, hide = true)]
     loose_tags: bool,
+    #[arg(long, hide = true)]
+    mirrors: Option<String>,
 
     // Gains clients of Redis Cluster, which can't connect otherwise; no speed was measured. Off
     // because other clients expect a standalone Redis. Turn it on for such clients. See
@@ -175,6 +174,10 @@ impl Args {
             "remove --strict-multi: every MULTI is atomic, on any keys"
         );
         anyhow::ensure!(
+            self.mirrors.is_none(),
+            "remove --mirrors: servers now hold bundles of what is read together, and need no option"
+        );
+        anyhow::ensure!(
             !self.loose_tags,
             "remove --loose-tags: MSET and MULTI are atomic, whatever their keys' tags"
         );
@@ -192,7 +195,6 @@ impl Args {
             trusts_clocks: self.trust_clocks,
             domain: self.domain.clone(),
             copies: self.copies,
-            mirrors: self.mirrors,
             hint_bytes_max: self.hint_bytes,
             sign_bytes_max: self.sign_bytes,
             value_bytes_max: self.router_value_bytes(self.thread_count()),

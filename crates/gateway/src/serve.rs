@@ -115,6 +115,9 @@ async fn serve(
     if timeout(patience, gateway.finish_connections()).await.is_err() {
         tracing::warn!("stopping with commands unanswered");
     }
+    if let Some(client) = gateway.first_client.get() {
+        client.give_up_copies().await;
+    }
     Ok(())
 }
 

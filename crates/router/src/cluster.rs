@@ -43,8 +43,6 @@ pub(crate) const STRAY_KEYS_MAX: usize = 4;
 const STRAY_READS_PER_ADVICE: u32 = 16;
 /// How often the servers' loads are added up. Guessed: they are averages over a second.
 const WORKLOAD_INTERVAL: Duration = Duration::from_millis(100);
-/// How many mirrors are compared for each read. Guessed: as many as a cell has replicas.
-const MIRROR_CHOICES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Leadership {
@@ -58,8 +56,7 @@ pub(crate) struct Cluster {
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
     seat_ids: FxHashMap<ServerId, SeatId>,
-    /// The cells that give mirrors, in the order that all routers share.
-    mirror_cells: Vec<CellId>,
+    live_cells: usize,
     /// Each cell's leader is kept there, so that siblings learn from each other.
     common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,
@@ -89,7 +86,7 @@ impl Cluster {
             median_latency: MedianLatency::default(),
             homes: Vec::new(),
             seat_ids: FxHashMap::default(),
-            mirror_cells: Vec::new(),
+            live_cells: 0,
             common,
             servers: FxHashMap::default(),
             workload: Default::default(),
@@ -112,7 +109,7 @@ impl Cluster {
 
     /// Whether this is one of many routers of a large cluster, so that what all do adds up.
     pub fn is_in_crowd(&self) -> bool {
-        self.mirror_cells.len() >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
+        self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
     }
 
     /// Whether most of that cluster has lately been too slow for it.
@@ -156,9 +153,7 @@ impl Cluster {
         for (cell, entry) in map.live_cells() {
             self.seat_ids.extend((0..3).map(|at| (entry.seats.servers[at], SeatId::new(cell, at))));
         }
-        // The first servers also host the coordinator, so they come last.
-        self.mirror_cells = map.live_cells().map(|(cell, _)| cell).collect();
-        self.mirror_cells.reverse();
+        self.live_cells = map.live_cells().count();
         let mut leaderships = self.common.leaderships.write();
         // A sibling may have a newer map.
         let cells = map.cells.len().max(leaderships.len());
@@ -358,31 +353,6 @@ impl Cluster {
             }
         }
         closed
-    }
-
-    /// How many servers could be mirrors.
-    pub fn mirror_places(&self) -> usize {
-        3 * self.mirror_cells.len()
-    }
-
-    /// The best of a few of the first `width` mirrors, if any of them is fit, and its own cell.
-    pub fn pick_mirror(&mut self, now: Time, width: usize) -> Option<(CellId, ServerId)> {
-        let first = self.random.random_range(0..width.max(1));
-        let ranked = (first..first + MIRROR_CHOICES.min(width)).filter_map(|place| {
-            let (cell, id) = self.mirror_at(place % width)?;
-            let chance = self.random.random();
-            Some((self.connect(now, id).rank(now, Need::Any, InCell::default(), chance)?, cell, id))
-        });
-        ranked.min().map(|(_, cell, id)| (cell, id))
-    }
-
-    /// Each cell gives one follower, then its other, and its leader last. So a mirror's peers can
-    /// take over its share of their own cell's reads.
-    fn mirror_at(&self, place: usize) -> Option<(CellId, ServerId)> {
-        let cell = *self.mirror_cells.get(place % self.mirror_cells.len().max(1))?;
-        let (mut seats, leader) = (self.seats(cell)?, self.leader(cell));
-        seats.sort_by_key(|&id| Some(id) == leader);
-        Some((cell, *seats.get(place / self.mirror_cells.len())?))
     }
 
     /// If `picked` is so slow that it gets only probes, and another replica isn't, returns that

@@ -51,8 +51,6 @@ pub(crate) enum Purpose {
         /// Whether the server may answer from its bundles.
         borrows: bool,
     },
-    /// Asks a mirror.
-    Mirror,
     /// A read without keys, for the guard.
     Ping,
     /// A part of a commit's attempt with this number.
@@ -92,21 +90,21 @@ impl SentRequest {
         Self { ticket, server, cell, positions, purpose, sent_at: now, stamp, late: false }
     }
 
-    /// Whether a peer vouches for the answer. None does for a mirror, nor for every answer to a commit.
+    /// Whether a peer vouches for the answer. None does for every answer to a commit.
     pub fn is_vouched(&self) -> bool {
         matches!(self.purpose, Purpose::Read { .. } | Purpose::Ping)
     }
 
     /// Whether a server answers it as a read.
     pub fn is_read(&self) -> bool {
-        matches!(self.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping)
+        matches!(self.purpose, Purpose::Read { .. } | Purpose::Ping)
     }
 
     /// What an answer to it shows its cell to offer.
     pub fn service(&self) -> Option<Service> {
         match self.purpose {
             Purpose::Read { .. } => Some(Service::Reads),
-            Purpose::Mirror | Purpose::Ping => None,
+            Purpose::Ping => None,
             _ => Some(Service::Writes),
         }
     }
@@ -214,7 +212,7 @@ impl InFlight {
     ) -> Vec<RequestId> {
         let read_timeout = self.read_timeout().min(HEDGE_AFTER_MAX);
         let timeout = |sent: &SentRequest| match sent.purpose {
-            Purpose::Read { .. } | Purpose::Mirror | Purpose::Ping => read_timeout,
+            Purpose::Read { .. } | Purpose::Ping => read_timeout,
             _ => LATE_AFTER_MAX,
         };
         let old = self.by_id.iter_mut().take_while(|(_, old)| now - old.sent_at >= read_timeout);

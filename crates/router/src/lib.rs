@@ -14,8 +14,7 @@
 //!
 //! 1. a *copy*: a value that it caches, and that the cell revokes before any write
 //!    (`copies`);
-//! 2. in a cluster with many routers, a *mirror*: a server that keeps such copies for all of them
-//!    (`mirror`);
+//! 2. a *bundle*: such copies of a whole set, which one server keeps for all routers (`holders`);
 //! 3. a *hint*: an entry in a cache of locations, which keeps fingerprints as a cuckoo filter does,
 //!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`, `relay`);
 //! 4. the home, which owns the item, or redirects to its owner, or says that it is absent.
@@ -63,7 +62,7 @@
 //!
 //! # Invariants
 //!
-//! - Only a copy, its own or a mirror's, can affect an answer. The map, the hints and the known
+//! - Only a copy, its own or a server's, can affect an answer. The map, the hints and the known
 //!   leaders may all be wrong: a server then refuses or redirects, and the router tries again until
 //!   the deadline.
 //! - No result is passed on until several cells have shown that the router's generation is still theirs (`router::guard`).
@@ -88,7 +87,7 @@
 //! | `router::guard` | believing no cell that a recovery gave up |
 //! | `overload` | admitting only what can be finished, and a budget for extra requests |
 //! | `hints`, `proofs`, `copies` | where moved items are, and copies of shared ones |
-//! | `mirror` | the same copies, held by a server for all routers |
+//! | `holders` | which servers may be asked for their bundles |
 //! | `common` | what the routers of one gateway's threads share |
 //! | `background`, `subscriptions`, `relay` | keeping all that fresh, over peer ports |
 
@@ -118,7 +117,7 @@ mod write_windows;
 pub use common::Common;
 pub use hints::{Hints, Signs};
 pub use huddle_wire::Port;
-pub use options::{Mirrors, Options, Reads};
+pub use options::{Options, Reads};
 pub use overload::Shedding;
 pub use router::Router;
 pub use types::*;

@@ -1,12 +1,6 @@
 //! What the user of a router may choose.
 
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
-
-/// With no more routers than this, their own copies do better than mirrors. Guessed, between
-/// measurements at 12 and 396: `journal/mirrors.md`.
-const FEW_ROUTERS: u32 = 64;
 
 /// How a router behaves.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,9 +23,6 @@ pub struct Options {
     pub domain: Option<String>,
     /// How many copies to keep. Zero is off.
     pub copies: usize,
-    /// Whether to read much-read items at mirrors: servers that hold copies of them. Only
-    /// [`Reads::AnyReplica`] does.
-    pub mirrors: Mirrors,
     /// The most memory for hints. Zero is off: items are then found by sampling alone.
     pub hint_bytes_max: usize,
     /// The most memory for signs: the few keys by which a set is found. With zero, it uses no bundle.
@@ -54,7 +45,6 @@ impl Default for Options {
             trusts_clocks: false,
             domain: None,
             copies: 10_000,
-            mirrors: Mirrors::Auto,
             hint_bytes_max: 64 << 20,
             sign_bytes_max: 64 << 20,
             keys_in_flight_max: 1 << 18,
@@ -71,41 +61,4 @@ pub enum Reads {
     Leader,
     /// Whichever replica is least loaded.
     AnyReplica,
-}
-
-/// When a router reads at mirrors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mirrors {
-    /// If the cluster has more than 64 routers. A gateway counts as one.
-    Auto,
-    /// Always.
-    On,
-    /// Never.
-    Off,
-}
-
-impl Mirrors {
-    /// Whether they are used in a cluster that has so many routers.
-    pub fn are_used_among(self, routers: u32) -> bool {
-        self == Self::On || self == Self::Auto && routers > FEW_ROUTERS
-    }
-}
-
-impl FromStr for Mirrors {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let named = [Self::Auto, Self::On, Self::Off].into_iter().find(|it| it.to_string() == text);
-        named.ok_or("it must be auto, on or off")
-    }
-}
-
-impl fmt::Display for Mirrors {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Auto => "auto",
-            Self::On => "on",
-            Self::Off => "off",
-        })
-    }
 }

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use huddle_base::Time;
-use huddle_copies::{Copies, Signal, Uncounted};
-use huddle_placement::{MirrorChooser, Planner};
+use huddle_copies::{Signal, Uncounted};
+use huddle_placement::Planner;
 use huddle_wire::commit::shares::Writer;
-use huddle_wire::copies::Session;
 use huddle_wire::{CellId, KeyHash, RouterId, ServerId};
-use rustc_hash::FxHashMap;
 
 use crate::cluster::Cluster;
 use crate::common::Common;
@@ -21,7 +19,7 @@ use crate::outages::Outages;
 use crate::overload::Budget;
 use crate::router::Guard;
 use crate::write_windows::WriteWindows;
-use crate::{Counters, Options, Reads};
+use crate::{Counters, Options};
 
 pub(crate) struct Shared {
     pub id: RouterId,
@@ -36,9 +34,6 @@ pub(crate) struct Shared {
     pub write_windows: WriteWindows,
     pub lanes: Lanes,
     pub closings: Closings,
-    pub mirrors: MirrorChooser,
-    /// The session in which each mirror last answered.
-    pub mirror_sessions: FxHashMap<ServerId, Session>,
     pub holders: Holders,
     /// Signs that a server's reply has belied, until they are left as errands.
     pub doubts: Vec<(ServerId, KeyHash)>,
@@ -64,29 +59,6 @@ pub(crate) struct Sighting {
 }
 
 impl Shared {
-    /// Whether to ask `cell` for the router's own copy of an item that is about to be read.
-    #[inline]
-    pub fn wants_own_copy(
-        &self,
-        now: Time,
-        copies: &mut Copies,
-        cell: CellId,
-        hash: KeyHash,
-    ) -> bool {
-        // The first of several takes no queries.
-        let siblings = self.common.routers.load(Relaxed).max(2) as f32 - 1.0;
-        let times_loud = || copies.loudness().times_loud(hash);
-        (!self.may_use_mirrors() || self.mirrors.allows_own_copy(hash, times_loud(), siblings))
-            && copies.wants(now, cell, hash)
-    }
-
-    /// In a cluster of one cell, a mirror could only be one of the owners.
-    pub fn may_use_mirrors(&self) -> bool {
-        self.options.mirrors.are_used_among(self.common.cluster_routers.load(Relaxed))
-            && self.options.reads == Reads::AnyReplica
-            && self.cluster.mirror_places() > 3
-    }
-
     pub fn new(now: Time, common: Arc<Common>, signal: Arc<Signal>) -> Self {
         let number = common.routers.fetch_add(1, Relaxed);
         let seed = common.id.0.wrapping_add(number);
@@ -102,8 +74,6 @@ impl Shared {
             guard,
             outages: Outages::new(common.options.deadline),
             write_windows: WriteWindows::new(Arc::clone(&common), number, Arc::clone(&signal)),
-            mirrors: MirrorChooser::default(),
-            mirror_sessions: FxHashMap::default(),
             holders: Holders::default(),
             doubts: Vec::new(),
             planner: Planner::new(cluster.map().live_cells().count()),

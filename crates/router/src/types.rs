@@ -275,12 +275,6 @@ pub struct Counters {
     pub copy_hits: u64,
     /// Copies revoked by their cell.
     pub copies_revoked: u64,
-    /// Reads that a mirror answered.
-    pub mirror_visits: u64,
-    /// Keys that those mirrors held.
-    pub mirror_hits: u64,
-    /// Keys that they lacked, and that went to their owners next.
-    pub mirror_misses: u64,
     /// Reads that a holder of bundles answered.
     pub bundle_visits: u64,
     /// Keys of which those holders had copies.
@@ -293,10 +287,6 @@ pub struct Counters {
     pub feed_signs: u64,
     /// Copies held now.
     pub copies: u64,
-    /// Items that it now reads at mirrors, or is considering for that.
-    pub mirrored_items: u64,
-    /// The mirrors that it last spread those reads over.
-    pub mirror_width: u64,
     /// Hints held now.
     pub hints: u64,
     /// Memory that the hints take now.

@@ -198,7 +198,7 @@ impl Inbound {
         let is_full = |inbound: &Self| {
             inbound.open.get(&id).is_some_and(|it| it.backlog_bytes() >= REFUSING_BYTES)
         };
-        if is_full(self) && matches!(reply.body, ReplyBody::Read { .. } | ReplyBody::Mirror(_)) {
+        if is_full(self) && matches!(reply.body, ReplyBody::Read { .. }) {
             self.flush(id);
             if is_full(self) {
                 reply.body = ReplyBody::Refused(Refusal::Overloaded);

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use huddle_net::http::{self, Request, Response};
 use huddle_net::{Password, clock};
-use huddle_node::{Node, WaitCounts};
+use huddle_node::WaitCounts;
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::control::CellStatus;
 use huddle_wire::usage::Usage;
@@ -98,7 +98,6 @@ fn measure(server: &Server, folder: &Path) -> Registry {
         ]);
     }
     figures.add_connections(server);
-    figures.add_mirror(node);
     if let Some((cell, status)) = node.cell().zip(status.cell) {
         figures.add_cell(cell.wait_counts(), &status);
         cell.usage().into_iter().for_each(|usage| figures.add_usage(usage));
@@ -156,25 +155,6 @@ impl Figures {
                 "Connections closed for holding too much memory",
                 count(&totals.cut_off),
             ),
-        ]);
-    }
-
-    fn add_mirror(&mut self, node: &Node) {
-        let mirror = node.mirror_counters();
-        self.gauges.extend([
-            ("mirror_copies", "Leased copies that it holds as a mirror", mirror.copies),
-            (
-                "mirror_bytes",
-                "What those take of the capacity that its own items leave",
-                mirror.bytes,
-            ),
-        ]);
-        self.counters.extend([
-            ("mirror_visits", "Reads that it has answered as a mirror", mirror.visits),
-            ("mirror_hits", "Keys of those reads that it had a copy of", mirror.hits),
-            ("mirror_misses", "Keys of those reads that it had no copy of", mirror.misses),
-            ("mirror_fills", "Copies that it has been sent, first or after a write", mirror.fills),
-            ("mirror_revoked", "Copies that a write or a move has revoked", mirror.revoked),
         ]);
     }
 

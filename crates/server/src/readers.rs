@@ -350,7 +350,7 @@ impl RequestHandler for ReadingThread {
 
     fn answer_old(&mut self, connection: ConnectionId, request: Request, frame_bytes: usize) {
         match request.body {
-            RequestBody::Read(_) | RequestBody::Mirror(_) => self.refuse(connection, &request),
+            RequestBody::Read(_) => self.refuse(connection, &request),
             _ => self.answer(connection, request, frame_bytes),
         }
     }

@@ -11,7 +11,6 @@ use crate::copies::FenceNews;
 use crate::framed::Span;
 pub use crate::item::Condition;
 use crate::keyspace::{List, Page};
-use crate::mirror::{MirrorRead, MirrorReply};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
 use crate::word::Word;
@@ -36,8 +35,6 @@ pub struct Request {
 pub enum RequestBody {
     /// One cell's share of a query.
     Read(Read),
-    /// Keys of a query that the server may hold copies of, as a mirror.
-    Mirror(MirrorRead),
     /// A page of a scan. Only the leader makes one.
     List(List),
     /// A step in carrying out a commit. Only the leader takes it.
@@ -146,8 +143,6 @@ pub enum ReplyBody {
     Refused(Refusal),
     /// The request entered the log, and this server can no longer tell what became of it.
     Unknown,
-    /// What a mirror holds of the keys that it was asked for.
-    Mirror(MirrorReply),
     /// The page, or where to ask for it.
     List(Result<Page, Redirect>),
     /// The answer to a step of a commit.

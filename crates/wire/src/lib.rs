@@ -30,7 +30,6 @@ pub mod item;
 pub mod keyspace;
 pub mod limits;
 mod map;
-pub mod mirror;
 mod move_budget;
 mod move_price;
 pub mod moves;

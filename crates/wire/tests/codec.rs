@@ -7,10 +7,9 @@ use huddle_base::UnixMillis;
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::codec::{LENGTH_BYTES, Message, SendBuffer};
 use huddle_wire::commit::shares::CommitRequest;
-use huddle_wire::copies::{Fence, FenceNews, Session};
+use huddle_wire::copies::{Fence, FenceNews};
 use huddle_wire::data::*;
 use huddle_wire::framed::Span;
-use huddle_wire::mirror::{MirrorAnswer, MirrorRead, MirrorReply};
 use huddle_wire::snapshot::{Age, Dates, Origin, Repeat};
 use huddle_wire::step::{Call, CommandNumber};
 use huddle_wire::{CellId, MoveId, RequestId, ServerId};
@@ -98,24 +97,6 @@ fn check<M: Message + Debug + PartialEq>(message: M) {
             let _ = M::decode(damaged.into());
         }
     }
-}
-
-#[test]
-fn reads_at_a_mirror_round_trip_and_reject_any_other_length() {
-    let keys = vec![(CellId(300), "colour".into()), (CellId(0), "".into())];
-    for fence in [None, Some(FENCE)] {
-        let read = MirrorRead { width: 200, fence, keys: Vec::clone(&keys) };
-        check(Request { body: RequestBody::Mirror(read), ..read_request() });
-    }
-    let origin = Origin { cell: CellId(300), age: Age { changed: 1 << 40, joint: 7 } };
-    let value = |length| MirrorAnswer::Value(vec![length as u8; length].into(), origin);
-    let answers = vec![value(2050), MirrorAnswer::Missing, value(0), MirrorAnswer::Declined];
-    check(reply(ReplyBody::Mirror(MirrorReply {
-        width_max: 300,
-        session: Session::default(),
-        expires_at: UnixMillis::NEVER,
-        answers,
-    })));
 }
 
 #[test]

@@ -164,6 +164,12 @@ fn the_options_that_once_refused_transactions_say_what_to_do() {
     }
 }
 
+#[test]
+fn so_does_the_option_for_mirrors() {
+    let gateway = huddle("gateway --seeds 127.0.0.1:1 --cluster-id 0123456789abcdef --mirrors on");
+    fails_saying(gateway, "remove --mirrors");
+}
+
 /// A key in each of the two cells.
 fn keys_in_two_cells(talk: &mut Talk) -> [String; 2] {
     [":0", ":1"].map(|cell| {

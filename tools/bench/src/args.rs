@@ -42,9 +42,6 @@ pub struct Args {
     /// Leased copies that each of those routers may keep [default: as many as the gateway].
     #[arg(long, value_name = "N", requires = "direct")]
     pub copies: Option<usize>,
-    /// When those routers read at mirrors [default: as the gateway does].
-    #[arg(long, value_name = "auto|on|off", requires = "direct")]
-    pub mirrors: Option<huddle_client::Mirrors>,
     /// Which servers those routers read from [default: the library's choice].
     #[arg(long, requires = "direct")]
     pub reads: Option<ReadsFrom>,

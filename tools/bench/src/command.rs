@@ -158,8 +158,6 @@ fn direct_target(args: &Args, gateway: Endpoint) -> anyhow::Result<Target> {
     options.security =
         huddle_net::Security::load(args.certs.as_deref(), args.password_file.as_deref())?;
     options.router.copies = args.copies.unwrap_or(cluster.copies);
-    let mirrors = args.mirrors.or_else(|| cluster.mirrors.as_ref()?.parse().ok());
-    options.router.mirrors = mirrors.unwrap_or(options.router.mirrors);
     options.router.hint_bytes_max = args.hint_bytes.unwrap_or(options.router.hint_bytes_max);
     options.router.trusts_clocks = args.trust_clocks;
     options.router.reads = match args.reads {

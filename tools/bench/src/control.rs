@@ -63,8 +63,6 @@ pub struct Cluster {
     pub seeds: Vec<String>,
     pub cluster_id: String,
     pub copies: usize,
-    /// An older gateway doesn't say.
-    pub mirrors: Option<String>,
 }
 
 /// The parts of a gateway's answer to `HUDDLE.STATUS` that are used here.

@@ -43,11 +43,6 @@ pub struct Config {
     /// Leased copies that one router may keep; 0 is off.
     #[arg(long, default_value_t = huddle_router::Options::default().copies)]
     pub copies: usize,
-    /// When routers read much-read items at mirrors; auto is above 64 routers. Only the adaptive
-    /// policy has any.
-    #[arg(long, value_name = "auto|on|off")]
-    #[arg(default_value_t = huddle_router::Options::default().mirrors)]
-    pub mirrors: huddle_router::Mirrors,
     /// Memory for co-access evidence in one cell.
     #[arg(long, default_value_t = Settings::default().evidence_bytes)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]

@@ -46,9 +46,8 @@ pub struct Mirrors {
 impl Mirrors {
     /// None if the cluster uses no mirrors.
     pub fn new(config: &Config) -> Option<Self> {
-        let is_on = config.mirrors.are_used_among(config.routers as u32)
-            && config.policy == PolicyName::Adaptive
-            && config.cells() > 1;
+        let is_on =
+            config.routers > 64 && config.policy == PolicyName::Adaptive && config.cells() > 1;
         is_on.then(|| Self {
             choosers: (0..config.routers).map(|_| MirrorChooser::default()).collect(),
             mirrors: Vec::new(),

@@ -30,7 +30,6 @@ impl Observer {
             // If a query counted a ping, `ended` would find one too many.
             RequestBody::Read(read) if read.lookups.is_empty() => return Ok(()),
             RequestBody::Read(read) => read.lookups.first().map(|lookup| &lookup.key),
-            RequestBody::Mirror(read) => read.keys.first().map(|(_, key)| key),
             _ => return Ok(()),
         };
         let ticket = first_key.and_then(|key| self.asked.get(&(router, key.clone())));

@@ -65,12 +65,13 @@ impl Limits {
         self.peak_bytes.remove(&cell);
     }
 
-    /// Takes the bytes of a server's copies as a mirror. They are only in memory, so no old disk can
+    /// Takes the bytes of a server's bundles. They are only in memory, so no old disk can
     /// bring them back.
-    pub fn note_mirror(&self, status: &CellStatus, mirror_bytes: u64) -> Checked {
-        let capacity_bytes = status.capacity_bytes;
-        let fits = mirror_bytes == 0 || status.bytes + mirror_bytes <= capacity_bytes;
-        ensure(fits, Promise::Capacity, || format!("a mirror holds {mirror_bytes}: {status:?}"))
+    pub fn note_bundles(&self, status: &CellStatus) -> Checked {
+        let capacity_bytes = status.capacity_bytes.min(self.promised.capacity_bytes);
+        let fits =
+            status.bundles.bytes == 0 || status.bytes + status.bundles.bytes <= capacity_bytes;
+        ensure(fits, Promise::Capacity, || format!("its bundles pass {capacity_bytes}: {status:?}"))
     }
 
     fn check(&mut self, now: Micros) -> Checked {

@@ -157,7 +157,7 @@ impl World {
         };
         let status = cell.status(host.clock.read(self.now));
         let group = Group::Cell(status.id);
-        checks.limits.note_mirror(&status, node.mirror_counters().bytes + status.bundles.bytes)?;
+        checks.limits.note_bundles(&status)?;
         if cell.replica().joined() {
             checks.current_disks.insert((server, group));
         }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock, probe};
 use huddle_copies::{Action, Address, Grantor, Wish};
+use huddle_wire::bundles::CopyHolders;
 use huddle_wire::control::Notice;
 use huddle_wire::copies::{GrantorSays, HolderSays, Place, Session, ToGrantor, ToHolder};
 use huddle_wire::moves::MoveMessage;
@@ -116,6 +117,19 @@ impl Copies {
 
     fn is_held(&self, item: KeyHash) -> bool {
         self.grantor.as_ref().is_some_and(|grantor| grantor.is_held(item))
+    }
+
+    pub fn holders(&self, item: KeyHash) -> CopyHolders {
+        let mut holders = CopyHolders::default();
+        for address in self.grantor.iter().flat_map(|grantor| grantor.holders(item)) {
+            match address {
+                Some(Address::Server(server)) => holders.servers.push(server),
+                Some(Address::Router(_)) | None => holders.routers += 1,
+            }
+        }
+        holders.servers.sort_unstable();
+        holders.servers.dedup();
+        holders
     }
 
     /// Whether an expired item may be deleted now. If not, its copies are revoked, for the next try.

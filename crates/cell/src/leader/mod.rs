@@ -231,6 +231,9 @@ impl Leader {
             self.spend_on_homing(now, context);
             self.spend_on_copies(now, context);
             self.spend_on_ledger(now, context);
+        } else if !has_work && self.free_permits(context) > 0 {
+            // The ledger bids for copies' permits before it is short of them.
+            self.spend_on_copies(now, context);
         }
         self.orders.answer(now, context);
         self.copying.answer_orders(now, context);

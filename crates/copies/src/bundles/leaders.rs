@@ -22,7 +22,7 @@ struct Search {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Leaders(BTreeMap<CellId, Search>);
+pub(super) struct Leaders(BTreeMap<CellId, Search>);
 
 impl Leaders {
     /// Where to send a request.

@@ -6,7 +6,7 @@
 //!
 //! Invariant: the copies take no more than the room that they were last given.
 
-pub(crate) mod leaders;
+mod leaders;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -85,7 +85,10 @@ impl Keeper for Shelved {
     }
 
     fn miss_refill(&mut self, item: KeyHash) {
-        self.lose(item);
+        // Another cell may have become its owner, and pushed it meanwhile.
+        if self.awaited.remove(&item) {
+            self.shelf.remove(item);
+        }
     }
 
     fn lose(&mut self, item: KeyHash) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::{CopyChooser, Loudness, Workload};
+use huddle_placement::{CopyChooser, Workload};
 use huddle_wire::policy::Terms;
 use huddle_wire::{CellId, KeyHash, RouterId};
 
@@ -46,16 +46,6 @@ impl Copies {
         items: impl ExactSizeIterator<Item = KeyHash> + Clone,
     ) {
         self.keeper.count_query(workload, items);
-    }
-
-    /// A mirror calls this instead, for each read that it answers.
-    pub fn count_visit(&mut self) {
-        self.keeper.count_visit();
-    }
-
-    /// How loud each item has lately been.
-    pub fn loudness(&self) -> &Loudness {
-        self.keeper.loudness()
     }
 
     /// A copy from `cell` has answered a read. The chooser may make that its last.

@@ -58,7 +58,7 @@ pub trait Keeper {
 /// One holder's session, its copies, and its choice of what to copy next.
 pub struct Copies<K = CopyChooser> {
     enabled: bool,
-    /// Whether it asks for no more, because the cluster is starved.
+    /// Whether it asks for no more, because the cluster is starved or has many routers.
     pub is_suspended: bool,
     session: Session,
     /// Whether it has closed its last session.
@@ -126,12 +126,6 @@ impl<K: Keeper> Copies<K> {
     /// The bytes of the keys and values that it holds.
     pub fn bytes(&self) -> u64 {
         self.held_bytes
-    }
-
-    /// Gives up every copy.
-    pub fn drop_all(&mut self) {
-        let cells: Vec<_> = self.channels.keys().copied().collect();
-        cells.into_iter().for_each(|cell| self.flush(cell));
     }
 
     /// When [`Self::take_messages`] next has work.

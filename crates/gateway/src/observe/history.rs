@@ -21,9 +21,7 @@ pub struct Point {
     queries: u64,
     fanout: u64,
     hashed_fanout: u64,
-    mirror_visits: u64,
-    /// Not a total: the mirrors in use at that moment.
-    mirror_width: u64,
+    bundle_visits: u64,
     writes: u64,
     /// Error replies of every kind, and those that start with each of three words.
     errors: u64,
@@ -83,8 +81,7 @@ impl History {
             queries,
             fanout: routers.sum(|all| all.fanout),
             hashed_fanout: routers.sum(|all| all.hashed_fanout),
-            mirror_visits: routers.sum(|all| all.mirror_visits),
-            mirror_width: routers.mirror_width(),
+            bundle_visits: routers.sum(|all| all.bundle_visits),
             errors: gateway.total(|counters| &counters.errors),
             unknown: failures(Failure::Unknown),
             unavailable: failures(Failure::Unavailable),

@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 24] = [
+const ROUTER_COUNTERS: [RouterMetric; 21] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
@@ -33,9 +33,6 @@ const ROUTER_COUNTERS: [RouterMetric; 24] = [
     ("queries_sampled", "Queries that lacked hints, and so sampled", |all| all.queries_sampled),
     ("copy_hits", "Keys answered from a copy", |all| all.copy_hits),
     ("copies_revoked", "Copies revoked by their cell", |all| all.copies_revoked),
-    ("mirror_visits", "Reads that a mirror answered", |all| all.mirror_visits),
-    ("mirror_hits", "Keys that those mirrors held", |all| all.mirror_hits),
-    ("mirror_misses", "Keys that they lacked", |all| all.mirror_misses),
     ("bundle_visits", "Reads that a holder of bundles answered", |all| all.bundle_visits),
     ("bundle_hits", "Keys of which those holders had copies", |all| all.bundle_hits),
     ("bundle_misses", "Keys that those holders lacked", |all| all.bundle_misses),
@@ -43,9 +40,8 @@ const ROUTER_COUNTERS: [RouterMetric; 24] = [
     ("feed_signs", "Signs heard of, or withdrawn, through feeds", |all| all.feed_signs),
 ];
 
-const ROUTER_GAUGES: [RouterMetric; 9] = [
+const ROUTER_GAUGES: [RouterMetric; 8] = [
     ("copies", "Leased copies held", |all| all.copies),
-    ("mirrored_items", "Items that are, or may be, read at mirrors", |all| all.mirrored_items),
     ("hints", "Hints held", |all| all.hints),
     ("hint_bytes", "Memory that hints take", |all| all.hint_bytes),
     ("signs", "Signs held", |all| all.signs),
@@ -66,11 +62,6 @@ impl Routers {
 
     pub fn sum(&self, field: fn(&Counters) -> u64) -> u64 {
         self.0.iter().map(field).sum()
-    }
-
-    /// The most mirrors that any of them spreads its reads over.
-    pub fn mirror_width(&self) -> u64 {
-        self.0.iter().map(|all| all.mirror_width).max().unwrap_or(0)
     }
 
     /// What has been refused for overload, by these routers or before it reached them.
@@ -133,7 +124,6 @@ pub fn registry(gateway: &Gateway, cluster: Option<(u64, Accounts)>) -> Registry
     let own_gauges = [
         ("ready", "Whether the gateway has reached its cluster", gateway.is_ready().into()),
         ("connections", "Clients connected", gateway.connection_count() as u64),
-        ("mirror_width", "Mirrors that reads are spread over", routers.mirror_width()),
         ("buffer_bytes", "Memory in clients' buffers", budget.held_bytes() as u64),
     ];
     for (name, help, level) in ROUTER_GAUGES.map(summed).into_iter().chain(own_gauges) {

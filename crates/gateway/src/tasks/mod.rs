@@ -197,7 +197,6 @@ fn cluster(gateway: &Gateway, client: &Client) -> Value {
         "cells": map.live_cells().count(),
         "seeds": seeds.collect::<Vec<_>>(),
         "copies": gateway.args.copies,
-        "mirrors": gateway.args.mirrors.to_string(),
     })
 }
 

@@ -19,7 +19,7 @@ use super::Node;
 
 /// Guessed: far more than are ever under way at once.
 const QUESTIONS_MAX: usize = 1024;
-/// A question's nonce serves the leader as a connection's id. No real one, and no mirror's, is in this range.
+/// A question's nonce serves the leader as a connection's id. No real one is in this range.
 const NONCES: std::ops::Range<u64> = 1 << 62..1 << 63;
 
 #[derive(Default)]

@@ -1,14 +1,13 @@
 //! Passes each input to the part of the server that it is for, and gathers what the parts send.
 //!
 //! Messages from other servers are in `peers`, and those from routers and operators in `requests`.
-//! `mirroring` and `relaying` connect the mirror and the relay, and `status` and `waits` only look.
+//! `relaying` connects the relay, and `status` and `waits` only look.
 //! `generations` has the server's part in a recovery, and `forwarding` a way round a broken link.
 //! A message that the server addresses to itself never leaves it.
 
 mod confirming;
 mod forwarding;
 mod generations;
-mod mirroring;
 mod peers;
 mod relaying;
 mod requests;
@@ -21,12 +20,11 @@ use std::sync::Arc;
 use huddle_base::{Time, WallClock};
 use huddle_cell::Cell;
 use huddle_coordinator::{Coordinator, HEARTBEAT_INTERVAL};
-use huddle_copies::Mirror;
 use huddle_replica::Replica;
 use huddle_wire::coordination::Report;
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::usage::{CpuTime, ThreadTime};
-use huddle_wire::{CellId, Group, Map, RouterId, ServerId};
+use huddle_wire::{CellId, Group, Map, ServerId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -64,7 +62,6 @@ pub struct Node {
     gateways: Gateways,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
-    mirror: Mirror,
     relay: Relay,
     supplier: Supplier,
     /// What the last heartbeat said.
@@ -112,7 +109,6 @@ impl Node {
             refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
-            mirror: Mirror::new(RouterId(random.random())),
             heartbeat_state: HeartbeatState::default(),
             stopping: None,
             advanced_at: now,
@@ -189,7 +185,6 @@ impl Node {
             self.seek_leave_to_invite(now);
             self.advance_coordinator(now);
             self.advance_cell(now);
-            self.advance_mirror(now);
             self.advance_relaying(now);
             self.send_heartbeat(now);
             if self.to_self.is_empty() {
@@ -223,7 +218,6 @@ impl Node {
             self.cell().map(|cell| cell.poll_timeout().min(self.time_of_day.poll_timeout())),
             self.witnesses.poll_timeout(),
             self.inviting.poll_timeout(),
-            Some(self.mirror.poll_timeout()),
             self.relay.poll_timeout(),
             self.cell().and_then(|cell| self.supplier.poll_timeout(cell)),
             self.coordinator().map(Coordinator::poll_timeout),
@@ -305,6 +299,10 @@ impl Node {
             MapSync::Never => {}
         }
         self.replicas.storage.save_map(map);
+        let seat = map.cell_of(self.id());
+        if let Some(cell) = self.cell_mut().filter(|cell| Some(cell.id()) != seat) {
+            cell.close_bundles(now);
+        }
         // A replica that is about to close may still have answers to send.
         self.collect_outputs();
         self.replicas.follow_map(now, &self.membership);

@@ -157,7 +157,11 @@ impl Node {
                 self.tell_time_of_day();
             }
             PeerMessage::CoordinatorLeads => self.membership.handle_new_leader(from),
-            PeerMessage::ToHolder(message) => self.handle_grantor(now, from, message),
+            PeerMessage::ToHolder(message) => {
+                if let Some(cell) = self.cell_mut() {
+                    cell.handle_grantor(now, from, message);
+                }
+            }
             PeerMessage::ToGrantor(message) => {
                 if let Some(seat) = self.serving_seat() {
                     seat.cell.handle_holder(now, from, message);

@@ -28,9 +28,6 @@ impl Node {
         // A replica that is resigning or has resigned refuses for itself, and names its successor.
         let is_ours = self.is_of_history(request.history);
         if let Some(seat) = self.serving_seat().filter(|it| is_ours && it.id == request.cell) {
-            if let RequestBody::Mirror(read) = request.body {
-                return self.read_mirror(now, (connection, request.id), read);
-            }
             seat.cell.handle_request(now, connection, request);
             // At once, so that the shell sees how many bytes of replies are queued for a caller
             // before it reads more.
@@ -54,9 +51,7 @@ impl Node {
     /// given up by now, and answering it would only make the next one late too.
     pub fn handle_old_request(&mut self, now: Time, connection: ConnectionId, request: Request) {
         match (self.serving_seat(), &request.body) {
-            (Some(seat), RequestBody::Read(_) | RequestBody::Mirror(_))
-                if seat.id == request.cell =>
-            {
+            (Some(seat), RequestBody::Read(_)) if seat.id == request.cell => {
                 seat.cell.turn_away(connection, request.id);
                 self.collect_outputs();
             }
@@ -162,7 +157,6 @@ impl Node {
                 None
             }
             Control::SkipArrivals if self.relay.skip_arrivals(connection) => None,
-            Control::GetCopyHolders { id, item } => Some(self.copy_holders(id, item)),
             Control::GetOverview { id } => match self.coordinator().and_then(|it| it.overview(now))
             {
                 Some(overview) => Some(Notice::Overview { id, overview }),
@@ -239,6 +233,7 @@ fn request_id(control: &Control) -> Option<RequestId> {
         | Control::Copy { id, .. }
         | Control::Explain { id, .. }
         | Control::CountKeys { id }
+        | Control::GetCopyHolders { id, .. }
         | Control::Backup { id, .. } => Some(*id),
         _ => None,
     }

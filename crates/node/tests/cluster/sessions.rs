@@ -60,7 +60,7 @@ fn thaw_unwarned(shop: &mut Shop, router: FrozenRouter) {
 }
 
 /// What `pick` makes of the packets from now on.
-fn watch<T: 'static>(shop: &mut Shop, pick: fn(&Packet) -> Option<T>) -> Rc<RefCell<Vec<T>>> {
+pub fn watch<T: 'static>(shop: &mut Shop, pick: fn(&Packet) -> Option<T>) -> Rc<RefCell<Vec<T>>> {
     let seen = Rc::new(RefCell::new(Vec::new()));
     let all = Rc::clone(&seen);
     shop.loses = Box::new(move |packet| {
@@ -75,7 +75,7 @@ fn to_holder(packet: &Packet) -> Option<GrantorSays> {
     Some(body.clone())
 }
 
-fn time_to_write(shop: &mut Shop, items: Range<u32>) -> Duration {
+pub fn time_to_write(shop: &mut Shop, items: Range<u32>) -> Duration {
     let began = shop.now;
     shop.write(items);
     shop.now - began
@@ -105,6 +105,40 @@ fn it_delays_a_commit_on_all_cells_by_under_half_a_second() {
         thaw_unwarned(&mut shop, router);
         shop.read(SET);
     }
+}
+
+#[test]
+fn it_delays_writes_that_take_the_cells_in_turn_by_as_little() {
+    for servers in [SMALL, LARGE, 54] {
+        let mut shop = holding(servers);
+        let in_turn =
+            |shop: &mut Shop| SET.map(|it| time_to_write(shop, it..it + 1)).sum::<Duration>();
+        let router = shop.freeze_router();
+        let waited = in_turn(&mut shop) - in_turn(&mut shop);
+        assert!(waited < Duration::from_millis(500), "{waited:?} with {servers} servers");
+        thaw_unwarned(&mut shop, router);
+        shop.read(SET);
+    }
+}
+
+#[test]
+fn a_holder_that_has_closed_its_session_delays_no_write() {
+    let mut shop = holding(LARGE);
+    let now = shop.router_clock();
+    shop.router().close_session(now);
+    shop.run(MOMENT);
+    let router = shop.freeze_router();
+    assert!(time_to_write(&mut shop, SET) < MOMENT);
+    thaw_unwarned(&mut shop, router);
+    assert!(shop.read(SET) > 0);
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no planted bugs")]
+#[should_panic(expected = "not Some")]
+fn one_that_goes_on_using_it_is_caught() {
+    planted::plant(Some(Bug::UseCopyAfterClosing));
+    a_holder_that_has_closed_its_session_delays_no_write();
 }
 
 #[test]

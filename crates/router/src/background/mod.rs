@@ -35,6 +35,9 @@ const MAP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// In a crowd, a router that has lost its relay looks for another this long, before it turns to every
 /// leader. Guessed: news that it misses costs a redirect.
 const RELAY_PATIENCE: Duration = Duration::from_secs(5);
+/// More routers than this take no copies of their own, and rely on bundles. Guessed, between measurements at 12 and
+/// at 396, whose revocations filled a leader: `journal/mirrors.md`.
+const COPYING_ROUTERS_MAX: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -119,7 +122,10 @@ impl Background {
         }
         let subscriptions = &self.subscriptions;
         let mut copies = common.copies();
-        copies.is_suspended = cluster.is_starved(now);
+        let has_bundles =
+            self.live_cells > 1 && cluster.map().settings.placement == Placement::Adaptive;
+        let is_one_of_many = common.cluster_routers.load(Relaxed) > COPYING_ROUTERS_MAX;
+        copies.is_suspended = cluster.is_starved(now) || is_one_of_many && has_bundles;
         if copies.due() <= now {
             for message in copies.take_messages(now) {
                 subscriptions.send(message.cell, about_copies(message, cluster), cluster);
@@ -144,6 +150,12 @@ impl Background {
                 let known_version = cluster.map().version;
                 subscriptions.send(cell, Control::GetMap { known_version }, cluster);
             }
+        }
+    }
+
+    pub fn close_session(&self, now: Time, Shared { cluster, common, .. }: &mut Shared) {
+        for message in common.copies().close(now) {
+            self.subscriptions.send(message.cell, about_copies(message, cluster), cluster);
         }
     }
 

@@ -30,8 +30,6 @@ pub(super) enum Stage {
     /// It is to be sent, but not before this time.
     Ready(Time),
     Sent(RequestId),
-    /// It waits for a mirror, and is ready for its cell if that doesn't have it.
-    AtMirror,
     /// It waits for a holder, and is ready for its cell if that doesn't have it.
     AtHolder,
     /// The same key comes earlier, at this position.
@@ -55,7 +53,7 @@ pub(super) enum Reason {
     Redirect,
     /// It is the home, asked because the hinted cell can't be reached.
     Fallback,
-    /// No cell was asked: the router or a mirror had a copy. It may yet have to be confirmed.
+    /// No cell was asked: the router or a holder had a copy. It may yet have to be confirmed.
     Copy,
 }
 
@@ -68,8 +66,6 @@ pub(super) struct KeySearch {
     pub proof: Option<MoveId>,
     /// Whether a follower has said that only the leader can answer.
     pub needs_leader: bool,
-    /// Whether the router has decided already to ask that cell for a copy.
-    pub wants_copy: bool,
     pub is_in_crowd: bool,
     /// Whether it was found locked for a commit whose deciding cell is silent.
     pub is_in_doubt: bool,
@@ -88,7 +84,6 @@ impl KeySearch {
             stage: Stage::NOW,
             proof: None,
             needs_leader: false,
-            wants_copy: false,
             is_in_crowd: false,
             is_in_doubt: false,
             redirects: 0,
@@ -113,7 +108,6 @@ impl KeySearch {
 
     pub fn direct_to(&mut self, cell: CellId, reason: Reason) {
         (self.cell, self.reason, self.proof, self.stage) = (cell, reason, None, Stage::NOW);
-        self.wants_copy = false;
     }
 
     /// Tries the key where others are. If it is there, any hint of another cell is wrong.

@@ -285,6 +285,11 @@ impl Router {
         self.background.as_ref().is_none_or(|it| it.subscriptions.have_searched())
     }
 
+    /// Gives up its copies for good, so that no write waits for it once it has stopped. Only the first of siblings can.
+    pub fn close_session(&mut self, now: Time) {
+        self.background.iter().for_each(|it| it.close_session(now, &mut self.shared));
+    }
+
     /// The memory of the values that unfinished queries hold.
     pub fn value_bytes(&self) -> usize {
         self.shared.value_bytes
@@ -298,7 +303,6 @@ impl Router {
     /// Its own totals so far. Only the first of siblings counts the hints and copies that they share.
     pub fn counters(&self) -> Counters {
         let mut counters = Counters {
-            mirrored_items: self.shared.mirrors.items() as u64,
             keys_in_flight: self.keys_in_flight as u64,
             queries_waiting: self.admission.waiting_queries() as u64,
             in_flight_limit_bytes: self.admission.limit_bytes() as u64,

@@ -68,7 +68,7 @@ impl Router {
                 holders.note_late(sent.server);
             }
             // Only a leader takes a write, and the guard repeats its own pings.
-            if matches!(sent.purpose, Purpose::Read { .. } | Purpose::Mirror | Purpose::List) {
+            if matches!(sent.purpose, Purpose::Read { .. } | Purpose::List) {
                 self.unhedged.push_back(id);
             }
         }

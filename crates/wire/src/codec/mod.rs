@@ -8,7 +8,6 @@
 //! Decoding never panics, and allocates at most a small multiple of the frame's length. A decoded
 //! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.
 
-mod mirror_reads;
 mod reads;
 mod send_buffer;
 

@@ -12,7 +12,6 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
-use super::mirror_reads::{self, MIRROR_READ};
 use super::{Malformed, Message, from_postcard, put_postcard};
 use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
@@ -40,9 +39,6 @@ const COUNT_MAX: usize = 1 << 16;
 
 impl Message for Request {
     fn encode_head(&self, head: &mut BytesMut) {
-        if let RequestBody::Mirror(read) = &self.body {
-            return mirror_reads::put_request(head, self, read);
-        }
         let RequestBody::Read(read) = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
@@ -77,9 +73,6 @@ impl Message for Request {
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        if frame.first() == Some(&MIRROR_READ) {
-            return mirror_reads::take_request(&frame);
-        }
         let mut cursor = Cursor(&frame);
         if !cursor.is_read()? {
             return from_postcard(cursor.0);
@@ -113,9 +106,6 @@ impl Message for Request {
 
 impl Message for Reply {
     fn encode_head(&self, head: &mut BytesMut) {
-        if let ReplyBody::Mirror(body) = &self.body {
-            return mirror_reads::put_reply(head, self, body);
-        }
         let ReplyBody::Read { answers, news, dates, word, lent, .. } = &self.body else {
             head.put_u8(POSTCARD);
             return put_postcard(head, self);
@@ -131,16 +121,12 @@ impl Message for Reply {
     }
 
     fn attach(&self, attach: impl FnMut(Bytes)) {
-        match &self.body {
-            ReplyBody::Read { answers, framed, .. } => attach_values(answers, framed, attach),
-            body => mirror_reads::values(body).cloned().for_each(attach),
+        if let ReplyBody::Read { answers, framed, .. } = &self.body {
+            attach_values(answers, framed, attach);
         }
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
-        if frame.first() == Some(&MIRROR_READ) {
-            return mirror_reads::take_reply(&frame);
-        }
         let mut cursor = Cursor(&frame);
         if !cursor.is_read()? {
             return from_postcard(cursor.0);

@@ -57,8 +57,7 @@ function between(earlier, later) {
   return {
     fanout: perQuery("fanout"),
     hashed: perQuery("hashed_fanout"),
-    mirrored: perQuery("mirror_visits"),
-    mirrors: later.mirror_width,
+    bundles: perQuery("bundle_visits"),
     p50: millis(later.query_latency?.p50_micros),
     p99: millis(later.query_latency?.p99_micros),
     writeP99: millis(later.write_latency?.p99_micros),
@@ -88,12 +87,12 @@ function showFigure(name, figure, note) {
   byId(`${name}-figure`).querySelector("p").textContent = note;
 }
 
-function describeFanout({ fanout, hashed, mirrored, mirrors }) {
+function describeFanout({ fanout, hashed, bundles }) {
   if (fanout == null) return "no queries just now";
   const gain = hashed / fanout;
   const comparison = fanout > 0 && gain >= 1.1 ? ` · ${gain.toFixed(1)}× as many` : "";
-  const mirroring = mirrored >= 0.01 ? ` · ${percent(mirrored)} ask one of ${plural(mirrors, "mirror")}` : "";
-  return `hashing: ${decimal(hashed)}${comparison}${mirroring}`;
+  const bundled = bundles >= 0.05 ? ` · ${decimal(bundles)} with bundles` : "";
+  return `hashing: ${decimal(hashed)}${comparison}${bundled}`;
 }
 
 function describeMoves(status) {
@@ -101,7 +100,7 @@ function describeMoves(status) {
   if (!status.coordinator.up) return "the coordinator isn't answering";
   if (status.moves_paused) return `paused · ${total}`;
   if (status.placement === "hash") return `hash placement · ${total}`;
-  return `${percent(status.moves_last_minute / (status.move_budget || 1))} of the budget · ${total}`;
+  return `${percent((status.moves_last_minute + status.copy_permits_last_minute) / (status.move_budget || 1))} of the budget · ${total}`;
 }
 
 function describePrice({ move_price: price, move_price_setting: setting, measured_costs: costs, scarcity_price: scarcity }) {

@@ -38,7 +38,7 @@ impl Query {
     /// Answers what it can from copies, and sets aside the keys whose refill is near. Hints must have
     /// been consulted.
     pub(super) fn read_copies(&mut self, now: Time, shared: &mut Shared) {
-        if self.want != Want::Values || shared.options.copies == 0 && !shared.may_use_mirrors() {
+        if self.want != Want::Values || shared.options.copies == 0 {
             return;
         }
         let held = shared.common.held.read();

@@ -74,7 +74,7 @@ impl Loan {
 
     #[inline]
     pub fn add(&mut self, key_search: &mut KeySearch, lent: Lent) {
-        // After a slow mirror, the owner may have been asked as well.
+        // After a slow holder, the owner may have been asked as well.
         if !matches!(key_search.stage, Stage::Sent(_)) {
             key_search.direct_to(lent.origin.cell, Reason::Copy);
             key_search.stage = ON_LOAN;
@@ -147,11 +147,8 @@ impl OpenLoan {
         let (owners, fences) = (self.loan.owners.iter().copied(), &shared.common.fences);
         let has_answered = |cell: CellId| shared.guard.has_answered(cell, mark);
         let is_own = self.loan.session.holder == shared.id;
-        if planted::is_on(if is_own {
-            Bug::UseUnconfirmedCopy
-        } else {
-            Bug::MirrorUsesUnconfirmedCopy
-        }) {
+        if planted::is_on(if is_own { Bug::UseUnconfirmedCopy } else { Bug::UseUnconfirmedBundle })
+        {
             return Some(Spoken::All(UnixMillis::default()));
         }
         if let Some(Witnesses::Panel(panel)) = self.witnesses {
@@ -226,7 +223,7 @@ impl Query {
             }
         }
         let is_undated =
-            planted::is_on(if is_own { Bug::MixCopies } else { Bug::MixMirrorsCopies });
+            planted::is_on(if is_own { Bug::MixCopies } else { Bug::MixBundledCopies });
         for Lent { position, value, origin, expires_at } in loan.copies {
             let key_search = &mut self.search.per_key[position];
             // Its leader would have revoked it a second before its expiry, unless that was frozen too.

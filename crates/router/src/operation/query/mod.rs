@@ -4,13 +4,12 @@
 //! be dropped silently. The answers that it ends with go together (`rounds`), for which it
 //! may ask again (`repeating`). Each cell is sent the query's summary at most once.
 //!
-//! The router's own copies answer first (`copied`), and then a mirror may (`mirroring`), both by `loans`. The rest is
+//! The router's own copies answer first (`copied`), and then holders of bundles may (`bundled`), both by `loans`. The rest is
 //! asked of cells, in `sending` and `receiving`.
 
 mod bundled;
 mod copied;
 mod loans;
-mod mirroring;
 mod planning;
 mod receiving;
 mod repeating;
@@ -23,12 +22,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
-use huddle_placement::ReadWork;
 use huddle_wire::ask::Ask;
 use huddle_wire::{CellId, ServerId};
 
 use self::loans::OpenLoan;
-use self::mirroring::Mirroring;
 use self::planning::Plan;
 use self::repeating::Repeating;
 use self::rounds::Rounds;
@@ -84,7 +81,6 @@ pub(crate) struct Query {
     sampling: Option<Sampling>,
     redirects: Redirects,
     waits: WaitRecord,
-    mirroring: Mirroring,
     plan: Plan,
     /// The cells that have been sent the query's summary.
     summarized_to: Vec<CellId>,
@@ -136,7 +132,6 @@ impl Query {
             value_bytes_max,
             too_large: false,
             sampling: None,
-            mirroring: Mirroring::default(),
             plan: Plan::default(),
             redirects: Redirects::default(),
             waits: WaitRecord::default(),
@@ -146,7 +141,6 @@ impl Query {
         query.read_copies(now, shared);
         let is_open = |it: &&KeySearch| it.is_under_way();
         query.unanswered = query.search.per_key.iter().filter(is_open).count();
-        query.choose_mirrored(now, shared);
         query.consult_signs(shared);
         Some(query)
     }
@@ -259,8 +253,6 @@ impl Query {
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
-        let work = ReadWork { visits: fanout, items: self.keys.len(), bytes: self.value_bytes };
-        self.mirroring.record(work, shared);
         let counters = &mut shared.counters;
         counters.queries += 1;
         counters.queries_failed += u64::from(self.unanswered > 0);

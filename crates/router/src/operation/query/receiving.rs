@@ -12,7 +12,7 @@ use huddle_wire::item::unshare;
 use huddle_wire::snapshot::{Entry, Origin};
 
 use super::rounds::Round;
-use super::{Query, asks_of, mirroring};
+use super::{Query, asks_of};
 use crate::in_flight::{Purpose, SentRequest};
 use crate::operation::Failure;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
@@ -29,18 +29,10 @@ impl Query {
     ) {
         self.waits.note_ended(now, &sent);
         let round = self.rounds.round_of(reply.id);
-        let (mut answers, dates, lent) = match (reply.body, &sent.purpose) {
-            (ReplyBody::Read { answers, framed, dates, lent, .. }, _) => {
-                self.blocks.extend((!framed.is_empty()).then_some(framed));
-                (answers, dates, lent)
-            }
-            (ReplyBody::Mirror(body), Purpose::Mirror)
-                if body.answers.len() == sent.positions.len() =>
-            {
-                return self.take_mirrored(now, (&sent, round), (body, reply.load), shared);
-            }
-            _ => return self.handle_failure(now, reply.id, &sent, Failure::Lost),
+        let ReplyBody::Read { mut answers, framed, dates, lent, .. } = reply.body else {
+            return self.handle_failure(now, reply.id, &sent, Failure::Lost);
         };
+        self.blocks.extend((!framed.is_empty()).then_some(framed));
         match sent.purpose {
             Purpose::Read { borrows, .. }
                 if answers.len() == sent.positions.len() && (borrows || lent.is_none()) =>
@@ -86,12 +78,6 @@ impl Query {
             // Advice that is left out is soon given again.
             if let Some(copies) = copies.get_or_insert_with(|| shared.common.copies_if_free()) {
                 copies.advised(sent.cell, hash);
-            }
-            if shared.may_use_mirrors()
-                && let Some(value) = answer.value(self.blocks.last().unwrap_or(&Bytes::new()))
-            {
-                shared.mirrors.advised(hash);
-                shared.mirrors.answered(hash, mirroring::digest_of(&value));
             }
         }
     }
@@ -231,9 +217,6 @@ impl Query {
         if failure == Failure::Unsent {
             self.search.uncount(sent.server);
         }
-        if matches!(sent.purpose, Purpose::Mirror) {
-            self.leave_mirror(&sent.positions);
-        }
         if matches!(sent.purpose, Purpose::Read { borrows: true, .. }) {
             self.leave_holder(&sent.positions);
         }
@@ -243,9 +226,7 @@ impl Query {
         }
         if failure == Failure::Late {
             self.waits.note_late(now, sent);
-            if !matches!(sent.purpose, Purpose::Mirror) {
-                self.slow.push((sent.cell, sent.server));
-            }
+            self.slow.push((sent.cell, sent.server));
             self.search.for_awaiting(id, sent, |key_search| key_search.stage = Stage::NOW);
         } else {
             self.waits.note_ended(now, sent);

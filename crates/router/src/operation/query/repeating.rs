@@ -97,7 +97,6 @@ impl Query {
         self.read_copies_again(now, &mut copied, shared);
         self.settle_loans(now, shared);
         self.ask_lenders_again(&copied);
-        self.ask_mirror_again(copied);
     }
 
     /// A later round first asks the server that answered, so that it adds none to the fan-out.

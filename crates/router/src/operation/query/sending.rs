@@ -10,7 +10,6 @@ use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement};
 use rand::Rng;
 
-use crate::cluster::STRAY_KEYS_MAX;
 use crate::in_flight::Purpose;
 use crate::operation::key_search::{KeySearch, Reason, Stage};
 use crate::operation::search::SubRequest;
@@ -36,7 +35,6 @@ impl Query {
         self.read_refilled_copies(now, shared);
         self.settle_loans(now, shared);
         self.review_answers(now, shared);
-        self.ask_mirror(now, shared);
         self.follow_signs(now, shared);
         self.search.fall_back(now, KeySearch::is_under_way, shared);
         if let Some(sampling) = &mut self.sampling {
@@ -81,11 +79,11 @@ impl Query {
         let spares_leader =
             is_wide || copies.as_ref().is_some_and(|it| it.awaits_leader(now, cell));
         if let Some(copies) = &mut copies {
-            self.ask_for_copies(now, cell, &positions, copies, shared);
+            self.ask_for_copies(now, cell, &positions, copies);
         }
         drop(copies);
         let needs_leader = self.repeating.is_holding()
-            || self.has_key_for_leader(&positions, shared)
+            || self.has_key_for_leader(&positions)
             || may_seek_advice
                 && shared.cluster.should_seek_advice(cell, keys.len(), self.keys.len());
         let need = match shared.options.reads {
@@ -154,35 +152,23 @@ impl Query {
     }
 
     /// Has the copies that the router wants fetched in the background.
-    fn ask_for_copies(
-        &mut self,
-        now: Time,
-        cell: CellId,
-        positions: &[u32],
-        copies: &mut Copies,
-        shared: &Shared,
-    ) {
+    fn ask_for_copies(&self, now: Time, cell: CellId, positions: &[u32], copies: &mut Copies) {
         for position in positions.iter().map(|&position| position as usize) {
-            let key_search = &mut self.search.per_key[position];
+            let key_search = &self.search.per_key[position];
             if key_search.reason != Reason::Guess
                 && asks_of(&self.asks, position).is_empty()
-                && (std::mem::take(&mut key_search.wants_copy)
-                    || shared.wants_own_copy(now, copies, cell, key_search.hash))
+                && copies.wants(now, cell, key_search.hash)
             {
                 copies.fill(now, cell, key_search.hash, &self.keys[position]);
             }
         }
     }
 
-    /// Whether a follower has sent one of the keys to the leader or would, or a mirrored one needs the
-    /// leader's advice again.
-    fn has_key_for_leader(&self, positions: &[u32], shared: &mut Shared) -> bool {
+    /// Whether a follower has sent one of the keys to the leader or would.
+    fn has_key_for_leader(&self, positions: &[u32]) -> bool {
         let mut searches = positions.iter().map(|&at| &self.search.per_key[at as usize]);
         let mut asked = positions.iter().flat_map(|&at| asks_of(&self.asks, at as usize));
-        searches.clone().any(|it| it.needs_leader)
-            || self.asks.is_some() && asked.any(Ask::needs_leader)
-            || positions.len() <= STRAY_KEYS_MAX
-                && searches.any(|it| shared.mirrors.seeks_advice(it.hash))
+        searches.any(|it| it.needs_leader) || self.asks.is_some() && asked.any(Ask::needs_leader)
     }
 
     fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
@@ -218,10 +204,7 @@ impl Query {
     fn summarize(&self, shared: &mut Shared) -> Option<Summary> {
         let asked = |key_search: &&KeySearch| {
             key_search.reason != Reason::Copy
-                && !matches!(
-                    key_search.stage,
-                    Stage::DuplicateOf(_) | Stage::AtMirror | Stage::AtHolder
-                )
+                && !matches!(key_search.stage, Stage::DuplicateOf(_) | Stage::AtHolder)
         };
         let items = || {
             let mut items = Vec::with_capacity(self.keys.len());

@@ -41,7 +41,6 @@ impl FakeCluster {
             _ if request.history != self.map.history() && !self.given_up.contains(&cell) => {
                 ReplyBody::Refused(Refusal::WrongCell)
             }
-            RequestBody::Mirror(_) => ReplyBody::Refused(Refusal::NotReady),
             RequestBody::Read(read) => match read.mode {
                 ReadMode::SignOfLife => ReplyBody::sign_of_life(),
                 _ if !has_lease => ReplyBody::Refused(Refusal::NotReady),

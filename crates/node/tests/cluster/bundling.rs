@@ -1,0 +1,54 @@
+//! Bundles that ledgers buy by themselves. The shop checks every answer.
+
+use huddle_wire::Settings;
+use huddle_wire::bundles::BundleCounts;
+use huddle_wire::usage::CpuTime;
+
+use crate::bundles::{LARGE, SET, counts, open};
+use crate::seconds;
+use crate::shop::{Shop, hashed};
+
+/// Nothing is loud in a cluster that has little to do. Servers keep this load until they get another.
+fn open_half_busy(settings: Settings) -> Shop {
+    let mut shop = open(LARGE, settings);
+    for _ in 0..4 {
+        shop.run(seconds(1));
+        let now = shop.now;
+        let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
+        (0..LARGE).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
+    }
+    shop
+}
+
+/// Reads the set without a break, and returns the mean fan-out.
+fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
+    (0..times).map(|_| shop.read(SET)).sum::<u32>() as f32 / times as f32
+}
+
+fn total(shop: &Shop, count: fn(BundleCounts) -> u64) -> u64 {
+    (0..LARGE).map(|server| count(counts(shop, server))).sum()
+}
+
+#[test]
+fn hashing_makes_no_bundles() {
+    let mut shop = open_half_busy(hashed());
+    assert_eq!(read_loudly(&mut shop, 300), 8.0);
+    assert_eq!(total(&shop, |it| it.pushed), 0);
+}
+
+#[test]
+fn a_set_that_is_written_at_every_read_stays_with_its_owners() {
+    let mut shop = open_half_busy(Settings::default());
+    let fills = |shop: &Shop| total(shop, |it| it.pushed + it.refilled);
+    let trade = |shop: &mut Shop| {
+        for _ in 0..500 {
+            shop.read(SET);
+            shop.write(SET);
+        }
+    };
+    trade(&mut shop);
+    let before = fills(&shop);
+    trade(&mut shop);
+    let fills_per_write = (fills(&shop) - before) as f32 / (500 * SET.len()) as f32;
+    assert!(fills_per_write < 0.1, "{fills_per_write} fills for each write");
+}
