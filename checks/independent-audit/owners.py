@@ -11,6 +11,7 @@ import io
 import socket
 import struct
 from collections import defaultdict
+from itertools import accumulate
 
 ROUNDS = 8
 KEYS_PER_REQUEST = 2000
@@ -69,11 +70,11 @@ def history_in(welcome):
 
 def read_request(cell, history, keys):
     request_id, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat = 1, 0, 0, 0, 0, 1 << 30, 0, 0
-    numbers = READ, request_id, cell, history, no_fences, mode, no_values, no_summary, bytes_max, no_asks, no_repeat
-    no_borrowing = 0
-    head = map(varint, [*numbers, no_borrowing])
-    lookups = (struct.pack("<BI", 0, len(key)) + key.encode("latin-1") for key in keys)
-    return b"".join([*head, struct.pack("<I", len(keys)), *lookups])
+    numbers = READ, request_id, cell, history, no_fences, mode, no_values, no_summary, bytes_max, no_asks
+    no_places_of_asks = no_borrowing = no_proofs = 0
+    head = map(varint, [*numbers, no_places_of_asks, no_repeat, no_borrowing, no_proofs])
+    ends = struct.pack(f"<{1 + len(keys)}I", len(keys), *accumulate(map(len, keys)))
+    return b"".join([*head, ends, "".join(keys).encode("latin-1")])
 
 
 def answers_in(frame):

@@ -164,7 +164,7 @@ impl World {
         if !found.contains(&Found::Unreachable) {
             surge.answered.push(Answer { began, ended: now });
         }
-        for (key, found) in keys.into_iter().zip(found).skip(ABSENT_KEYS) {
+        for (key, found) in keys.to_vec().into_iter().zip(found).skip(ABSENT_KEYS) {
             let value = match found {
                 Found::Unreachable => continue,
                 Found::Value(value) => Some(value),

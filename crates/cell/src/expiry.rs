@@ -80,8 +80,7 @@ impl Expiry {
         read: &Read,
         due: &[usize],
     ) -> bool {
-        let lookups = due.iter().map(|&position| &read.lookups[position]);
-        let keys = lookups.map(|lookup| (lookup.key.clone(), lookup.proof));
+        let keys = due.iter().map(|&at| (Bytes::copy_from_slice(&read.keys[at]), read.proof(at)));
         if self.held.len() >= HELD_READS_MAX {
             return false;
         }

@@ -88,7 +88,8 @@ impl Client {
                 answered => break complete(answered)?,
             }
         };
-        let found = answered.keys.iter().zip(answered.found).filter(|(_, it)| !it.is_absent());
+        let keys = answered.keys.to_vec();
+        let found = keys.iter().zip(answered.found).filter(|(_, it)| !it.is_absent());
         let entries = found.map(|(key, found)| {
             let Some(Reply::Bulk(stored)) = reply_of(found) else {
                 return Err(Error::Refused(format!("can't read {}", key.escape_ascii())));

@@ -295,7 +295,7 @@ fn distinct_keys(answered: &Answered, wanted: impl Fn(&Found) -> bool) -> Vec<By
     let mut seen = HashSet::new();
     let keys = answered.keys.iter().zip(&answered.found);
     keys.filter(|&(key, found)| wanted(found) && seen.insert(key))
-        .map(|(key, _)| unqualified(key))
+        .map(|(key, _)| unqualified(&Bytes::copy_from_slice(key)))
         .collect()
 }
 

@@ -91,7 +91,7 @@ impl Client {
             cell: crate::answering_cell(&found),
             exists: matches!(found, Found::Present(_)),
         };
-        Ok(answered.keys.into_iter().zip(answered.found).map(locate).collect())
+        Ok(answered.keys.to_vec().into_iter().zip(answered.found).map(locate).collect())
     }
 }
 

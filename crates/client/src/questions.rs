@@ -9,6 +9,7 @@ use huddle_router::{Answered, Found, QueryRequest, Waits, Want};
 use huddle_wire::ServerId;
 use huddle_wire::ask::Ask;
 use huddle_wire::commit::Seen;
+use huddle_wire::keys::Keys;
 use huddle_wire::step::{Action, Step};
 
 use crate::{Client, Error};
@@ -57,7 +58,7 @@ impl Client {
     /// every commit whole, as one `MGET` does. The rest is as in [`Self::query_replies`].
     pub async fn query_strings(
         &self,
-        keys: Vec<Bytes>,
+        keys: Keys,
         is_snapshot: bool,
         value_bytes_max: usize,
     ) -> Result<Answered, Error> {

@@ -8,6 +8,7 @@ use huddle_script::Part;
 use huddle_wire::ServerId;
 use huddle_wire::commit::Commit;
 use huddle_wire::guard::Version;
+use huddle_wire::keys::Keys;
 use huddle_wire::step::Step;
 
 use crate::request::Task;
@@ -56,9 +57,9 @@ pub enum Work {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Asked {
     /// Each key's string, as `GET` gives it.
-    Strings(Vec<Bytes>),
+    Strings(Keys),
     /// The number of each key's cell.
-    Cells(Vec<Bytes>),
+    Cells(Keys),
     /// The reply of each step. None of them writes.
     Steps(Vec<Step>),
 }
@@ -123,11 +124,11 @@ pub struct Answered {
 
 impl Asked {
     /// The keys, in order.
-    pub fn keys(&self) -> impl Iterator<Item = &Bytes> + Clone {
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
         let (keys, steps) = match self {
-            Self::Strings(keys) | Self::Cells(keys) => (&keys[..], &[][..]),
-            Self::Steps(steps) => (&[][..], &steps[..]),
+            Self::Strings(keys) | Self::Cells(keys) => (Some(keys), &[][..]),
+            Self::Steps(steps) => (None, &steps[..]),
         };
-        keys.iter().chain(steps.iter().map(|step| &step.key))
+        keys.into_iter().flat_map(Keys::iter).chain(steps.iter().map(|step| &step.key[..]))
     }
 }

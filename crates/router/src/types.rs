@@ -10,6 +10,7 @@ use huddle_wire::commit::{COMMIT_BYTES_MAX, Committed, Locked, Seen};
 use huddle_wire::control::Control;
 use huddle_wire::data::Request;
 use huddle_wire::framed::Span;
+use huddle_wire::keys::Keys;
 use huddle_wire::keyspace::Page;
 use huddle_wire::limits::{KEY_BYTES_MAX, VALUE_BYTES_MAX};
 use huddle_wire::{CellId, Port, ServerId};
@@ -34,7 +35,7 @@ pub enum Want {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QueryRequest {
     /// The qualified keys. One may come several times: all its asks then see it at one instant.
-    pub keys: Vec<Bytes>,
+    pub keys: Keys,
     /// One for each key, or else none. Under [`Want::Values`], a key of which only [`Ask::String`] is
     /// asked is found as if nothing were.
     pub asks: Vec<Ask>,
@@ -54,9 +55,9 @@ pub struct QueryRequest {
 
 impl QueryRequest {
     /// A snapshot of strings or of presence, without limits of its own.
-    pub fn new(keys: Vec<Bytes>, want: Want) -> Self {
+    pub fn new(keys: impl Into<Keys>, want: Want) -> Self {
         Self {
-            keys,
+            keys: keys.into(),
             asks: Vec::new(),
             want,
             is_snapshot: true,
@@ -133,7 +134,7 @@ impl Found {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answered {
     /// The keys, as they were given.
-    pub keys: Vec<Bytes>,
+    pub keys: Keys,
     /// One for each key, in order.
     pub found: Vec<Found>,
     /// What the framed values lie in.

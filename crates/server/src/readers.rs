@@ -43,6 +43,7 @@ const UNCHECKED_BYTES_MAX: usize = 16 << 20;
 pub type Published = Arc<ArcSwapOption<Reader>>;
 
 /// What a reading thread hands to the node.
+#[expect(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum ToNode {
     /// It holds a place in the bounded queue.
     Request(ConnectionId, Request, OwnedSemaphorePermit),

@@ -62,3 +62,56 @@ impl Told {
         }
     }
 }
+
+/// What is asked of each key, in order. Keys that are asked the same, one after another, share their list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskLists {
+    lists: Vec<Vec<Ask>>,
+    /// Each key's place among those.
+    places: Vec<u32>,
+}
+
+impl AskLists {
+    /// Adds the next key's asks.
+    #[inline]
+    pub fn push(&mut self, asks: &[Ask]) {
+        if self.lists.last().is_none_or(|last| last != asks) {
+            self.lists.push(asks.to_vec());
+        }
+        self.places.push(self.lists.len() as u32 - 1);
+    }
+
+    /// A key that has none is read as a string.
+    #[inline]
+    pub fn of(&self, position: usize) -> &[Ask] {
+        let list = self.places.get(position).and_then(|&place| self.lists.get(place as usize));
+        list.map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether no key has a list.
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    /// Every ask, at least once.
+    pub fn all(&self) -> impl Iterator<Item = &Ask> {
+        self.lists.iter().flatten()
+    }
+
+    /// What they would take if no list were shared. That bounds the work of answering them.
+    pub fn size_bytes(&self) -> usize {
+        let sizes = Vec::from_iter(
+            self.lists.iter().map(|it| it.iter().map(Ask::size_bytes).sum::<usize>()),
+        );
+        let used: usize = self.places.iter().filter_map(|&place| sizes.get(place as usize)).sum();
+        used.max(sizes.iter().sum())
+    }
+}
+
+impl<'a> FromIterator<&'a [Ask]> for AskLists {
+    fn from_iter<All: IntoIterator<Item = &'a [Ask]>>(all: All) -> Self {
+        let mut lists = Self::default();
+        all.into_iter().for_each(|asks| lists.push(asks));
+        lists
+    }
+}

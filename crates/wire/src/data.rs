@@ -4,12 +4,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use crate::Redirect;
-use crate::ask::{Ask, Told};
+use crate::ask::{AskLists, Told};
 use crate::bundles::{Borrow, Lent};
 use crate::commit::shares::{CommitReply, CommitRequest};
 use crate::copies::FenceNews;
 use crate::framed::Span;
 pub use crate::item::Condition;
+use crate::keys::Keys;
 use crate::keyspace::{List, Page};
 use crate::policy::Summary;
 use crate::snapshot::{Dates, Repeat};
@@ -52,9 +53,11 @@ pub struct Read {
     /// key without asks gets only [`Answer::Present`].
     pub wants_values: bool,
     /// The keys.
-    pub lookups: Vec<Lookup>,
-    /// What is asked of each key, in order. A key that has nothing here is read as a string.
-    pub asks: Vec<Vec<Ask>>,
+    pub keys: Keys,
+    /// From redirects: for the keys at some positions, in order, the moves that released them to the cell now asked.
+    pub proofs: Vec<(u32, MoveId)>,
+    /// What is asked of each key.
+    pub asks: AskLists,
     /// Once the answers take this much, the remaining keys get [`Answer::Again`]. The first key is
     /// always answered, and [`crate::limits::REPLY_BYTES_MAX`] holds too.
     pub reply_bytes_max: u32,
@@ -67,14 +70,21 @@ pub struct Read {
 }
 
 impl Read {
+    /// The proof that came with the key at `position`.
+    pub fn proof(&self, position: usize) -> Option<MoveId> {
+        let place = self.proofs.binary_search_by_key(&position, |it| it.0 as usize).ok()?;
+        Some(self.proofs[place].1)
+    }
+
     /// Asks only whether the server can be heard.
     pub fn sign_of_life() -> Self {
-        let (lookups, asks, summary) = Default::default();
+        let (keys, proofs, asks, summary) = Default::default();
         Self {
             fences_after: 0,
             mode: ReadMode::SignOfLife,
             wants_values: false,
-            lookups,
+            keys,
+            proofs,
             asks,
             reply_bytes_max: u32::MAX,
             summary,
@@ -97,15 +107,6 @@ pub enum ReadMode {
     Witnessed,
 }
 
-/// One key of a read.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Lookup {
-    /// The key.
-    pub key: Bytes,
-    /// From a redirect: this move released the key to the cell now asked.
-    pub proof: Option<MoveId>,
-}
-
 /// A server's reply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reply {
@@ -124,7 +125,7 @@ pub struct Reply {
 /// The result of a request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplyBody {
-    /// One answer for each lookup, in order.
+    /// One answer for each key, in order.
     Read {
         /// The answers.
         answers: Vec<Answer>,

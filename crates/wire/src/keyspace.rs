@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::KeyHash;
+use crate::keys::Keys;
 use crate::limits::KEY_BYTES_MAX;
 use crate::redis_cluster::in_braces;
 
@@ -62,11 +63,29 @@ pub fn unqualified(qualified: &Bytes) -> Bytes {
 /// Marks a qualified key, if it has a tag.
 #[inline]
 pub fn mark_tag(qualified: &mut Bytes) {
-    if in_braces(qualified).is_some() {
-        let (database, prefix_bytes) = split(qualified);
-        let prefix = [PREFIX_START, database.0 + TAG_MARK];
-        *qualified = [&prefix, &qualified[prefix_bytes..]].concat().into();
+    if let Some((prefix, key)) = marked(qualified) {
+        *qualified = [&prefix, key].concat().into();
     }
+}
+
+/// The same for many.
+pub fn mark_tags(all: &mut Keys) {
+    if all.joined().contains(&b'{') {
+        let room = Keys::with_capacity(all.len(), all.joined().len() + all.len() * PREFIX_BYTES);
+        for qualified in std::mem::replace(all, room).iter() {
+            match marked(qualified) {
+                Some((prefix, key)) => all.push_with_prefix(&prefix, key),
+                None => all.push(qualified),
+            }
+        }
+    }
+}
+
+/// If it has a tag, the prefix that marks it, and what follows that.
+#[inline]
+fn marked(qualified: &[u8]) -> Option<([u8; PREFIX_BYTES], &[u8])> {
+    let (database, prefix_bytes) = in_braces(qualified).map(|_| split(qualified))?;
+    Some(([PREFIX_START, database.0 + TAG_MARK], &qualified[prefix_bytes..]))
 }
 
 /// The qualified key without any mark.

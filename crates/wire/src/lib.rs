@@ -27,6 +27,7 @@ pub mod generation;
 pub mod guard;
 mod ids;
 pub mod item;
+pub mod keys;
 pub mod keyspace;
 pub mod limits;
 mod map;

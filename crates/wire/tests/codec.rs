@@ -18,18 +18,19 @@ const FENCE: Fence = Fence { counter: 900, number: 3 };
 const PROOF: Option<MoveId> = Some(MoveId { target: CellId(300), number: 1 << 40 });
 
 fn read_request() -> Request {
-    let lookups =
-        vec![Lookup { key: "colour".into(), proof: None }, Lookup { key: "".into(), proof: PROOF }];
     let summary = Some(Default::default());
     let call = Call { command: CommandNumber(300), words: vec!["size".into()] };
-    let asks = vec![vec![], vec![Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]];
+    let asks = [&[][..], &[Ask::Call { call, needs_leader: true, seed: 9 }, Ask::Record]]
+        .into_iter()
+        .collect();
     let read = Read {
         repeat: Some(Box::new(Repeat { since: Some(300), ..Repeat::default() })),
         borrow: Some(Default::default()),
         fences_after: u64::MAX,
         mode: ReadMode::Checked,
         wants_values: true,
-        lookups,
+        keys: ["colour", ""].iter().collect(),
+        proofs: vec![(1, PROOF.unwrap())],
         asks,
         reply_bytes_max: 70_000,
         summary,

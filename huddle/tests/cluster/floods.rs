@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use huddle_launch::{Process, ServerEntry, http_get};
 use huddle_net::{Connection, Hello, Port, Security};
 use huddle_wire::codec::Encoded;
-use huddle_wire::data::{Lookup, Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
+use huddle_wire::data::{Read, ReadMode, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::{CellId, RequestId};
 use redis::Commands;
@@ -44,16 +44,16 @@ async fn flood_without_reading(mode: ReadMode) {
 
     let mut caller = call(server).await;
     for id in (1..=READS).map(RequestId) {
-        let lookups = vec![Lookup { key: "large".into(), proof: None }];
         let read = Read {
             repeat: None,
             borrow: None,
             fences_after: 0,
             mode,
             wants_values: true,
-            lookups,
+            keys: ["large"].iter().collect(),
+            proofs: Vec::new(),
             reply_bytes_max: u32::MAX,
-            asks: Vec::new(),
+            asks: Default::default(),
             summary: None,
         };
         caller.writer.push(&Request {

@@ -28,11 +28,12 @@ impl Observer {
     pub fn saw(&mut self, router: usize, server: ServerId, request: &Request) -> Checked {
         let first_key = match &request.body {
             // If a query counted a ping, `ended` would find one too many.
-            RequestBody::Read(read) if read.lookups.is_empty() => return Ok(()),
-            RequestBody::Read(read) => read.lookups.first().map(|lookup| &lookup.key),
+            RequestBody::Read(read) if read.keys.is_empty() => return Ok(()),
+            RequestBody::Read(read) => read.keys.iter().next(),
             _ => return Ok(()),
         };
-        let ticket = first_key.and_then(|key| self.asked.get(&(router, key.clone())));
+        let ticket =
+            first_key.and_then(|key| self.asked.get(&(router, Bytes::copy_from_slice(key))));
         let stray = || Violation::new(Promise::Fanout, format!("{request:?} serves no open query"));
         self.reached.entry((router, *ticket.ok_or_else(stray)?)).or_default().insert(server);
         Ok(())

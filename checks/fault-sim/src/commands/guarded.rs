@@ -210,7 +210,7 @@ impl World {
     }
 
     fn begin_guarded_read(&mut self, router: usize, request: QueryRequest) -> Option<Ticket> {
-        let keys = request.keys.clone();
+        let keys = request.keys.to_vec();
         let ticket = self.give_router(router, |it, now| it.query(now, request))?.ok()?;
         self.checks.fanout.began(router, ticket, keys);
         Some(ticket)

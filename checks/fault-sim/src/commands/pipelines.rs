@@ -154,7 +154,7 @@ impl World {
 
     /// One router's open queries share no key, which is how the observer tells them apart.
     fn begin_reads(&mut self, router: usize, query: Query) -> Option<Ticket> {
-        let keys = Vec::from_iter(query.keys().cloned());
+        let keys = Vec::from_iter(query.keys().map(Bytes::copy_from_slice));
         if keys.iter().any(|key| self.checks.fanout.is_asked(router, key)) {
             return None;
         }

@@ -9,7 +9,7 @@ use huddle_store::{self as store, Fetch, HEADS_ONLY};
 use huddle_wire::ask::{Ask, Told};
 use huddle_wire::bundles::Lent;
 use huddle_wire::commit::{Seen, Times, Version};
-use huddle_wire::data::{Answer, CopyOffer, Lookup, Read, ReadMode, Redirect, Refusal};
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Redirect, Refusal};
 use huddle_wire::limits::{ARGUMENTS_BYTES_MAX, REPLY_BYTES_MAX, REQUEST_KEYS_MAX};
 use huddle_wire::snapshot::{Age, CLOCK_SKEW_MILLIS_MAX, Dates};
 use huddle_wire::{CellId, KeyHash, MoveId, keyspace};
@@ -101,8 +101,7 @@ pub(super) fn missing(table: &dyn store::Lookup, read: &Read) -> Option<Fetch> {
     if read.mode == ReadMode::SignOfLife || !is_within_limits(read) {
         return None;
     }
-    let keys = read.lookups.iter().map(|lookup| &lookup.key[..]);
-    let fetch = missing_records(table, keys, lent_bytes_max(read))?;
+    let fetch = missing_records(table, read.keys.iter(), lent_bytes_max(read))?;
     Some(if read.wants_values { fetch } else { fetch.without_learning() })
 }
 
@@ -128,7 +127,7 @@ pub(super) fn look_up(
     read: &Read,
     time: ReadTime,
 ) -> ReadResults {
-    let keys: Vec<_> = read.lookups.iter().map(|lookup| ItemKey::new(&lookup.key)).collect();
+    let keys: Vec<_> = read.keys.iter().map(ItemKey::new).collect();
     let since = read.repeat.as_ref().and_then(|repeat| repeat.since);
     let query_time = read.repeat.as_ref().and_then(|repeat| repeat.time);
     let time = time.no_later_than(query_time);
@@ -146,7 +145,7 @@ pub(super) fn look_up(
     };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
-    let answers = keys.iter().zip(&read.lookups).enumerate().map(|(position, (&key, lookup))| {
+    let answers = keys.iter().enumerate().map(|(position, &key)| {
         let has_room = reply_bytes < reply_bytes_max && work_bytes < REPLY_BYTES_MAX;
         let Some(record) = records.next().filter(|_| has_room) else {
             return Answer::Again;
@@ -164,7 +163,7 @@ pub(super) fn look_up(
             }
             Got::Record(record) => record,
         };
-        let asks = read.asks.get(position).map_or(&[][..], Vec::as_slice);
+        let asks = read.asks.of(position);
         if !leads && asks.iter().any(Ask::needs_leader) {
             return Answer::AskLeader;
         }
@@ -173,7 +172,8 @@ pub(super) fn look_up(
         let index = version.unwrap_or(0);
         let date = || version.unwrap_or_else(|| remembered.unrecorded.date_of(key.hash, applied));
         let staged = |id| staged(id, key.bytes);
-        let unowned = |pointer| Location::of_unowned(id, slots, key, pointer, lookup.proof, staged);
+        let unowned =
+            |pointer| Location::of_unowned(id, slots, key, pointer, read.proof(position), staged);
         let stored = match record.map(Record::into_value).transpose() {
             Ok(Some(value)) => Ok(value),
             Ok(None) => not_owned(unowned(None)),
@@ -277,11 +277,9 @@ fn not_owned(location: Location) -> Result<Option<Bytes>, Redirect> {
 }
 
 pub(super) fn is_within_limits(read: &Read) -> bool {
-    let fits = |lookup: &Lookup| keyspace::is_within_limit(&lookup.key);
-    let ask_bytes: usize = read.asks.iter().flatten().map(Ask::size_bytes).sum();
-    read.lookups.len() <= REQUEST_KEYS_MAX
-        && read.lookups.iter().all(fits)
-        && ask_bytes <= ARGUMENTS_BYTES_MAX
+    read.keys.len() <= REQUEST_KEYS_MAX
+        && read.keys.iter().all(keyspace::is_within_limit)
+        && read.asks.size_bytes() <= ARGUMENTS_BYTES_MAX
 }
 
 /// At least one byte, so that the first key is answered.
@@ -294,7 +292,7 @@ pub(super) fn reply_bytes_max(read: &Read) -> usize {
 fn lent_bytes_max(read: &Read) -> usize {
     match (read.wants_values, read.asks.is_empty()) {
         (true, true) => reply_bytes_max(read),
-        (false, _) if !read.asks.iter().flatten().any(commands::ask_needs_value) => HEADS_ONLY,
+        (false, _) if !read.asks.all().any(commands::ask_needs_value) => HEADS_ONLY,
         _ => REPLY_BYTES_MAX,
     }
 }

@@ -13,7 +13,6 @@ use std::time::Duration;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_replica::{READ_CHECK_TIMEOUT, ReadCheck};
-use huddle_wire::ask::Ask;
 use huddle_wire::control::Notice;
 use huddle_wire::data::{Answer, Read, Refusal};
 use huddle_wire::keyspace::List;
@@ -82,8 +81,10 @@ impl Question {
 }
 
 pub(super) fn read_bytes(read: &Read) -> usize {
-    let keys = read.lookups.iter().map(|lookup| size_of_val(lookup) + lookup.key.len());
-    keys.chain(read.asks.iter().flatten().map(Ask::size_bytes)).sum()
+    /// Derived: where it ends, and the handle of its asks.
+    const KEY_OVERHEAD_BYTES: usize = 32;
+    let listed_bytes = read.keys.len() * KEY_OVERHEAD_BYTES + size_of_val(&read.proofs[..]);
+    listed_bytes + read.keys.joined().len() + read.asks.size_bytes()
 }
 
 impl Unchecked {

@@ -55,9 +55,9 @@ fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
     let may_lend = read.borrow.is_some()
         && read.wants_values
         && read.repeat.as_ref().is_none_or(|it| it.since.is_none() && it.hold.is_none());
-    let keys = read.lookups.iter().take(if may_lend { usize::MAX } else { 0 });
-    let has_no_asks = |&(at, _): &(usize, _)| read.asks.get(at).is_none_or(Vec::is_empty);
-    keys.map(|lookup| &lookup.key[..]).enumerate().filter(has_no_asks)
+    let keys = read.keys.iter().take(if may_lend { usize::MAX } else { 0 });
+    let has_no_asks = |&(at, _): &(usize, _)| read.asks.of(at).is_empty();
+    keys.enumerate().filter(has_no_asks)
 }
 
 /// Whether the read brings news that the bundles' session has ended.
@@ -76,7 +76,7 @@ pub(super) fn look_up(
     if borrowed(read).next().is_none() {
         return look_up(read);
     }
-    let (count, held) = (read.lookups.len(), held.read());
+    let (count, held) = (read.keys.len(), held.read());
     let (mut answers, mut items) = (vec![Answer::Again; count], Vec::with_capacity(count));
     let (session, copies) = (held.session(), Vec::with_capacity(count));
     let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
@@ -114,8 +114,16 @@ pub(super) fn look_up(
 
 fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
     Read {
-        lookups: positions.iter().map(|&at| read.lookups[at].clone()).collect(),
-        asks: positions.iter().map_while(|&at| read.asks.get(at).cloned()).collect(),
+        keys: positions.iter().map(|&at| &read.keys[at]).collect(),
+        proofs: (0..)
+            .zip(positions)
+            .filter_map(|(new, &at)| Some((new, read.proof(at)?)))
+            .collect(),
+        asks: positions
+            .iter()
+            .filter(|_| !read.asks.is_empty())
+            .map(|&at| read.asks.of(at))
+            .collect(),
         reply_bytes_max: room_bytes as u32,
         summary: None,
         repeat: read.repeat.clone(),
@@ -135,7 +143,7 @@ impl Reading<'_> {
             self.bundles.handle_fence(now, fence);
         }
         let (coming, waiting) = (self.bundles.awaited(), &mut self.borrowers.0);
-        let is_small = read.lookups.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
+        let is_small = read.keys.len() <= WAITING_KEYS_MAX && read.asks.is_empty();
         if coming.is_empty() || waiting.len() >= WAITING_MAX || !is_small {
             return Some(read);
         }

@@ -62,7 +62,7 @@ pub(super) fn is_locked(locks: &Locks, key: &[u8]) -> bool {
 }
 
 pub(super) fn meets_lock(locks: &Locks, read: &Read) -> bool {
-    !locks.is_empty() && read.lookups.iter().any(|lookup| is_locked(locks, &lookup.key))
+    !locks.is_empty() && read.keys.iter().any(|key| is_locked(locks, key))
 }
 
 impl Reading<'_> {
@@ -76,7 +76,7 @@ impl Reading<'_> {
         }
         probe::hit("cell: a read waited for a locked key");
         let wanted = self.committing.as_deref_mut().map(|committing| {
-            let items = Vec::from_iter(read.lookups.iter().map(|it| KeyHash::of(&it.key)));
+            let items = Vec::from_iter(read.keys.iter().map(KeyHash::of));
             let rank = Rank { clock: self.context.rank_clock, tie: u64::MAX };
             committing.gate.want(&items, rank);
             (committing.term, items, rank)
@@ -95,7 +95,9 @@ impl Reading<'_> {
             return Vec::new();
         };
         let in_doubt = committing.holders.keys_in_doubt();
-        (0..read.lookups.len()).filter(|&at| in_doubt.contains(&read.lookups[at].key)).collect()
+        (0..read.keys.len())
+            .filter(|&at| in_doubt.contains(&bytes::Bytes::copy_from_slice(&read.keys[at])))
+            .collect()
     }
 
     /// Answers a question about all keys once the shares that are prepared now have been settled.

@@ -197,7 +197,7 @@ impl Reading<'_> {
             && self.committing.is_some()
             && !planted::is_on(Bug::IgnoreHold)
         {
-            let items = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+            let items = read.keys.iter().map(KeyHash::of);
             self.context.read_holds.set(now, requester.connection, hold, items);
         }
         if read.mode == ReadMode::Witnessed
@@ -217,7 +217,7 @@ impl Reading<'_> {
             (Ok(()), ReadMode::SignOfLife) => {
                 self.context.reply(requester, ReplyBody::sign_of_life())
             }
-            (Ok(()), _) if read.lookups.is_empty() => self.answer_ping(now, requester, &read),
+            (Ok(()), _) if read.keys.is_empty() => self.answer_ping(now, requester, &read),
             (Ok(()), mode) if authority.leads || mode == ReadMode::Witnessed => {
                 self.serve(now, requester, &read, PendingKeys::Answer)
             }
@@ -238,7 +238,7 @@ impl Reading<'_> {
     }
 
     fn has_pending_key(&self, read: &Read) -> bool {
-        let mut hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+        let mut hashes = read.keys.iter().map(KeyHash::of);
         !self.pending.is_empty() && hashes.any(|hash| self.pending.index_for(hash).is_some())
     }
 
@@ -275,7 +275,7 @@ impl Reading<'_> {
         }
         let is_held = !results.due.is_empty()
             && self.leader.as_ref().is_some_and(|leader| {
-                let keys = results.due.iter().map(|&at| &read.lookups[at].key);
+                let keys = results.due.iter().map(|&at| &read.keys[at]);
                 let mut may_delete = |key| {
                     !leader.in_flight.is_frozen(now, key)
                         && self.copies.clear_for_expiry(now, self.context, key)
@@ -362,9 +362,9 @@ impl Reading<'_> {
     fn advise(&self, read: &Read, answers: &mut [Answer]) {
         let is_skipped = read.summary.as_ref().is_some_and(|summary| summary.is_skipped);
         let Some(leader) = self.leader.as_ref().filter(|_| !is_skipped) else { return };
-        for (lookup, answer) in read.lookups.iter().zip(answers) {
+        for (key, answer) in read.keys.iter().zip(answers) {
             if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
-                && leader.ledger.is_shared(KeyHash::of(&lookup.key))
+                && leader.ledger.is_shared(KeyHash::of(key))
             {
                 *copy = CopyOffer::Advised;
             }

@@ -24,9 +24,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_copies::{Held, Lock};
 use huddle_store::{Fetch, FrozenTable};
-use huddle_wire::data::{
-    Answer, CopyOffer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request,
-};
+use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
 use huddle_wire::policy::Summary;
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
@@ -216,16 +214,16 @@ impl Reader {
     fn is_for_cell(&self, read: &Read) -> bool {
         let Some(pending) = &self.pending else { return true };
         let wants_hold = read.repeat.as_ref().is_some_and(|repeat| repeat.hold.is_some());
-        let is_pending = |lookup: &Lookup| pending.contains(&KeyHash::of(&lookup.key));
+        let is_pending = |key| pending.contains(&KeyHash::of(key));
         self.authority.leads && wants_hold
-            || !pending.is_empty() && read.lookups.iter().any(is_pending)
+            || !pending.is_empty() && read.keys.iter().any(is_pending)
             || meets_lock(&self.locks, read)
             || lending::ends_session(&self.copies, read)
     }
 
     fn look_up(&self, now: Time, id: RequestId, read: &Read, word: Word) -> Attempt {
         let news = self.fences.news(read.fences_after, self.wall_clock.at(now));
-        if read.lookups.is_empty() {
+        if read.keys.is_empty() {
             let served = Served { pings: 1, ..Served::default() };
             return Attempt::Answered(
                 self.reply(id, ReplyBody::keyless(news, self.applied, word)),
@@ -287,9 +285,9 @@ impl Reader {
         if !self.authority.leads || self.advised.is_empty() {
             return;
         }
-        for (lookup, answer) in read.lookups.iter().zip(answers) {
+        for (key, answer) in read.keys.iter().zip(answers) {
             if let Answer::Value { copy, .. } | Answer::Framed { copy, .. } = answer
-                && self.advised.contains(&KeyHash::of(&lookup.key))
+                && self.advised.contains(&KeyHash::of(key))
             {
                 *copy = CopyOffer::Advised;
             }

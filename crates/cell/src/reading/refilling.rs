@@ -5,7 +5,7 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis};
 use huddle_commands::HEAD_BYTES_MAX;
 use huddle_copies::{Grantor, Wish};
-use huddle_wire::data::{Lookup, Read, ReadMode};
+use huddle_wire::data::{Read, ReadMode};
 use huddle_wire::snapshot::Age;
 
 use super::answers::{ReadResults, ReadTime};
@@ -74,9 +74,9 @@ impl Reading<'_> {
         ) {
             return None;
         }
-        let lookups = vec![Lookup { key: key.clone(), proof: None }];
+        let keys = [key].into_iter().collect();
         let read =
-            Read { mode: ReadMode::Checked, wants_values: true, lookups, ..Read::sign_of_life() };
+            Read { mode: ReadMode::Checked, wants_values: true, keys, ..Read::sign_of_life() };
         let ReadResults { answers, framed, dates, .. } =
             self.look_up(now, &read, ReadTime::at(wall_time), PendingKeys::Answer);
         Some((answers.first()?.value(&framed)?, dates.age, expires_at))

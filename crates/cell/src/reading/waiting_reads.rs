@@ -167,7 +167,7 @@ impl Reading<'_> {
         {
             return None;
         }
-        let hashes = read.lookups.iter().map(|lookup| KeyHash::of(&lookup.key));
+        let hashes = read.keys.iter().map(KeyHash::of);
         hashes.filter_map(|hash| self.pending.index_for(hash)).max().min(Some(horizon))
     }
 }

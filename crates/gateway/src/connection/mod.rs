@@ -26,6 +26,7 @@ use std::time::Duration;
 use bytes::Buf;
 use huddle_net::Stranger;
 use huddle_redis::pacing::Pacing;
+use huddle_redis::table::Spec;
 use huddle_redis::{Connection, INCREMENT_BYTES_MAX};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -101,6 +102,8 @@ struct Shell<'a, S> {
     login: Login,
     activity: Activity<'a>,
     pacing: Pacing,
+    /// The row of the last command, which the next most likely has too.
+    last_spec: Option<&'static Spec>,
     /// The keys of the reads that have been parsed for this turn, and whether the last command is one of those.
     read_keys: usize,
     ends_with_read: bool,
@@ -126,6 +129,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             login,
             activity: Activity::new(worker, record),
             pacing: Pacing::default(),
+            last_spec: None,
             read_keys: 0,
             ends_with_read: false,
             lacks_room: false,

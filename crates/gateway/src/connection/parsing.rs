@@ -185,8 +185,9 @@ impl<S> Shell<'_, S> {
     /// Gives the number of its keys, if it is a read that may be part of a pipeline.
     #[inline]
     fn push(&mut self, name: Bytes, words: Words) -> usize {
-        let (gateway, spec, input) =
-            (&self.worker.gateway, Spec::find(&name), &mut self.socket.input);
+        let spec = self.last_spec.filter(|it| is(&name, it.name)).or_else(|| Spec::find(&name));
+        self.last_spec = spec;
+        let (gateway, input) = (&self.worker.gateway, &mut self.socket.input);
         if let Some(spec) = spec {
             self.activity.note_command(self.connection.session(), spec, &name, &words);
         }

@@ -81,7 +81,7 @@ async fn ask_one(
             client.query_strings(keys, !room.are_single, bytes_max).await.map(Ended::from)
         }
         (Ok(client), Asked::Cells(keys)) => {
-            client.query_replies(Questions::Cells(keys), bytes_max).await.map(Ended::from)
+            client.query_replies(Questions::Cells(keys.into()), bytes_max).await.map(Ended::from)
         }
         (Ok(client), Asked::Steps(steps)) => {
             client.query_replies(Questions::Steps(steps), bytes_max).await.map(Ended::from)

@@ -8,7 +8,6 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
-use bytes::Bytes;
 use huddle_base::{SeededMap, Time};
 use huddle_wire::KeyHash;
 use serde::Serialize;
@@ -48,15 +47,15 @@ impl Sharing {
     }
 
     #[inline]
-    pub fn observe_query<'a>(&self, keys: impl Iterator<Item = &'a Bytes>, now: Time) {
+    pub fn observe_query<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, now: Time) {
         let random = KeyHash::of(&now.micros.to_le_bytes()).0;
         if random < self.threshold.load(Relaxed) && self.samples_left.fetch_sub(1, Relaxed) > 0 {
             self.sample(keys);
         }
     }
 
-    fn sample<'a>(&self, keys: impl Iterator<Item = &'a Bytes>) {
-        let mut sample: Vec<_> = keys.take(SAMPLE_KEYS_MAX).map(|key| key[..].into()).collect();
+    fn sample<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let mut sample: Vec<_> = keys.take(SAMPLE_KEYS_MAX).map(Box::from).collect();
         sample.sort_unstable();
         sample.dedup();
         // A query never waits for the dashboard.
@@ -89,10 +88,7 @@ mod tests {
         let sharing = Sharing::default();
         sharing.pace(1);
         for query in ["a b b", "a c", "a c", "a d"] {
-            sharing.observe_query(
-                query.split(' ').map(Bytes::from).collect::<Vec<_>>().iter(),
-                Time::ZERO,
-            );
+            sharing.observe_query(query.split(' ').map(str::as_bytes), Time::ZERO);
         }
         let shared = |key: &str, share| Shared { key: key.into(), share };
         assert_eq!(sharing.most_shared(), [shared("a", 1.0), shared("c", 0.5)]);
@@ -105,7 +101,10 @@ mod tests {
             sharing.pace(1000);
             for query in 0..1000 {
                 let micros = second * 1_000_000 + query / 10 * 10_000 + query % 10;
-                sharing.observe_query([(query % 10).to_string().into()].iter(), Time { micros });
+                sharing.observe_query(
+                    [(query % 10).to_string().as_bytes()].into_iter(),
+                    Time { micros },
+                );
             }
         }
         assert!(sharing.most_shared()[0].share < 0.15);

@@ -61,7 +61,7 @@ fn reply_of(found: &Found) -> Reply {
 }
 
 fn begin_asking(shop: &mut Shop, asked: Vec<(Bytes, Ask)>, want: Want) -> Ticket {
-    let (now, (keys, asks)) = (shop.now, asked.into_iter().unzip());
+    let (now, (keys, asks)) = (shop.now, asked.into_iter().unzip::<_, _, Vec<_>, _>());
     shop.router().query(now, QueryRequest { asks, ..QueryRequest::new(keys, want) }).unwrap()
 }
 

@@ -1,7 +1,7 @@
 //! Replies that wait in a server must not all be in its memory at once.
 
 use huddle_commands::changes::Change;
-use huddle_wire::data::{Lookup, Read, ReadMode, ReplyBody, Request, RequestBody};
+use huddle_wire::data::{Read, ReadMode, ReplyBody, Request, RequestBody};
 use huddle_wire::{CellId, ConnectionId, RequestId};
 
 use crate::harness::Packet;
@@ -41,9 +41,8 @@ fn reads_that_have_waited_for_one_write_are_answered_a_few_at_a_time() {
     {
         shop.step();
     }
-    let lookup = |key: &'static str| Lookup { key: key.into(), proof: None };
-    let (lookups, mode) = (vec![lookup("hot"), lookup("large")], ReadMode::Lease);
-    let read = Read { lookups, mode, wants_values: true, ..Read::sign_of_life() };
+    let (keys, mode) = (["hot", "large"].iter().collect(), ReadMode::Lease);
+    let read = Read { keys, mode, wants_values: true, ..Read::sign_of_life() };
     request(&mut shop, follower, || RequestBody::Read(read.clone()));
 
     let counts = replies(&mut shop, 200, |body| matches!(body, ReplyBody::Read { .. }));

@@ -7,9 +7,7 @@ use huddle_router::{Options, Reads};
 use huddle_wire::ask::Ask;
 use huddle_wire::control::{Control, Notice};
 use huddle_wire::copies::{HolderSays, Place};
-use huddle_wire::data::{
-    Answer, Lookup, Read, ReadMode, Refusal, Reply, ReplyBody, Request, RequestBody,
-};
+use huddle_wire::data::{Answer, Read, ReadMode, Refusal, Reply, ReplyBody, Request, RequestBody};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::replica::{Body, ReplicaMessage};
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId};
@@ -39,16 +37,16 @@ fn ask_with_proof(
     mode: ReadMode,
     proof: Option<MoveId>,
 ) -> Option<Reply> {
-    let lookups = vec![Lookup { key: key(item), proof }];
     let read = Read {
         repeat: None,
         borrow: None,
         fences_after: 0,
         mode,
         wants_values: true,
-        lookups,
+        keys: vec![key(item)].into(),
+        proofs: (0..).zip(proof).collect(),
         reply_bytes_max: u32::MAX,
-        asks: Vec::new(),
+        asks: Default::default(),
         summary: None,
     };
     let request =
@@ -355,9 +353,10 @@ fn a_read_with_more_asks_than_a_router_may_send_is_refused() {
         fences_after: 0,
         mode: ReadMode::Lease,
         wants_values: true,
-        lookups: vec![Lookup { key: key(item), proof: None }],
+        keys: vec![key(item)].into(),
         reply_bytes_max: u32::MAX,
-        asks: vec![vec![Ask::String; 1 << 20]],
+        proofs: Vec::new(),
+        asks: [&vec![Ask::String; 1 << 20][..]].into_iter().collect(),
         summary: None,
     };
     let request =

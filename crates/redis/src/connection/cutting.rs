@@ -9,6 +9,7 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_script::Part;
 use huddle_wire::commit::Commit;
+use huddle_wire::keys::Keys;
 use huddle_wire::step::{Action, Call, Step};
 
 use super::{Connection, Entry, Kind, Running};
@@ -178,7 +179,7 @@ impl Connection {
             keys * if kind == Kind::Queries { READ_KEY_BYTES } else { WRITTEN_KEY_BYTES };
         batch.reply_bytes = self.sizes.reply_bytes(kind, keys).min(self.bounds.reply_bytes_max);
         batch.work = match (kind, &self.queue[0].request) {
-            (Kind::Queries, _) => Work::Queries(queries(entries())),
+            (Kind::Queries, _) => Work::Queries(queries(entries(), keys)),
             (Kind::Program, _) => {
                 let parts =
                     entries().filter_map(|it| data(&it.request)).flat_map(|data| match data {
@@ -225,24 +226,27 @@ fn data(request: &Request) -> Option<&Data> {
 }
 
 /// One for each run of requests with the same number. One that only asks for strings needs no steps.
-fn queries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Asked> {
+fn queries<'a>(entries: impl Iterator<Item = &'a Entry>, mut all_keys: usize) -> Vec<Asked> {
     let (mut queries, mut number) = (Vec::new(), None);
     for Entry { request, query, .. } in entries {
         if number.replace(query) != Some(query) {
-            let locates = matches!(request, Request::Plain(Form::Locate, _));
-            queries.push(if locates {
-                Asked::Cells(Vec::new())
-            } else {
-                Asked::Strings(Vec::new())
+            // Most batches are one query.
+            let count = std::mem::take(&mut all_keys).max(request.key_count());
+            let key_bytes = request.keys().next().map_or(0, |key| key.len() + key.len() / 4);
+            queries.push(match request {
+                Request::Plain(Form::Locate, _) => Asked::Cells(Keys::default()),
+                Request::Plain(..) => Asked::Strings(Keys::with_capacity(count, count * key_bytes)),
+                _ => Asked::Steps(Vec::with_capacity(count)),
             });
         }
         match (queries.last_mut().expect("one has been begun"), request) {
             (Asked::Strings(all) | Asked::Cells(all), Request::Plain(_, keys)) => {
-                all.extend_from_slice(keys);
+                keys.iter().for_each(|key| all.push(key));
             }
             (Asked::Steps(steps), _) => add_steps(request, steps),
             (asked, _) => {
-                let mut steps = Vec::from_iter(asked.keys().map(get));
+                let mut steps =
+                    Vec::from_iter(asked.keys().map(|key| get(&Bytes::copy_from_slice(key))));
                 add_steps(request, &mut steps);
                 *asked = Asked::Steps(steps);
             }

@@ -148,7 +148,7 @@ impl Bench {
     fn answer(&mut self, asked: &Asked, ends_by: Time, room_bytes: usize) -> Answered {
         let steps = match asked {
             Asked::Steps(steps) => steps.clone(),
-            _ => asked.keys().map(cutting::get).collect(),
+            _ => asked.keys().map(|key| cutting::get(&key.to_vec().into())).collect(),
         };
         let read = |step: &Step| {
             let mut keys = Keys::new(UnixMillis(0), 0, usize::MAX);

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use huddle_base::UnixMillis;
 use huddle_commands::Countdown;
 use huddle_wire::ask::{Ask, Told};
+use smallvec::SmallVec;
 
 use super::key_search::{KeySearch, Stage};
 use crate::Found;
@@ -15,7 +16,7 @@ use crate::Found;
 #[derive(Debug)]
 pub(super) struct Asks {
     /// At each key's first position, its distinct asks. None if it is only read as a string.
-    lists: Vec<Vec<Ask>>,
+    lists: Vec<SmallVec<[Ask; 1]>>,
     /// For each position, the key's first position and the place in that one's list.
     places: Vec<(u32, u32)>,
     /// At each key's first position, the answers to its list, once a cell has given them.
@@ -28,7 +29,7 @@ impl Asks {
     /// `strings_are_plain` lets a key that is only read as a string go without a list, as in
     /// `MGET`.
     pub fn new(asks: Vec<Ask>, per_key: &[KeySearch], strings_are_plain: bool) -> Self {
-        let mut lists = vec![Vec::new(); per_key.len()];
+        let mut lists = vec![SmallVec::<[Ask; 1]>::new(); per_key.len()];
         let mut places: Vec<(u32, u32)> = Vec::with_capacity(per_key.len());
         // Holds only the later asks of repeated keys. Nothing depends on its order.
         let mut repeats = HashMap::new();
@@ -38,7 +39,7 @@ impl Asks {
                 countdowns.push((position, countdown, std::mem::replace(&mut ask, instead)));
             }
             let Stage::DuplicateOf(earlier) = key_search.stage else {
-                lists[position as usize] = vec![ask];
+                lists[position as usize] = [ask].into();
                 places.push((position, 0));
                 continue;
             };
@@ -53,8 +54,9 @@ impl Asks {
             };
             places.push((first, place));
         }
-        let is_plain = |list: &&mut Vec<_>| strings_are_plain && **list == [Ask::String];
-        lists.iter_mut().filter(is_plain).for_each(Vec::clear);
+        let is_plain =
+            |list: &&mut SmallVec<[Ask; 1]>| strings_are_plain && list[..] == [Ask::String];
+        lists.iter_mut().filter(is_plain).for_each(SmallVec::clear);
         Self { told: vec![Vec::new(); lists.len()], lists, places, countdowns }
     }
 
@@ -107,7 +109,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_the_query_has_dropped_is_not_given_out() {
-        let (lists, told) = (vec![vec![Ask::Record]], vec![vec![Told::Reply("old".into())]]);
+        let (lists, told) = (vec![[Ask::Record].into()], vec![vec![Told::Reply("old".into())]]);
         let mut found = [Found::Unreachable];
         let asks = Asks { lists, places: vec![(0, 0)], told, countdowns: Vec::new() };
         asks.distribute(&mut found, |_| UnixMillis(0));

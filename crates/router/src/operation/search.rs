@@ -4,10 +4,10 @@
 use std::hash::Hash;
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, SeededMap, Time, probe};
 use huddle_wire::data::RequestBody;
+use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
 use super::key_search::{KeySearch, Reason, Stage};
@@ -52,19 +52,21 @@ impl Search {
         now: Time,
         ticket: Ticket,
         count: usize,
-        key: impl Fn(usize) -> &'key Bytes,
+        key: impl Fn(usize) -> &'key [u8],
         shared: &Shared,
     ) -> Self {
-        // In a loop of their own, the keys' cache misses overlap.
-        let hashes: Vec<_> = (0..count).map(|position| KeyHash::of(key(position))).collect();
-        let search = |(hash, earlier): (KeyHash, Option<u32>)| {
-            let mut key_search = KeySearch::new(hash, shared.cluster.home(hash));
+        let unplaced = |position| KeySearch::new(KeyHash::of(key(position)), CellId(0));
+        let mut per_key = Vec::from_iter((0..count).map(unplaced));
+        // In a loop of their own, these cache misses overlap.
+        per_key.iter_mut().for_each(|it| it.cell = shared.cluster.home(it.hash));
+        let alike = may_be_repeated(&per_key);
+        for (&position, earlier) in
+            alike.iter().zip(earlier_positions(alike.len(), |at| key(alike[at])))
+        {
             if let Some(earlier) = earlier {
-                key_search.stage = Stage::DuplicateOf(earlier);
+                per_key[position].stage = Stage::DuplicateOf(alike[earlier as usize] as u32);
             }
-            key_search
-        };
-        let per_key = hashes.into_iter().zip(earlier_positions(count, key)).map(search).collect();
+        }
         Self::from_key_searches(now, ticket, per_key, shared)
     }
 
@@ -116,10 +118,10 @@ impl Search {
 
     /// Gives each key the proof, if one is kept, that it was released to the cell it is directed
     /// to.
-    pub fn attach_proofs(&mut self, keys: &[Bytes], shared: &mut Shared) {
+    pub fn attach_proofs(&mut self, keys: &Keys, shared: &mut Shared) {
         let proofs = shared.common.proofs.read();
         if !proofs.is_empty() {
-            for (key_search, key) in self.per_key.iter_mut().zip(keys) {
+            for (key_search, key) in self.per_key.iter_mut().zip(keys.iter()) {
                 key_search.proof = proofs.get(key_search.hash, key, key_search.cell);
             }
         }
@@ -294,6 +296,21 @@ impl Search {
         self.contacted.dedup();
         std::mem::take(&mut self.contacted)
     }
+}
+
+/// The positions of the keys that share some bits of their hash with another. In a usual query, that is a few.
+fn may_be_repeated(per_key: &[KeySearch]) -> Vec<usize> {
+    const WORDS: usize = 64;
+    if per_key.len() < 2 {
+        return Vec::new();
+    }
+    let bits = per_key.iter().map(|it| ((it.hash.0 / 64) as usize % WORDS, 1 << (it.hash.0 % 64)));
+    let (mut once, mut twice) = ([0_u64; WORDS], [0_u64; WORDS]);
+    for (word, bit) in bits.clone() {
+        twice[word] |= once[word] & bit;
+        once[word] |= bit;
+    }
+    bits.enumerate().filter(|&(_, (word, bit))| twice[word] & bit != 0).map(|it| it.0).collect()
 }
 
 /// For each position, the latest one before it that has the same key. It doesn't go by the keys'

@@ -33,7 +33,9 @@ impl Router {
             return Err(Rejected::ValueTooLong);
         }
         let ticket = self.admit(request.keys.iter())?;
-        self.map().mark_tags(&mut request.keys);
+        if self.map().places_by_tag {
+            keyspace::mark_tags(&mut request.keys);
+        }
         self.admission.push(WaitingQuery { ticket, arrived_at: now, request, is_hasty: false });
         self.begin_waiting_queries(now);
         Ok(ticket)
@@ -74,7 +76,7 @@ impl Router {
 
     /// Begins to get one page of a scan.
     pub fn list(&mut self, now: Time, list: List) -> Result<Ticket, Rejected> {
-        let ticket = self.admit([].iter())?;
+        let ticket = self.admit([].into_iter())?;
         let listing = Listing::new(now, ticket, list, &self.shared);
         Ok(self.begin(now, ticket, Operation::Listing(listing)))
     }
@@ -131,7 +133,7 @@ impl Router {
 
     /// Begins a lock, likewise.
     pub fn lock(&mut self, now: Time, mut lock: Lock, ends_by: Time) -> Result<Ticket, Rejected> {
-        let ticket = self.admit(lock.keys.iter())?;
+        let ticket = self.admit(lock.keys.iter().map(|key| &key[..]))?;
         self.map().mark_tags(&mut lock.keys);
         let lock = Locking::new(now, ticket, lock, &mut self.shared);
         self.begin(now, ticket, Operation::Lock(lock));
@@ -141,7 +143,7 @@ impl Router {
 
     fn admit<'key>(
         &mut self,
-        mut keys: impl ExactSizeIterator<Item = &'key Bytes>,
+        mut keys: impl ExactSizeIterator<Item = &'key [u8]>,
     ) -> Result<Ticket, Rejected> {
         let count = keys.len();
         if count > OPERATION_KEYS_MAX {

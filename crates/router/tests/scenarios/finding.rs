@@ -59,7 +59,7 @@ fn a_redirect_carries_its_proof_counts_in_fanout_and_is_needed_once() {
     let away = CellId((cluster.home(&key[0]).0 + 1) % 20);
     cluster.put(&key, Some(away));
     assert_eq!(cluster.read(&key).fanout, 2);
-    assert!(reads(&cluster)[1].1.lookups[0].proof.is_some());
+    assert!(reads(&cluster)[1].1.proof(0).is_some());
     assert_eq!(cluster.read(&key).fanout, 1);
 }
 
@@ -168,7 +168,7 @@ fn a_repeated_key_is_asked_for_once_and_answered_each_time() {
     let (mut cluster, set) = (FakeCluster::warm(1, plain()), keys("a", 2));
     cluster.put(&set, None);
     assert_whole(&cluster.read(&[0, 1, 0, 0, 1].map(|position| set[position].clone())));
-    assert_eq!(reads(&cluster)[0].1.lookups.len(), 2);
+    assert_eq!(reads(&cluster)[0].1.keys.len(), 2);
     assert_eq!(cluster.read(&[]).fanout, 0);
 }
 
@@ -231,11 +231,10 @@ fn a_redirects_proof_is_shown_again_for_that_key_alone_and_only_for_a_while() {
     let mut proven = |pause| {
         cluster.wait(pause);
         assert_whole(&cluster.read(&set));
-        let lookups = cluster.requests.iter().flat_map(|(_, request)| match &request.body {
-            huddle_wire::data::RequestBody::Read(read) => &read.lookups[..],
-            _ => &[],
-        });
-        lookups.filter(|it| it.proof.is_some()).map(|it| it.key.clone()).collect::<Vec<_>>()
+        let proven = |read: &huddle_wire::data::Read| {
+            Vec::from_iter(read.proofs.iter().map(|it| read.keys[it.0 as usize].to_vec()))
+        };
+        reads(&cluster).iter().flat_map(|(_, read)| proven(read)).collect::<Vec<_>>()
     };
     let redirected = proven(millis(0));
     assert!((1..set.len()).contains(&redirected.len()));

@@ -31,5 +31,5 @@ fn plain() -> Options {
 #[track_caller]
 fn assert_whole(answered: &Answered) {
     let own_value = |key: &Bytes| Found::Value(key.clone());
-    assert_eq!(answered.found, answered.keys.iter().map(own_value).collect::<Vec<_>>());
+    assert_eq!(answered.found, answered.keys.to_vec().iter().map(own_value).collect::<Vec<_>>());
 }

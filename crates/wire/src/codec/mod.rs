@@ -2,11 +2,11 @@
 //!
 //! A frame is a four-byte little-endian length and then that many bytes. Most messages are
 //! postcard. Reads and their replies are the hot path and have a layout of their own, in `reads`:
-//! keys and values are decoded as slices of the frame, and large values are sent without being
-//! copied.
+//! keys lie end to end, values are decoded as one slice of the frame, and large ones are sent without
+//! being copied.
 //!
 //! Decoding never panics, and allocates at most a small multiple of the frame's length. A decoded
-//! key or value of a read keeps its whole frame alive, so whoever stores one should copy it.
+//! value of a read keeps its whole frame alive, so whoever stores one should copy it.
 
 mod reads;
 mod send_buffer;

@@ -1,8 +1,8 @@
 //! The data port's frames. The first byte tells a read from anything else, which is postcard.
 //!
 //! ```text
-//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow), count: u32,
-//!          then for each key: flags: u8, [postcard(proof)], length: u32, the key's bytes
+//! request  1, postcard(id, cell, history, fences_after, mode, wants_values, summary, limit, asks, repeat, borrow, proofs),
+//!          count: u32, then where each key ends: u32, then all the keys, end to end
 //! reply    1, postcard(id, term, leader, load, news, dates, word, lent),
 //!          count: u32, bytes of the block: u32,
 //!          then for each answer: kind: u8, and a value's length: u32, or postcard(the rest),
@@ -13,13 +13,12 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
 use super::{Malformed, Message, from_postcard, put_postcard};
-use crate::data::{Answer, CopyOffer, Lookup, Read, Reply, ReplyBody, Request, RequestBody};
+use crate::data::{Answer, CopyOffer, Read, Reply, ReplyBody, Request, RequestBody};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
+use crate::keys::Keys;
 
 const POSTCARD: u8 = 0;
 const READ: u8 = 1;
-
-const HAS_PROOF: u8 = 1;
 
 const VALUE: u8 = 0;
 const VALUE_COPY_ADVISED: u8 = 1;
@@ -47,29 +46,24 @@ impl Message for Request {
             fences_after,
             mode,
             wants_values,
-            lookups,
+            keys,
+            proofs,
             asks,
             reply_bytes_max,
             summary,
             repeat,
             borrow,
         } = read;
-        head.reserve(128 + lookups.iter().map(|lookup| 5 + lookup.key.len()).sum::<usize>());
+        head.reserve(128 + size_of_val(keys.ends()) + keys.joined().len());
         head.put_u8(READ);
         put_postcard(
             head,
             &(self.id, self.cell, self.history, fences_after, mode, wants_values, summary),
         );
-        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow));
-        head.put_u32_le(lookups.len() as u32);
-        for Lookup { key, proof } in lookups {
-            head.put_u8(u8::from(proof.is_some()) * HAS_PROOF);
-            if let Some(proof) = proof {
-                put_postcard(head, proof);
-            }
-            head.put_u32_le(key.len() as u32);
-            head.extend_from_slice(key);
-        }
+        put_postcard(head, &(reply_bytes_max, asks, repeat, borrow, proofs));
+        head.put_u32_le(keys.len() as u32);
+        keys.ends().iter().for_each(|end| head.extend_from_slice(&end.to_le_bytes()));
+        head.extend_from_slice(keys.joined());
     }
 
     fn decode(frame: Bytes) -> Result<Self, Malformed> {
@@ -78,22 +72,17 @@ impl Message for Request {
             return from_postcard(cursor.0);
         }
         let (id, cell, history, fences_after, mode, wants_values, summary) = cursor.postcard()?;
-        let (reply_bytes_max, asks, repeat, borrow) = cursor.postcard()?;
+        let (reply_bytes_max, asks, repeat, borrow, proofs) = cursor.postcard()?;
         let count = cursor.count()?;
-        let mut lookups = Vec::with_capacity(count);
-        for _ in 0..count {
-            let flags = cursor.byte()?;
-            let proof = if flags & HAS_PROOF == 0 { None } else { Some(cursor.postcard()?) };
-            let length = cursor.length()?;
-            let key = frame.slice_ref(cursor.take(length)?);
-            lookups.push(Lookup { key, proof });
-        }
-        cursor.finish()?;
+        let ends = cursor.take(count * size_of::<u32>())?.as_chunks().0.iter();
+        let keys =
+            Keys::from_parts(cursor.0, ends.copied().map(u32::from_le_bytes)).ok_or(Malformed)?;
         let read = Read {
             fences_after,
             mode,
             wants_values,
-            lookups,
+            keys,
+            proofs,
             asks,
             reply_bytes_max,
             summary,

@@ -86,10 +86,10 @@ impl Query {
     fn may_wait_for_refills(&self, now: Time, held: &Held) -> bool {
         let is_awaited =
             |it: &&KeySearch| it.stage == Stage::NOW && held.may_be_refilling(now, it.hash);
-        let missing = self.search.per_key.iter().filter(is_awaited).count();
+        let missing = || self.search.per_key.iter().filter(is_awaited).count();
         let copied = self.search.per_key.iter().filter(|it| it.reason == Reason::Copy).count();
-        missing > 0 && CopyChooser::could_crowd_owner(self.keys.len())
-            || missing >= SEVERAL_REFILLS && copied * COPIED_SET_PART_MIN >= self.keys.len()
+        CopyChooser::could_crowd_owner(self.keys.len()) && missing() > 0
+            || copied * COPIED_SET_PART_MIN >= self.keys.len() && missing() >= SEVERAL_REFILLS
     }
 
     fn await_refills(

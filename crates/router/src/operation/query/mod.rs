@@ -23,6 +23,7 @@ use bytes::Bytes;
 use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::ask::Ask;
+use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, ServerId};
 
 use self::loans::OpenLoan;
@@ -47,7 +48,7 @@ const STRANDED_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Query {
     pub(super) search: Search,
-    keys: Vec<Bytes>,
+    keys: Keys,
     found: Vec<Found>,
     /// What the framed ones of those lie in.
     blocks: Vec<Bytes>,

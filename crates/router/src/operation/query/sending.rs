@@ -4,7 +4,7 @@
 use huddle_base::{Time, probe};
 use huddle_copies::Copies;
 use huddle_wire::ask::Ask;
-use huddle_wire::data::{Lookup, Read, ReadMode, RequestBody};
+use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::limits::REQUEST_KEYS_MAX;
 use huddle_wire::policy::Summary;
 use huddle_wire::{CellId, Placement};
@@ -119,16 +119,18 @@ impl Query {
 
     /// A first round's read of these keys, with no summary.
     pub(super) fn read_of(&self, positions: &[u32], shared: &Shared) -> Read {
-        let asks = self.asks.as_ref().map_or(Vec::new(), |all| {
-            positions.iter().map(|&position| all.of(position as usize).to_vec()).collect()
-        });
+        let asks = self.asks.iter().flat_map(|all| positions.iter().map(|&at| all.of(at as usize)));
+        let proof = |(at, &position): (u32, &u32)| {
+            Some((at, self.search.per_key[position as usize].proof?))
+        };
         // One byte more than it has room for shows that it is too large.
         let room_bytes = self.value_bytes_max.saturating_sub(self.value_bytes).saturating_add(1);
         Read {
             mode: if shared.options.trusts_clocks { ReadMode::Lease } else { ReadMode::Checked },
             wants_values: self.want == Want::Values,
-            lookups: positions.iter().map(|&position| self.lookup(position as usize)).collect(),
-            asks,
+            keys: self.keys.select(positions),
+            proofs: (0..).zip(positions).filter_map(proof).collect(),
+            asks: asks.collect(),
             reply_bytes_max: room_bytes.try_into().unwrap_or(u32::MAX),
             ..Read::sign_of_life()
         }
@@ -174,10 +176,6 @@ impl Query {
     fn send_read(&mut self, now: Time, part: SubRequest, read: Read, shared: &mut Shared) {
         let purpose = Purpose::Read { carries_summary: read.summary.is_some(), borrows: false };
         self.search.send(now, part, purpose, RequestBody::Read(read), shared);
-    }
-
-    fn lookup(&self, position: usize) -> Lookup {
-        Lookup { key: self.keys[position].clone(), proof: self.search.per_key[position].proof }
     }
 
     /// While keys are unlocated, a summary would describe hashing rather than where the items are.

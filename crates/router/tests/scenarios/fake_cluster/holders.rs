@@ -84,9 +84,9 @@ impl FakeCluster {
         answers: &mut [Answer],
     ) -> Option<Box<Lent>> {
         let (holder, mut copies) = (read.borrow.and(self.holders.get(&server))?, Vec::new());
-        for (at, lookup) in read.lookups.iter().enumerate() {
-            let Some((value, age)) = holder.copies.get(&lookup.key).cloned() else { continue };
-            let cell = self.items[&lookup.key].cell;
+        for (at, key) in read.keys.iter().enumerate() {
+            let Some((value, age)) = holder.copies.get(key).cloned() else { continue };
+            let cell = self.items[key].cell;
             if cell != cell_of(server) {
                 answers[at] = Answer::Value { value, copy: CopyOffer::None };
                 copies.push((at as u16, Origin { cell, age }));

@@ -348,7 +348,7 @@ impl FakeCluster {
                     self.requested_at.insert(request.id, self.now);
                     match &request.body {
                         RequestBody::Read(read)
-                            if read.lookups.is_empty() && read.mode != ReadMode::SignOfLife =>
+                            if read.keys.is_empty() && read.mode != ReadMode::SignOfLife =>
                         {
                             self.pings.push(*server)
                         }

@@ -45,8 +45,8 @@ impl FakeCluster {
                 ReadMode::SignOfLife => ReplyBody::sign_of_life(),
                 _ if !has_lease => ReplyBody::Refused(Refusal::NotReady),
                 mode => {
-                    let answer = |lookup| self.look_up(server, lookup, read.wants_values);
-                    let mut answers: Vec<_> = read.lookups.iter().map(answer).collect();
+                    let answer = |key| self.look_up(server, key, read.wants_values);
+                    let mut answers: Vec<_> = read.keys.iter().map(answer).collect();
                     let lent = self.lend(server, &read, &mut answers);
                     let news = self.news.get(&cell).cloned().unwrap_or_default();
                     let word = Word { is_checked: mode == ReadMode::Checked, ..self.word(server) };
@@ -72,8 +72,8 @@ impl FakeCluster {
         Reply { id: request.id, term, leader, load, body }
     }
 
-    fn look_up(&self, server: ServerId, lookup: &Lookup, wants_value: bool) -> Answer {
-        match (self.redirect(cell_of(server), &lookup.key), self.items.get(&lookup.key)) {
+    fn look_up(&self, server: ServerId, key: &[u8], wants_value: bool) -> Answer {
+        match (self.redirect(cell_of(server), &key.to_vec().into()), self.items.get(key)) {
             (Some(redirect), _) => Answer::Redirect(redirect),
             (None, None) => Answer::Absent,
             _ if self.deposed.contains_key(&server) => Answer::Absent,
