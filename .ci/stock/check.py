@@ -20,6 +20,7 @@ from support import HERE, PASSWORD, PROGRAM, ClusterTest, TlsClusterTest, run
 from test_first_day import FirstDay  # noqa: F401 (unittest finds it here)
 from test_following import FollowRedis7, FollowRedis8, FollowValkey  # noqa: F401 (unittest finds them here)
 from test_import_sources import ImportFromRedis7, ImportFromRedis8, ImportFromValkey  # noqa: F401 (unittest finds them here)
+from test_shop import Channels, Collections, LostHub, NewCertificates, Users  # noqa: F401 (unittest finds them here)
 
 
 class PhpRedis(ClusterTest):

@@ -5,13 +5,14 @@ use anyhow::ensure;
 use crate::shell;
 
 const SIMULATION: &str = "cargo run --quiet --profile checked -p huddle-fault-sim --";
-const WORKLOADS: [&str; 6] = [
+const WORKLOADS: [&str; 7] = [
     "--workload strings",
     "--workload commands",
     "--workload scripts",
     "--workload transactions",
     "--workload expiries",
     "--workload collections",
+    "--workload commands --evicts",
 ];
 const MODES: [&str; 11] = [
     "",

@@ -118,6 +118,8 @@ pub struct Options {
     pub workload: Workload,
     /// Whether servers answer reads on other threads than their node's.
     pub reading_threads: bool,
+    /// Whether operators turn eviction on and off. Only with a workload of commands.
+    pub evicts: bool,
     /// Whether some routers are threads of one process.
     pub siblings: bool,
     /// Whether an operator keeps ordering bundles.

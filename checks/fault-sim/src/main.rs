@@ -30,6 +30,9 @@ struct Args {
     /// Make some routers threads of one process.
     #[arg(long)]
     siblings: bool,
+    /// Turn eviction on and off. Only with a workload of commands.
+    #[arg(long)]
+    evicts: bool,
     /// Keep ordering bundles, beside the few that ledgers buy.
     #[arg(long)]
     bundles: bool,
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         workload: args.workload,
         reading_threads: args.reading_threads,
         siblings: args.siblings,
+        evicts: args.evicts,
         bundles: args.bundles,
         freezes: args.freezes,
         ambushes: args.ambushes,

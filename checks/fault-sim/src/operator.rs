@@ -4,6 +4,7 @@
 use huddle_node::Node;
 use huddle_wire::control::Control;
 use huddle_wire::coordination::Order;
+use huddle_wire::service::{Change, Policy, Victim};
 use huddle_wire::{CellId, ConnectionId, RequestId, ServerId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -18,6 +19,15 @@ pub(crate) const CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 impl World {
     pub fn order_move(&mut self) -> Checked {
         let Some(map) = self.newest_map() else { return Ok(()) };
+        if self.commands.as_ref().is_some_and(|commands| commands.evicts) {
+            let first =
+                pick(&mut self.random, &[Victim::LeastRecent, Victim::Soonest, Victim::Random]);
+            let policy =
+                self.random.random_bool(0.8).then_some(Policy { first, takes_lasting_keys: false });
+            let order = Order::Configure(vec![Change::Policy(policy), Change::MemoryBytes(1)]);
+            let leads = |node: &Node| node.coordinator().is_some_and(|it| it.leads());
+            self.tell(leads, Control::Order { id: RequestId(self.tally.steps), order })?;
+        }
         let target = CellId(self.random.random_range(0..map.cells.len()) as u16);
         let odds = pick(&mut self.random, &[0.1, 0.3, 1.0]);
         let keys = self.clients.keys.iter().filter(|_| self.random.random_bool(odds));

@@ -188,7 +188,7 @@ impl World {
         let mut clients = Clients::new(seed, scenario.keys);
         let commands =
             matches!(workload, Workload::Commands | Workload::Scripts | Workload::Collections)
-                .then(|| Commands::new(&mut random, servers, &mut clients.keys, workload));
+                .then(|| Commands::new(&mut random, servers, &mut clients.keys, options));
         Self {
             now: 0,
             servers: (0..servers)

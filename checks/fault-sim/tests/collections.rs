@@ -1,4 +1,4 @@
-//! Lists and sorted sets keep every promise, while they gain and lose pages and move.
+//! Lists and sorted sets keep every promise, while they gain and lose pages and move. So does eviction.
 
 use huddle_fault_sim::{Options, Workload, run_all};
 
@@ -19,4 +19,16 @@ fn collections_in_pages_keep_every_promise() {
             );
         }
     }
+}
+
+#[test]
+fn an_evicted_item_had_an_expiry_and_never_comes_back() {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let tally = run_all(
+        0..100,
+        threads,
+        Options { workload: Workload::Commands, evicts: true, ..Options::default() },
+    );
+    assert!(tally.violations.is_empty(), "{:#?}", tally.violations);
+    assert!(tally.probes.contains_key("cell: an item was evicted") || !cfg!(debug_assertions));
 }

@@ -441,6 +441,7 @@ fn every_planted_bug_is_caught() {
         };
         let reading_threads = matches!(bug, Bug::PublishAfterSending | Bug::ReaderUsesEarlierCheck);
         let options = Options {
+            evicts: false,
             workload,
             reading_threads,
             bundles: matches!(bug, Bug::BundleKeepsRevoked | Bug::BundleBeyondCapacity),

@@ -33,6 +33,7 @@ pub(crate) struct Evidence {
     is_timer_set: bool,
     /// Items that this process has served.
     pub items_served: u64,
+    pub reads: crate::eviction::Reads,
 }
 
 impl Evidence {
@@ -45,6 +46,7 @@ impl Evidence {
     ) {
         let count = served.len() as u64;
         self.items_served += count;
+        self.reads.note(&served);
         if let Some(leader) = leader {
             leader.ledger.served(count);
             summary.inspect(|summary| leader.ledger.observe(now, summary, &served));

@@ -77,6 +77,9 @@ impl Cell {
                 let me = context.config.me;
                 self.reachability.handle_complaint(now, context, from, me, LosesPackets);
             }
+            (CellMessage::Reads(items), Some(_)) => {
+                self.eviction.note_reads(context.replica.applied(), &items)
+            }
             (CellMessage::ShortOfSpace, Some(_)) => context.note_follower_is_short(now, from),
             (CellMessage::Starved { share_per_mille }, _) => {
                 self.starvation.handle_starved(now, context, from, share_per_mille);

@@ -95,6 +95,7 @@ mod bundles;
 mod committing;
 mod context;
 mod copies;
+mod eviction;
 mod evidence;
 mod expiry;
 mod feed;
@@ -183,6 +184,7 @@ pub struct Cell {
     waiting_reads: WaitingReads,
     locked_out: LockedOut,
     expiry: Expiry,
+    eviction: eviction::Eviction,
     reachability: Reachability,
     losses: Losses,
     starvation: Starvation,
@@ -215,6 +217,7 @@ impl Cell {
             borrowers: Borrowers::default(),
             backlog: Backlog::default(),
             expiry: Expiry::default(),
+            eviction: Default::default(),
             reachability: Reachability::default(),
             losses: Losses::default(),
             starvation: Starvation::default(),
@@ -266,6 +269,7 @@ impl Cell {
         }
         self.advance_bundles(now);
         self.reading().advance(now);
+        self.evict(now);
         self.copies.advance(now, &mut self.context, wall_clock);
         if let Some(leader) = &mut self.leader {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
@@ -304,6 +308,21 @@ impl Cell {
         self.context.fetching.poll_fetch()
     }
 
+    fn evict(&mut self, now: Time) {
+        let (context, term) = (&mut self.context, self.leader.as_ref().map(|leader| leader.term));
+        context.state.removals.wanted =
+            term.map(|_| context.map.service.events).unwrap_or_default();
+        self.eviction.follow(now, context, &mut self.traffic.evidence.reads, term);
+        if let Some(leader) = &self.leader {
+            self.eviction.advance(now, context, &mut self.copies, leader);
+        }
+    }
+
+    /// The events of keys that have expired or been evicted, for the hub.
+    pub fn take_events(&mut self) -> Vec<huddle_wire::channels::Publication> {
+        std::mem::take(&mut self.context.state.removals.unsent)
+    }
+
     /// The next report for the coordinator.
     pub fn poll_report(&mut self) -> Option<Report> {
         self.leader.as_mut()?.take_report()
@@ -329,6 +348,7 @@ impl Cell {
             .min(self.waiting_reads.poll_timeout())
             .min(self.signs.poll_timeout())
             .min(self.feed.poll_timeout())
+            .min(self.eviction.poll_timeout())
             .min(if self.leader.is_some() { sweep_at() } else { Time::NEVER })
             .min(self.backlog.poll_timeout())
     }
@@ -378,6 +398,7 @@ impl Cell {
             context: &mut self.context,
             copies: &mut self.copies,
             backlog: &mut self.backlog,
+            eviction: &mut self.eviction,
             pending: &mut self.pending,
             leader: self.leader.as_mut(),
             committing: self.committing.as_mut(),

@@ -78,6 +78,11 @@ impl Client {
         self.inner.admin.ask_leader(|| self.map(), seats, control, wait_max, deadline).await
     }
 
+    /// A connection of the caller's own to a server's peer port.
+    pub async fn dial(&self, server: ServerEntry) -> Option<Connection> {
+        self.inner.admin.connect(&server).await
+    }
+
     /// Why `server` has refused this client's calls, if it has since then.
     pub fn refusal(&self, server: ServerId, since: Instant) -> Option<String> {
         self.inner.admin.dialer.refusal(server, since)

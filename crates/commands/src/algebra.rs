@@ -21,7 +21,7 @@ use crate::{collections, doubles, sorted_sets};
 use Operator::{Difference, Intersection, Union};
 
 #[rustfmt::skip]
-pub(crate) const ROWS: &[Row] = &[
+pub(crate) const SET_ROWS: &[Row] = &[
     joint("sinter", -2, All, |keys, names, _| show_set(keys, names, Intersection)),
     joint("sunion", -2, All, |keys, names, _| show_set(keys, names, Union)),
     joint("sdiff", -2, All, |keys, names, _| show_set(keys, names, Difference)),
@@ -29,6 +29,10 @@ pub(crate) const ROWS: &[Row] = &[
     beside("sinterstore", -3, All, |keys, names, _| store_set(keys, names, Intersection)),
     beside("sunionstore", -3, All, |keys, names, _| store_set(keys, names, Union)),
     beside("sdiffstore", -3, All, |keys, names, _| store_set(keys, names, Difference)),
+];
+
+#[rustfmt::skip]
+pub(crate) const SORTED_ROWS: &[Row] = &[
     joint("zinter", -3, Counted, |keys, names, words| show_sorted(keys, names, words, Intersection)).checked_by(check_count),
     joint("zunion", -3, Counted, |keys, names, words| show_sorted(keys, names, words, Union)).checked_by(check_count),
     joint("zdiff", -3, Counted, |keys, names, words| show_sorted(keys, names, words, Difference)).checked_by(check_count),

@@ -17,7 +17,7 @@
 //! | `key`, `draft`, `meter` | what a command's function sees: one item, the time, and what it may spend |
 //! | `collections`, `choosing` | what hashes and sets share |
 //! | `stored`, `fields`, `trees`, `tree`, `names` | the disk format: of any item, of a small hash, and of other collections |
-//! | `reply`, `error`, `limits` | what commands give |
+//! | `reply`, `error`, `limits`, `access` | what commands give, and who may run them |
 //! | `words`, `numbers`, `decimal`, `glob` | reading arguments, and counters' arithmetic |
 //!
 //! Invariants: what a command does depends only on its words, its items, and the time and seed that it
@@ -26,6 +26,7 @@
 //!
 //! Nothing here decides that an item has expired: only a delete in the log does (see the cell's `expiry`).
 
+mod access;
 mod algebra;
 mod bits;
 pub mod changes;
@@ -66,6 +67,7 @@ mod tree;
 pub mod trees;
 pub mod words;
 
+pub use access::Access;
 pub use command::{Combine, Command};
 pub use error::{Error, Limit};
 pub use glob::{Glob, glob_matches};
@@ -79,5 +81,5 @@ pub use stored::{
     HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_watched_placeholder,
     placeholder, watched_placeholder,
 };
-pub use table::{find, rows};
+pub use table::{category_of, find, rows};
 pub use tree::{NO_PAGES, Pages};

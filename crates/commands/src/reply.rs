@@ -27,6 +27,8 @@ pub enum Reply {
     Bulk(Bytes),
     /// A list.
     Array(Vec<Reply>),
+    /// A list that a subscriber is sent.
+    Push(Vec<Reply>),
     /// A list without an order.
     Set(Vec<Reply>),
     /// Names and their values. In RESP2 it is one flat list.
@@ -141,7 +143,7 @@ impl Reply {
             Self::Error(error) => put(output, &(ERROR, error)),
             Self::Integer(number) => put(output, &(INTEGER, number)),
             Self::Bulk(string) => put_string(output, BULK, string),
-            Self::Array(replies) | Self::Set(replies) => {
+            Self::Array(replies) | Self::Set(replies) | Self::Push(replies) => {
                 let tag = if matches!(self, Self::Set(_)) { SET } else { ARRAY };
                 put(output, &(tag, replies.len()));
                 replies.iter().for_each(|reply| reply.put(output));

@@ -10,30 +10,40 @@ use crate::{
     algebra, bits, dump, expiry, hashes, keyspace, lists, sets, sketches, sorted_sets, strings,
 };
 
-/// Each module's rows, under the title that the documents give them. The commonest come first, since
+/// Each module's rows, under the title that the documents give them, and their category for users' rules.
+/// The commonest come first, since
 /// names are searched in order. Each module numbers its rows from its own hundred.
-pub(crate) static FAMILIES: &[(&str, &[Row])] = &[
-    ("strings", strings::ROWS),
-    ("any type", keyspace::ROWS),
-    ("hashes", hashes::ROWS),
-    ("expiry", expiry::ROWS),
-    ("sets", sets::ROWS),
-    ("sorted sets", sorted_sets::ROWS),
-    ("set algebra", algebra::ROWS),
-    ("lists", lists::ROWS),
-    ("bits", bits::ROWS),
-    ("HyperLogLog", sketches::ROWS),
+pub(crate) static FAMILIES: &[(&str, &str, &[Row])] = &[
+    ("strings", "string", strings::ROWS),
+    ("any type", "keyspace", keyspace::ROWS),
+    ("hashes", "hash", hashes::ROWS),
+    ("expiry", "keyspace", expiry::ROWS),
+    ("sets", "set", sets::ROWS),
+    ("sorted sets", "sortedset", sorted_sets::ROWS),
+    ("set algebra", "set", algebra::SET_ROWS),
+    ("algebra of sorted sets", "sortedset", algebra::SORTED_ROWS),
+    ("lists", "list", lists::ROWS),
+    ("bits", "bitmap", bits::ROWS),
+    ("HyperLogLog", "hyperloglog", sketches::ROWS),
 ];
 
 /// Every data command.
 pub fn rows() -> impl Iterator<Item = &'static Row> {
-    FAMILIES.iter().flat_map(|(_, rows)| *rows)
+    FAMILIES.iter().flat_map(|(.., rows)| *rows)
 }
 
 /// Looks a command up, in any case.
 #[inline]
 pub fn find(name: &[u8]) -> Option<&'static Row> {
     rows().find(|row| is(name, row.name))
+}
+
+/// A command's category in users' rules, such as `hash`.
+pub fn category_of(row: &Row) -> &'static str {
+    FAMILIES
+        .iter()
+        .find(|(.., rows)| rows.iter().any(|it| it.name == row.name))
+        .map_or("", |it| it.1)
 }
 
 pub(crate) fn numbered(number: CommandNumber) -> Option<&'static Row> {
@@ -56,7 +66,7 @@ mod tests {
 
     #[test]
     fn the_documents_table_is_made_from_the_rows() {
-        let line = |(title, rows): &(&str, &[Row])| {
+        let line = |(title, _, rows): &(&str, &str, &[Row])| {
             let names = rows.iter().map(|row| format!("`{}`", row.name.to_ascii_uppercase()));
             format!("| {title} | {} |\n", Vec::from_iter(names).join(", "))
         };

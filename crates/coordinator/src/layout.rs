@@ -98,6 +98,7 @@ impl Layout {
             seating: Default::default(),
             places_by_tag,
             uses_panels: true,
+            service: Default::default(),
         };
         Self {
             map: Arc::new(map),

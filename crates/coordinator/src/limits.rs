@@ -13,6 +13,7 @@
 
 use huddle_base::probe;
 use huddle_wire::coordination::{Effect, Order};
+use huddle_wire::service::Change;
 use huddle_wire::{CellId, Group, Map, MoveBudget, Placement, ServerId};
 
 use crate::layout::{Draft, Layout};
@@ -53,6 +54,19 @@ impl Observations<'_> {
             Order::SetReadLimit(limit) => settings.read_limit == limit,
             Order::SetMovePrice(price) => settings.move_price == price,
             Order::PauseMoves(paused) => settings.moves_paused == paused,
+            Order::Configure(ref changes) => {
+                let is_behind = |id| {
+                    self.liveness
+                        .alive(self.now, id)
+                        .is_some_and(|it| it.map_version < committed.version)
+                };
+                let is_known = changes.iter().all(|change| matches!(change, Change::User { .. }))
+                    || !committed
+                        .live_cells()
+                        .flat_map(|(_, cell)| cell.seats.servers)
+                        .any(is_behind);
+                return is_known.then_some(Effect::Done);
+            }
             Order::UsePanels(uses) => committed.uses_panels == uses,
             _ => settings.move_budget == MoveBudget::Auto,
         };
@@ -162,6 +176,7 @@ pub(crate) fn changes_a_setting(order: &Order) -> bool {
             | Order::SetMovePrice(_)
             | Order::PauseMoves(_)
             | Order::UsePanels(_)
+            | Order::Configure(_)
     )
 }
 

@@ -64,6 +64,11 @@ impl<'a> Observations<'a> {
             Order::AddCell => self.add_cells(draft, 1)?,
             Order::AddCells(count) => self.add_cells(draft, count.into())?,
             Order::UsePanels(uses) => draft.to_mut().map_mut().uses_panels = uses,
+            Order::Configure(ref changes) => {
+                let service =
+                    draft.map.service.changed(changes, draft.map.version).map_err(Never)?;
+                draft.to_mut().map_mut().service = service.into();
+            }
             Order::DrainCell(cell) => self.drain_cell(draft, cell)?,
             Order::CancelDrain(cell) => draining::cancel(draft, cell)?,
             Order::Replace(server) => self.replace(draft, server, overdue)?,

@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, SetOnce, watch};
 use crate::args::Args;
 use crate::backlog::Overload;
 use crate::budget::{Budget, Holding};
+use crate::channels::Channels;
 use crate::passwords::Passwords;
 use crate::records::{Connections, Metrics, Monitors, Record, Sharing, SlowLog, ThreadCounters};
 
@@ -33,6 +34,7 @@ pub struct Gateway {
     pub metrics: Arc<Metrics>,
     pub connections: Connections,
     pub monitors: Monitors,
+    pub channels: Channels,
     pub scripts: Scripts,
     pub sharing: Sharing,
     pub standbys: Standbys,
@@ -92,6 +94,7 @@ impl Gateway {
             metrics,
             connections: Connections::default(),
             monitors: Monitors::default(),
+            channels: Channels::default(),
             scripts: Scripts::new(args.buffer_bytes / 2, observe),
             sharing: Sharing::default(),
             slow_log: SlowLog::default(),

@@ -11,20 +11,24 @@
 //! 4. The state machine turns the outcome into replies, which `connection` writes.
 //!
 //! `gateway` is what the threads share. `records` keeps what operators may ask about, and `observe` serves it.
+//! `known` and `service` follow the cluster's users, and `channels` has the subscribers.
 //! The gateway holds nothing that can't be recomputed, so it may be killed at any time.
 
 mod allocator;
 mod args;
 mod backlog;
 mod budget;
+mod channels;
 mod connection;
 #[cfg(test)]
 mod fuzz;
 mod gateway;
+mod known;
 mod observe;
 mod passwords;
 mod records;
 mod serve;
+mod service;
 mod standbys;
 mod tasks;
 

@@ -12,20 +12,19 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use huddle_client::{Client, Options};
-use huddle_net::{Call, Listener, Security, StrangerLimits, Stream};
+use huddle_net::{Acceptor, Call, Listener, Security, StrangerLimits, Stream};
 use socket2::{SockAddr, SockRef};
 use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
 use crate::args::{Args, WantedId};
 use crate::connection::{LAST_REPLIES_TIMEOUT, LOGIN_TIMEOUT, Login, Probing};
 use crate::gateway::{Gateway, Worker};
 use crate::passwords::Passwords;
 use crate::records::Record;
-use crate::{allocator, connection, observe, standbys};
+use crate::{allocator, channels, connection, observe, standbys};
 
 /// How long to wait before asking the seeds again. Guessed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -74,11 +73,13 @@ fn check_exposure(args: &Args) -> anyhow::Result<()> {
 async fn serve(
     gateway: Arc<Gateway>,
     options: Options,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Acceptor>,
 ) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
-    // While this lives, a closed terminal or a rotation of logs ends nothing.
-    let _hangups = signal(SignalKind::hangup())?;
+    let (security, public) = (options.security.clone(), tls.clone());
+    huddle_net::reload_on_hangup(move || {
+        security.reload().and(public.iter().try_for_each(Acceptor::reload))
+    })?;
     let mut terminate = signal(SignalKind::terminate())?;
     let Args { listen, http, .. } = &gateway.args;
     // A quarter of the files, at least, are kept for the routers, so that a flood can't cut them off.
@@ -93,6 +94,10 @@ async fn serve(
     if gateway.args.cluster_mode {
         tokio::spawn(standbys::keep_current(gateway.clone(), socket.local_addr()?));
     }
+    let own = gateway.clone();
+    tokio::spawn(async move {
+        channels::keep_linked(&own.channels, &own.first_client, own.deadline()).await
+    });
     let listener = Listener::new(socket, tls.clone(), limits)?;
     if let Some(address) = http {
         let listener = huddle_net::http::listen(address, tls.clone())?;
@@ -170,7 +175,9 @@ async fn connect(gateway: Arc<Gateway>, mut options: Options) {
         sleep(RETRY_PAUSE).await;
     };
     tracing::info!(cluster_id = %client.cluster_id(), "reached the cluster");
-    assert!(gateway.first_client.set(client).is_ok(), "a gateway connects once");
+    gateway.learn_service(client.map());
+    assert!(gateway.first_client.set(client.clone()).is_ok(), "a gateway connects once");
+    gateway.follow_service(&client).await;
 }
 
 async fn accept(mut listener: Listener, threads: &[Thread], clients_max: usize, gateway: &Gateway) {

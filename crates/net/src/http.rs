@@ -22,9 +22,8 @@ use prometheus_client::registry::Registry;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
-use tokio_rustls::TlsAcceptor;
 
-use crate::{Call, Listener, Password, StrangerLimits, Stream};
+use crate::{Acceptor, Call, Listener, Password, StrangerLimits, Stream};
 
 /// The most connections that one server keeps open. Guessed.
 pub const CONNECTIONS_MAX: usize = 128;
@@ -49,7 +48,12 @@ pub struct Request {
 impl Request {
     /// Whether its bearer token is `password`.
     pub fn bears(&self, password: &Password) -> bool {
-        self.token.as_ref().is_some_and(|token| password.admits(token))
+        self.token().is_some_and(|token| password.admits(token))
+    }
+
+    /// Its bearer token.
+    pub fn token(&self) -> Option<&[u8]> {
+        self.token.as_deref()
     }
 
     /// Whether it was addressed to an IP address, to `localhost`, or to the host of `own_address`.
@@ -93,7 +97,7 @@ impl Response {
 }
 
 /// Listens on `HOST:PORT`, over TLS if there is an acceptor.
-pub fn listen(address: &str, tls: Option<TlsAcceptor>) -> std::io::Result<Listener> {
+pub fn listen(address: &str, tls: Option<Acceptor>) -> std::io::Result<Listener> {
     Listener::new(crate::listen(address)?, tls, STRANGER_LIMITS)
 }
 

@@ -28,6 +28,7 @@ mod names;
 mod outbox;
 mod password;
 pub mod pem;
+mod reloading;
 mod security;
 mod sockets;
 mod strangers;
@@ -39,9 +40,10 @@ pub use huddle_wire::Port;
 pub use listener::{Call, Listener, Socket, Stream};
 pub use outbox::Outbox;
 pub use password::{Password, read_password};
+pub use reloading::{Reloadable, reload_on_hangup};
 pub use security::{
-    AUTHORITY_FILE, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE, KEY_FILE,
-    MEMBER_NAME, Security, public_acceptor, tls_provider,
+    AUTHORITY_FILE, Acceptor, CERTIFICATE_FILE, GATEWAY_CERTIFICATE_FILE, GATEWAY_KEY_FILE,
+    KEY_FILE, MEMBER_NAME, Security, public_acceptor, tls_provider,
 };
 pub use sockets::{is_loopback, listen, raise_open_file_limit};
 pub use strangers::{Stranger, StrangerLimits};

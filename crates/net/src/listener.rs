@@ -14,9 +14,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use crate::Acceptor;
 use crate::strangers::{Standing, Stranger, StrangerLimits, Strangers, UNSENT_BYTES_MAX, Visit};
 
 /// How long to wait when the system can't give us a socket. Guessed.
@@ -57,7 +57,7 @@ impl Listener {
     /// Without `tls`, only the timeout of `limits` counts.
     pub fn new(
         port: TcpListener,
-        tls: Option<TlsAcceptor>,
+        tls: Option<Acceptor>,
         limits: StrangerLimits,
     ) -> io::Result<Self> {
         let timeout = limits.timeout;
@@ -100,7 +100,7 @@ async fn accept(port: &TcpListener) -> TcpStream {
 
 async fn run_handshakes(
     port: TcpListener,
-    tls: TlsAcceptor,
+    tls: Acceptor,
     limits: StrangerLimits,
     calls: mpsc::Sender<Call>,
 ) {
@@ -122,11 +122,11 @@ async fn run_handshakes(
     }
 }
 
-async fn shake_hands(socket: TcpStream, tls: &TlsAcceptor, visit: Visit) -> io::Result<Stream> {
+async fn shake_hands(socket: TcpStream, tls: &Acceptor, visit: Visit) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
     let socket =
         Socket { watched: Some(socket), loose: None, visit: Some(visit), must_yield: false };
-    let mut stream = Box::new(tls.accept(socket).await?);
+    let mut stream = Box::new(tls.get().accept(socket).await?);
     let socket = stream.get_mut().0;
     socket.loose = socket.watched.take().map(TcpStream::into_std).transpose()?;
     Ok(Stream::Tls(stream))

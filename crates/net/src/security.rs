@@ -16,7 +16,10 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::pem::{certificates, private_key, unusable};
 use crate::sockets::tune;
-use crate::{Connection, Password};
+use crate::{Connection, Password, Reloadable};
+
+/// Takes calls under TLS.
+pub type Acceptor = Reloadable<TlsAcceptor>;
 
 /// In a folder of certificates: the cluster's authority.
 pub const AUTHORITY_FILE: &str = "ca.pem";
@@ -42,9 +45,9 @@ pub enum Security {
     /// By TLS, with a certificate at both ends.
     Mutual {
         /// For calls that this process makes.
-        connector: TlsConnector,
+        connector: Reloadable<TlsConnector>,
         /// For calls that it takes.
-        acceptor: TlsAcceptor,
+        acceptor: Acceptor,
     },
 }
 
@@ -58,35 +61,24 @@ impl Security {
                 .transpose()?
                 .map_or(Self::Plain, Self::Password));
         };
-        let roots = roots(&folder.join(AUTHORITY_FILE))?;
-        let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
-        let key = private_key(&folder.join(KEY_FILE))?;
+        let (first, second) = (folder.to_owned(), folder.to_owned());
+        Ok(Self::Mutual {
+            connector: Reloadable::new(move || Ok(mutual(&first)?.0))?,
+            acceptor: Reloadable::new(move || Ok(mutual(&second)?.1))?,
+        })
+    }
 
-        let provider = quick_provider();
-        let versions = [&rustls::version::TLS13];
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&versions)
-            .map_err(unusable(folder))?
-            .with_client_cert_verifier(verifier.build().map_err(unusable(folder))?)
-            .with_single_cert(chain.clone(), key.clone_key())
-            .map_err(unusable(folder))?;
-        // Every server has the same name, so a ticket would nearly always go to the wrong one.
-        server.send_tls13_tickets = 0;
-        let client = ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&versions)
-            .map_err(unusable(folder))?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)
-            .map_err(unusable(folder))?;
-        Ok(Self::Mutual { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    /// Reads its certificates again, if it has any.
+    pub fn reload(&self) -> io::Result<()> {
+        let Self::Mutual { connector, acceptor } = self else { return Ok(()) };
+        connector.reload().and_then(|()| acceptor.reload())
     }
 
     pub(crate) async fn connect(&self, socket: TcpStream) -> io::Result<Connection> {
         tune(&socket)?;
         let Self::Mutual { connector, .. } = self else { return Ok(Connection::plain(socket)) };
         let name = ServerName::try_from(MEMBER_NAME).expect("the name is well formed");
-        let (reader, writer) = tokio::io::split(connector.connect(name, socket).await?);
+        let (reader, writer) = tokio::io::split(connector.get().connect(name, socket).await?);
         Ok(Connection::new(reader, writer))
     }
 
@@ -106,7 +98,7 @@ impl Security {
     }
 
     /// What a [`Listener`](crate::Listener) for members needs.
-    pub fn acceptor(&self) -> Option<TlsAcceptor> {
+    pub fn acceptor(&self) -> Option<Acceptor> {
         let Self::Mutual { acceptor, .. } = self else { return None };
         Some(acceptor.clone())
     }
@@ -122,8 +114,38 @@ impl fmt::Debug for Security {
     }
 }
 
+fn mutual(folder: &Path) -> io::Result<(TlsConnector, TlsAcceptor)> {
+    let roots = roots(&folder.join(AUTHORITY_FILE))?;
+    let chain = certificates(&folder.join(CERTIFICATE_FILE))?;
+    let key = private_key(&folder.join(KEY_FILE))?;
+
+    let provider = quick_provider();
+    let versions = [&rustls::version::TLS13];
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&versions)
+        .map_err(unusable(folder))?
+        .with_client_cert_verifier(verifier.build().map_err(unusable(folder))?)
+        .with_single_cert(chain.clone(), key.clone_key())
+        .map_err(unusable(folder))?;
+    // Every server has the same name, so a ticket would nearly always go to the wrong one.
+    server.send_tls13_tickets = 0;
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&versions)
+        .map_err(unusable(folder))?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key)
+        .map_err(unusable(folder))?;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}
+
 /// TLS for clients outside the cluster, who show no certificate of their own.
-pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
+pub fn public_acceptor(certificate: &Path, key: &Path) -> io::Result<Acceptor> {
+    let (certificate, key) = (certificate.to_owned(), key.to_owned());
+    Reloadable::new(move || public(&certificate, &key))
+}
+
+fn public(certificate: &Path, key: &Path) -> io::Result<TlsAcceptor> {
     let server = ServerConfig::builder_with_provider(quick_provider())
         .with_safe_default_protocol_versions()
         .map_err(unusable(certificate))?

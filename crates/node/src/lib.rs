@@ -32,6 +32,7 @@ mod agreed_time;
 mod config;
 mod duplicates;
 mod gateways;
+mod hub;
 mod identity;
 pub mod init;
 mod last_writes;

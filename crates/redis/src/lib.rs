@@ -10,6 +10,7 @@
 //! | [`pacing`] | says when to wait for the rest of a pipeline |
 //! | [`table`] | every command: the rows of `huddle-commands`, and the gateway's own |
 //! | `session` | rights, settings, `MULTI` and `WATCH`; it turns each command into a request. A [`Judge`] asks one what it would refuse |
+//! | [`users`] | who may run what |
 //! | [`tasks`] | reads the words of the commands that the caller carries out |
 //! | `request`, `batch`, `values` | what one command needs, what the caller is asked to do for several, and what a query has found |
 //! | `connection` | cuts requests into batches, and turns outcomes into replies |
@@ -30,11 +31,12 @@ mod session;
 mod settings;
 pub mod table;
 pub mod tasks;
+pub mod users;
 mod values;
 
 pub use batch::{Answered, Asked, Batch, DoubtId, Outcome, Refusal, Work};
 pub use connection::{Bounds, Connection, INCREMENT_BYTES_MAX, Pushed, Queued, name_if_unknown};
 pub use request::Task;
 pub use session::{Host, Judge, Logins, Refused, Session};
-pub use settings::{Library, Right, Settings};
+pub use settings::{Library, Login, Right, Settings};
 pub use values::Values;

@@ -1,6 +1,9 @@
 //! What a client can change about its own connection.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use huddle_commands::Access;
 use huddle_wire::keyspace::Database;
 
 use crate::resp::Protocol;
@@ -16,11 +19,34 @@ pub enum Right {
     Operator,
 }
 
+/// The user of a client that names none.
+pub const DEFAULT: &str = "default";
+
+/// The user whom a client has logged in as.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Login {
+    /// Its name.
+    pub name: String,
+    pub(crate) serial: u64,
+    /// What it may do, unless that is everything.
+    pub access: Option<Arc<Access>>,
+}
+
+impl Default for Login {
+    fn default() -> Self {
+        Self { name: DEFAULT.into(), serial: 0, access: None }
+    }
+}
+
 /// A connection's settings.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     /// What it may run.
     pub right: Right,
+    /// None for an operator whom no rules bind, and before logging in.
+    pub login: Option<Arc<Login>>,
+    /// That of the users from which `login` is.
+    pub(crate) users_version: u64,
     /// How its replies are written.
     pub protocol: Protocol,
     /// None after a refused `SELECT`. Some clients log the error and carry on, and must not reach a
@@ -45,7 +71,25 @@ impl Settings {
     /// Those of a new connection.
     pub fn new(right: Right) -> Self {
         let (protocol, database) = (Protocol::Resp2, Some(Database::default()));
-        Self { right, protocol, database, name: None, library: Library::default() }
+        Self {
+            right,
+            login: None,
+            users_version: 0,
+            protocol,
+            database,
+            name: None,
+            library: Library::default(),
+        }
+    }
+
+    /// The name of its user.
+    pub fn user(&self) -> &str {
+        self.login.as_ref().map_or(DEFAULT, |login| &login.name)
+    }
+
+    #[inline]
+    pub(crate) fn access(&self) -> Option<&Arc<Access>> {
+        self.login.as_ref()?.access.as_ref()
     }
 
     /// Whether the client could be phpredis, which speaks RESP2 and names no library.

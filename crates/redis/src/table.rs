@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use huddle_commands::words::is;
 use huddle_commands::{KeyPlaces, Row};
+use huddle_wire::channels::TopicKind::{self, Channel, Pattern, Shard};
 
 use crate::settings::Right;
 
@@ -21,7 +22,7 @@ pub struct Spec {
     pub action: Action,
     /// Its place in [`specs`].
     pub index: usize,
-    /// What `COMMAND` says of it: `readonly`, `write`, `admin` or `fast`.
+    /// What `COMMAND` says of it: `readonly`, `write`, `admin`, `pubsub` or `fast`.
     pub(crate) flag: &'static str,
     pub(crate) keys: Keys,
 }
@@ -83,8 +84,10 @@ pub enum Own {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "each is named after its command")]
 pub enum TaskKind {
+    Acl,
     Admin,
     Backup,
+    Channels(ChannelVerb),
     /// `CLIENT INFO`, `LIST` and `KILL`.
     Client,
     Cluster,
@@ -108,6 +111,16 @@ pub enum TaskKind {
     Time,
 }
 
+/// The commands on channels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each is named after its command")]
+pub enum ChannelVerb {
+    Publish(TopicKind),
+    Subscribe(TopicKind),
+    Unsubscribe(TopicKind),
+    PubSub,
+}
+
 impl TaskKind {
     /// Whether it moves or copies the keys that follow its first word.
     pub fn places_keys(self) -> bool {
@@ -117,6 +130,10 @@ impl TaskKind {
     /// Whether it goes through a whole database, a page at a time.
     pub fn is_walk(self) -> bool {
         matches!(self, Self::Keys | Self::DbSize) || self.is_flush()
+    }
+
+    pub(crate) fn changes_subscriptions(self) -> bool {
+        matches!(self, Self::Channels(ChannelVerb::Subscribe(_) | ChannelVerb::Unsubscribe(_)))
     }
 
     pub(crate) fn is_flush(self) -> bool {
@@ -168,6 +185,16 @@ const OWN: &[Spec] = &[
     for_operators("monitor", 1, TaskKind::Monitor),
     for_operators("slowlog", -2, TaskKind::SlowLog),
 
+    task("acl", -2, "fast", TaskKind::Acl),
+    channels("publish", 3, ChannelVerb::Publish(Channel)),
+    channels("spublish", 3, ChannelVerb::Publish(Shard)),
+    channels("subscribe", -2, ChannelVerb::Subscribe(Channel)),
+    channels("psubscribe", -2, ChannelVerb::Subscribe(Pattern)),
+    channels("ssubscribe", -2, ChannelVerb::Subscribe(Shard)),
+    channels("unsubscribe", -1, ChannelVerb::Unsubscribe(Channel)),
+    channels("punsubscribe", -1, ChannelVerb::Unsubscribe(Pattern)),
+    channels("sunsubscribe", -1, ChannelVerb::Unsubscribe(Shard)),
+    channels("pubsub", -2, ChannelVerb::PubSub),
     own("select", 2, Own::Select),
     own("client", -2, Own::Client),
     own("cluster", -2, Own::Cluster),
@@ -233,6 +260,10 @@ impl Spec {
         Some(places.among(words).map(|place| &words[place]))
     }
 
+    pub(crate) fn changes_subscriptions(&self) -> bool {
+        matches!(self.action, Action::Task(kind) if kind.changes_subscriptions())
+    }
+
     pub(crate) fn is(&self, command: Own) -> bool {
         matches!(self.action, Action::Own(own) if own == command)
     }
@@ -265,6 +296,10 @@ const fn eval(name: &'static str, flag: &'static str, is_digest: bool) -> Spec {
 
 const fn task(name: &'static str, arity: i64, flag: &'static str, kind: TaskKind) -> Spec {
     spec(name, arity, flag, Action::Task(kind))
+}
+
+const fn channels(name: &'static str, arity: i64, verb: ChannelVerb) -> Spec {
+    task(name, arity, "pubsub", TaskKind::Channels(verb))
 }
 
 const fn for_operators(name: &'static str, arity: i64, kind: TaskKind) -> Spec {

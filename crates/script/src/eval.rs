@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use huddle_commands::limits::COMMAND_KEYS_MAX;
 use huddle_commands::words::{integer, is, unknown_subcommand};
-use huddle_commands::{Command, Error, Limit};
+use huddle_commands::{Access, Command, Error, Limit};
 use huddle_wire::keyspace::Database;
 use huddle_wire::limits::{KEY_BYTES_MAX, SCRIPT_ARGUMENTS_BYTES_MAX, SCRIPT_BYTES_MAX};
 use huddle_wire::step::Step;
@@ -36,6 +36,8 @@ pub struct Eval {
     database: Database,
     is_digest: bool,
     may_write: bool,
+    /// As in a [`Script`].
+    pub access: Option<Arc<Access>>,
     /// As in a [`Script`]. Clones share it.
     counted: Arc<Mutex<BTreeSet<String>>>,
 }
@@ -80,7 +82,15 @@ impl Eval {
             return Err(Limit::ScriptArguments.into());
         }
         keys.iter_mut().for_each(|key| database.qualify(key));
-        Ok(Self { words, keys, database, is_digest, may_write, counted: Arc::default() })
+        Ok(Self {
+            words,
+            keys,
+            database,
+            is_digest,
+            may_write,
+            access: None,
+            counted: Arc::default(),
+        })
     }
 
     /// The keys that it declares, qualified. It may touch others too.
@@ -111,7 +121,7 @@ impl Part {
 
     /// Finds a script's text, or caches it for the commands after it.
     pub(crate) fn into_task(self, cache: &mut Cache, seed: u64) -> Task {
-        let Eval { mut words, keys, database, is_digest, may_write, counted } = match self {
+        let Eval { mut words, keys, database, is_digest, may_write, access, counted } = match self {
             Self::Command(command) => return Task::Command(command),
             Self::Step(step) => return Task::Step(step),
             Self::Eval(eval) => eval,
@@ -124,7 +134,8 @@ impl Part {
         let Some((digest, text)) = found else { return Task::Refused(NO_SCRIPT.into()) };
         let arguments = words.split_off(2 + keys.len());
         Task::Script(
-            Script { digest, text, database, keys, arguments, may_write, seed, counted }.into(),
+            Script { digest, text, database, keys, arguments, may_write, access, seed, counted }
+                .into(),
         )
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use huddle_base::UnixMillis;
-use huddle_commands::{Command, Error, TimeUse};
+use huddle_commands::{Access, Command, Error, TimeUse};
 use huddle_wire::keyspace::Database;
 use huddle_wire::step::Step;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ pub struct Script {
     pub arguments: Vec<Bytes>,
     /// Whether its command isn't one of the `_RO` forms.
     pub may_write: bool,
+    /// What its caller may do, unless that is everything.
+    pub access: Option<Arc<Access>>,
     /// Every run draws the same random numbers, or it might choose other keys each time.
     pub seed: u64,
     /// What it lacks, as far as that has been counted: it may run several times.

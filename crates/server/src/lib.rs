@@ -90,6 +90,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let scope = if is_local { CpuScope::Process } else { CpuScope::Machine };
     let guard = args.password_file.as_deref().filter(|_| !args.insecure);
     let security = Security::load(args.certs.as_deref(), guard)?;
+    let reloaded = security.clone();
+    huddle_net::reload_on_hangup(move || reloaded.reload())?;
     let password = args.password_file.as_deref().map(Password::load).transpose()?;
 
     let data_port = retry_while_held(|| Ok(huddle_net::listen(&args.listen)?)).await?;

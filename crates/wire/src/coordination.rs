@@ -179,6 +179,8 @@ pub enum Order {
     UsePanels(bool),
     /// Takes a stopped server that has no seat out of the map.
     Retire(ServerId),
+    /// Changes eviction, events or users: all of these, or none.
+    Configure(Vec<crate::service::Change>),
 }
 
 /// What became of an order that wasn't refused.

@@ -40,6 +40,7 @@ impl From<EarlierMap> for Map {
             seating: Default::default(),
             places_by_tag: false,
             uses_panels: true,
+            service: Default::default(),
         }
     }
 }

@@ -12,6 +12,7 @@
 pub mod ask;
 pub mod backup;
 pub mod bundles;
+pub mod channels;
 pub mod codec;
 pub mod commit;
 pub mod control;
@@ -44,6 +45,7 @@ pub mod redis_cluster;
 pub mod replica;
 pub mod seating;
 pub mod seeding;
+pub mod service;
 pub mod signs;
 pub mod snapshot;
 pub mod step;

@@ -3,6 +3,8 @@
 //! The coordinator writes the map, and everybody else holds a version that may be old. An old map
 //! costs time but never an answer, because only a cell's own log says which slots it is home to.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,7 @@ use crate::generation::{Ancestry, Generation};
 use crate::recovery::Losses;
 use crate::replica::Position;
 use crate::seating::Seating;
+use crate::service::Service;
 use crate::version::FormatVersion;
 use crate::{CellId, KeyHash, ServerId, Slot, SlotRange};
 use crate::{MoveBudget, MovePrice, ReadLimit};
@@ -48,6 +51,8 @@ pub struct Map {
     pub places_by_tag: bool,
     /// A setting: whether holders of copies use [panels](crate::panels), once there are enough cells.
     pub uses_panels: bool,
+    /// Eviction, events and users.
+    pub service: Arc<Service>,
 }
 
 impl Map {

@@ -64,6 +64,8 @@ pub enum PeerMessage {
     HostAddresses(Vec<(ServerId, String)>),
     /// To or from the coordinator's leader, by way of another host.
     Forwarded(Box<Forwarded>),
+    /// From a cell's leader to the coordinator's, which publishes them.
+    Events(Vec<crate::channels::Publication>),
 }
 
 /// What a host of the coordinator passes on for those who have no link to its leader.
@@ -164,6 +166,8 @@ pub enum CellMessage {
     DirectiveWithShare { directive: Directive, share_items: u64 },
     /// From a follower to its leader, for as long as its disk has no room for growth.
     ShortOfSpace,
+    /// From a follower to its leader, which evicts other items first: it has served these.
+    Reads(Vec<crate::KeyHash>),
     /// A follower passes on that a router's packets to the leader are lost.
     LeaderLosesPackets,
     /// From a leader to its followers: it gets only this share of a core.

@@ -23,10 +23,10 @@ use huddle_wire::keyspace::{Cursor, Database, List, Page};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::Workload;
 use crate::checks::{Checked, Promise, ensure};
 use crate::scenario::{Scenario, pick};
 use crate::world::{MILLISECOND, Micros, World};
+use crate::{Options, Workload};
 use guarded::Guarded;
 use pipelines::{Client, Request};
 use wall_clocks::WallClocks;
@@ -47,6 +47,7 @@ pub(crate) struct Commands {
     idle: BTreeMap<usize, Vec<Client>>,
     has_scripts: bool,
     has_collections: bool,
+    pub evicts: bool,
     /// Scripts and watched transactions that are between two steps.
     waiting: Vec<Open>,
     /// When the last of each key's saved scripts that read the time was sent.
@@ -89,7 +90,7 @@ impl Commands {
         random: &mut SmallRng,
         servers: usize,
         keys: &mut [Bytes],
-        workload: Workload,
+        Options { workload, evicts, .. }: Options,
     ) -> Self {
         keys.iter_mut().for_each(|key| any_database(random).qualify(key));
         Self {
@@ -100,6 +101,7 @@ impl Commands {
             idle: BTreeMap::new(),
             has_scripts: workload == Workload::Scripts,
             has_collections: workload == Workload::Collections,
+            evicts,
             waiting: Vec::new(),
             timed_saves: vec![0; keys.len()],
             scan: List { count: 2, ..List::default() },
@@ -311,7 +313,8 @@ impl World {
         commands.unknown_calls[key] += usize::from(replies.is_none());
         let clocks = commands.wall_clocks.between(started_at, now);
         let end = commands.tick();
-        let call = Call { start, end, clocks, commands: asked.to_vec(), replies };
+        let may_evict = self.commands().evicts;
+        let call = Call { start, end, clocks, may_evict, commands: asked.to_vec(), replies };
         self.note(format_args!("key {key}: {call:?}"));
         self.digest((key, start, end));
         self.tally.operations += 1;

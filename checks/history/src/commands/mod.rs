@@ -33,6 +33,8 @@ pub struct Call {
     pub end: u64,
     /// No server's clock read less during the call, and none has ever read more by its end.
     pub clocks: Span,
+    /// Whether an item that has an expiry may vanish before that.
+    pub may_evict: bool,
     /// What was asked.
     pub commands: Vec<Command>,
     /// One for each command; none if the outcome is unknown.
@@ -150,6 +152,7 @@ mod tests {
     /// Each step is what the clocks may read, a command, and its reply unless that is unknown.
     fn is_sound(steps: &[(Span, Command, Option<Reply>)]) -> bool {
         let calls = (0..).zip(steps.iter().cloned()).map(|(at, (clocks, command, reply))| Call {
+            may_evict: false,
             start: 2 * at,
             end: 2 * at + 1,
             clocks,

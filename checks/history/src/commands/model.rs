@@ -45,7 +45,7 @@ impl Model for Key {
     }
 
     fn step(before: &Self::State, call: &Call) -> (bool, Self::State) {
-        let mut items: Self::State = before.iter().flat_map(|it| it.aged(call.clocks)).collect();
+        let mut items: Self::State = before.iter().flat_map(|it| it.aged(call)).collect();
         for (position, command) in call.commands.iter().enumerate() {
             let outcomes = items.iter().flat_map(|item| item.outcomes(command, call.clocks));
             let is_seen =
@@ -75,9 +75,9 @@ impl Item {
     }
 
     /// What the key may hold by the time of a call.
-    fn aged(&self, clocks: Span) -> impl Iterator<Item = Self> + use<> {
+    fn aged(&self, &Call { clocks, may_evict, .. }: &Call) -> impl Iterator<Item = Self> + use<> {
         let may_stay = self.expiry.is_none_or(|expiry| expiry.1 >= clocks.0);
-        let may_vanish = self.expiry.is_some_and(|expiry| expiry.0 < clocks.1);
+        let may_vanish = self.expiry.is_some_and(|expiry| may_evict || expiry.0 < clocks.1);
         may_stay.then(|| self.clone()).into_iter().chain(may_vanish.then(Self::default))
     }
 

@@ -115,7 +115,7 @@ impl Copies {
         self.grantor.as_ref().is_some_and(|grantor| grantor.is_revoking(items))
     }
 
-    fn is_held(&self, item: KeyHash) -> bool {
+    pub fn is_held(&self, item: KeyHash) -> bool {
         self.grantor.as_ref().is_some_and(|grantor| grantor.is_held(item))
     }
 

@@ -85,6 +85,17 @@ impl State {
         keys
     }
 
+    /// The keys of the `count` records that expire first.
+    pub fn soonest_keys(&self, table: &dyn Table, count: usize) -> Vec<Bytes> {
+        let mut keys = Vec::new();
+        table.scan(&self.expiry_floor.table_key(&[]), &mut |table_key, _| {
+            let Some((_, key)) = ExpiryPlace::parse(table_key) else { return false };
+            keys.push(Bytes::copy_from_slice(key));
+            keys.len() < count
+        });
+        keys
+    }
+
     /// Counts and indexes every item afresh, follows its pages, and compares.
     pub fn key_counts_are_correct(&self, table: &dyn Table) -> bool {
         let (mut counts, mut expiries) = ([KeyCount::default(); DATABASES], Vec::new());

@@ -27,6 +27,7 @@ mod pages;
 mod parts;
 mod reconciling;
 mod recovery;
+mod removals;
 mod roster;
 mod slots;
 mod source;
@@ -96,6 +97,7 @@ pub(crate) struct State {
     pub expiry_floor: ExpiryPlace,
     /// Bytes that writes have read or made since this was last reset. It isn't stored.
     pub work_bytes: usize,
+    pub removals: removals::Removals,
     pub changes: Arc<Changes>,
 }
 
@@ -176,6 +178,7 @@ impl State {
             rebuilding: layout::load(table, Section::Rebuilding, ()),
             expiry_floor: ExpiryPlace::FIRST,
             work_bytes: 0,
+            removals: Default::default(),
             changes: Arc::default(),
         }
     }

@@ -6,13 +6,13 @@
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_commands::is_blind;
+use huddle_commands::{growth_bytes_max, is_blind};
 use huddle_placement::room_bytes;
 use huddle_replica::ProposeError;
 use huddle_wire::commit::COMMIT_KEYS_MAX;
 use huddle_wire::commit::shares::{CommitRequest, Outcome, SHARE_KEYS_MAX, Share, ShareMessage};
 use huddle_wire::data::Refusal;
-use huddle_wire::limits::WRITE_OVERHEAD_BYTES;
+use huddle_wire::limits::{RECORD_OVERHEAD_BYTES, WRITE_OVERHEAD_BYTES};
 use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
@@ -161,6 +161,13 @@ impl Writing<'_> {
         else {
             return;
         };
+        let steps = share.commit.steps.iter();
+        let growth_bytes =
+            || steps.map(|it| growth_bytes_max(it) as u64 + RECORD_OVERHEAD_BYTES).sum();
+        if !self.eviction.admits(now, self.context, growth_bytes, setting.room_bytes) {
+            probe::hit("cell: a write waited for items to be evicted");
+            return self.context.refuse(requester, Refusal::Overloaded);
+        }
         // A script that only watches a key goes on afterwards.
         let ends_turn = share.commit.len() > share.commit.watched.len();
         let (command, asker, holding) = match role {

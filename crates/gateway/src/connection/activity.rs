@@ -77,6 +77,7 @@ impl<'a> Activity<'a> {
             (state.settings, state.is_queueing) =
                 (session.settings().clone(), session.is_queueing());
         }
+        state.is_subscribed = connection.session().is_subscribed();
         state.last = Some((specs()[last_row].name, now));
         if connection.queued().commands == 0 {
             self.add_to_totals(now);

@@ -14,6 +14,7 @@ mod querying;
 mod running;
 mod socket;
 mod stopping;
+mod subscribing;
 #[cfg(test)]
 mod tests;
 
@@ -83,9 +84,13 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin>(
     login: Login,
     worker: &Worker,
 ) {
-    let mut shell = Shell::new(stream, &record, login, worker);
-    shell.socket.socket_of = socket_of;
-    if let Some(Err(error)) = worker.gateway.connections.list_while(&record, shell.run()).await {
+    // It is listed before its session begins, so that no change of users passes between the two.
+    let serving = async {
+        let mut shell = Shell::new(stream, &record, login, worker);
+        shell.socket.socket_of = socket_of;
+        shell.run().await
+    };
+    if let Some(Err(error)) = worker.gateway.connections.list_while(&record, serving).await {
         tracing::debug!(record.id, %error, "closed a client's connection");
     }
 }
@@ -93,7 +98,7 @@ pub async fn serve<S: AsyncRead + AsyncWrite + Unpin>(
 /// A connection's state machine, with all that it needs of the world.
 struct Shell<'a, S> {
     worker: &'a Worker,
-    record: &'a Record,
+    record: &'a Arc<Record>,
     socket: Socket<'a, S>,
     connection: Connection,
     holding: Holding<'a>,
@@ -112,10 +117,11 @@ struct Shell<'a, S> {
     doubts: Doubts,
     /// After `MONITOR`, what takes the connection over.
     monitor: Option<Monitor<'a>>,
+    subscriber: Option<Box<subscribing::Subscriber<'a>>>,
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
-    fn new(stream: S, record: &'a Record, mut login: Login, worker: &'a Worker) -> Self {
+    fn new(stream: S, record: &'a Arc<Record>, mut login: Login, worker: &'a Worker) -> Self {
         let connection = worker.gateway.open_connection(record);
         let is_stranger = connection.session().is_unauthenticated();
         login.stranger.take_if(|_| !is_stranger);
@@ -135,12 +141,14 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             lacks_room: false,
             doubts: Doubts::default(),
             monitor: None,
+            subscriber: None,
         }
     }
 
     async fn run(&mut self) -> io::Result<()> {
         loop {
             let is_drained = self.take_turns().await?;
+            self.take_messages()?;
             if self.worker.gateway.is_stopping() {
                 return Box::pin(self.send_last_replies()).await;
             }
@@ -216,6 +224,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> Shell<'a, S> {
             }
             let (began, received_bytes) = (Instant::now(), self.socket.input.received_bytes);
             self.run_batch(received_bytes).await?;
+            self.take_messages()?;
             self.socket.send().await?;
             self.shrink();
             if !self.holding.end_batch(self.held_bytes()) {

@@ -221,6 +221,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
             TaskKind::FlushDb | TaskKind::FlushAll => {
                 super::flush::run(&task, &setting, &mut self.socket, other_bytes).await
             }
+            TaskKind::Channels(verb) => Reply::from(self.use_channels(verb, &task).await).into(),
             TaskKind::Monitor => {
                 let joined = worker.gateway.monitors.join(record.id);
                 let reply = joined.map(|monitor| self.monitor = Some(monitor)).map(|()| Reply::OK);

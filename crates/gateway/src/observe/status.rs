@@ -118,6 +118,8 @@ pub struct Cell {
     pub leader: Option<ServerId>,
     pub bytes: u64,
     pub capacity: u64,
+    /// Whether it will soon refuse writes, unless it is given room.
+    pub nearly_full: bool,
     pub items: u64,
     /// Items, over its three servers. None if the coordinator doesn't know.
     pub reads_per_second: Option<f32>,
@@ -254,6 +256,9 @@ impl Cell {
             leader: leaders.max_by_key(|(_, replica)| replica.term).map(|&(server, _)| server),
             bytes: newest.map_or(0, |replica| replica.bytes),
             capacity: capacity(newest, cluster),
+            nearly_full: newest.is_some_and(|it| {
+                cluster.map.service.is_nearly_full(it.bytes, capacity(newest, cluster))
+            }),
             items: newest.map_or(0, |replica| replica.items),
             reads_per_second: report.map(|report| report.demand.reads_per_second),
             utilization: report.map(|report| report.demand.load.utilization),

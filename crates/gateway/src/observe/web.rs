@@ -88,7 +88,11 @@ impl Site {
     }
 
     async fn answer(self: Arc<Self>, request: Request) -> Response {
-        let right = self.gateway.passwords.right(|password| request.bears(password));
+        let passwords = &self.gateway.passwords;
+        let right = match request.token().is_some_and(|token| passwords.admits_observer(token)) {
+            true => Right::Client,
+            false => passwords.right(|password| request.bears(password)),
+        };
         if let Some(&(_, content_type, text)) = FILES.iter().find(|file| file.0 == request.path) {
             return Response { status: 200, content_type, body: text.into() };
         }

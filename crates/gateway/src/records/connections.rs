@@ -35,6 +35,7 @@ pub struct State {
     pub settings: Settings,
     pub is_queueing: bool,
     pub is_monitor: bool,
+    pub is_subscribed: bool,
     /// The last command, and when it was answered.
     pub last: Option<(&'static str, Instant)>,
 }
@@ -90,6 +91,7 @@ impl Record {
             settings: Settings::new(Right::Unauthenticated),
             is_queueing: false,
             is_monitor: false,
+            is_subscribed: false,
             last: None,
         });
         let (opened_at, killed) = (Instant::now(), Notify::new());
@@ -127,10 +129,13 @@ impl Record {
     /// Those fields of a line of Redis's `CLIENT LIST` that mean something here.
     pub fn line(&self) -> String {
         let Self { id, remote, local, opened_at, .. } = self;
-        let State { settings, is_queueing, is_monitor, last } = self.state().clone();
+        let State { settings, is_queueing, is_monitor, is_subscribed, last } = self.state().clone();
+        let user = settings.user().to_owned();
         let Settings { name, library, database, protocol, .. } = settings;
         let flag = if is_monitor {
             'O'
+        } else if is_subscribed {
+            'P'
         } else if is_queueing {
             'x'
         } else {
@@ -142,7 +147,7 @@ impl Record {
         let (command, active_at) = last.unwrap_or(("NULL", *opened_at));
         format!(
             "id={id} addr={remote} laddr={local} name={name} age={} idle={} flags={flag} db={} \
-             cmd={command} user=default resp={} lib-name={library_name} lib-ver={version}\n",
+             cmd={command} user={user} resp={} lib-name={library_name} lib-ver={version}\n",
             opened_at.elapsed().as_secs(),
             active_at.elapsed().as_secs(),
             database.map_or(-1, |it| it.number() as i64),

@@ -93,8 +93,8 @@ impl Monitors {
         arguments: &[Bytes],
     ) {
         let line = match spec.action {
-            // As in Redis, operators' commands are left out. `CONFIG SET` may be given a password.
-            Action::Task(TaskKind::Config) => return,
+            // As in Redis, operators' commands are left out. `CONFIG` and `ACL` may be given a password.
+            Action::Task(TaskKind::Config | TaskKind::Acl) => return,
             _ if spec.right == Right::Operator => return,
             _ if settings.right == Right::Unauthenticated => return,
             Action::Own(Own::Auth | Own::Hello) => {

@@ -53,6 +53,8 @@ fn admits(filter: &ClientFilter, record: &Record) -> bool {
         ClientFilter::Remote(address) => address.parse() == Ok(record.remote),
         ClientFilter::Local(address) => address.parse() == Ok(record.local),
         ClientFilter::OlderThan(age) => record.opened_at.elapsed() >= *age,
+        ClientFilter::User(name) => record.state().settings.user() == name,
+        ClientFilter::Subscribes(does) => record.state().is_subscribed == *does,
         ClientFilter::Every(is_met) => *is_met,
     }
 }

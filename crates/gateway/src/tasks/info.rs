@@ -18,6 +18,7 @@ use huddle_commands::words::is;
 use huddle_redis::table::specs;
 use huddle_redis::{cluster_mode, resp};
 use huddle_script::REDIS_VERSION;
+use huddle_wire::channels::TopicKind;
 use tokio::time::{Instant, timeout};
 
 use crate::gateway::{ClusterStats, Gateway, Worker};
@@ -125,16 +126,19 @@ fn clients(gateway: &Gateway) -> Fields {
 }
 
 fn memory(gateway: &Gateway, cluster_stats: &ClusterStats) -> Fields {
+    let service = gateway.passwords.known.service().unwrap_or_default();
     let mut fields = cluster_stats.room.map_or_else(Vec::new, |(used_bytes, capacity_bytes)| {
+        let limit_bytes =
+            if service.memory_bytes > 0 { service.memory_bytes } else { capacity_bytes };
         fields![
             used_memory: used_bytes,
             used_memory_human: human_readable(used_bytes),
-            maxmemory: capacity_bytes,
-            maxmemory_human: human_readable(capacity_bytes),
+            maxmemory: limit_bytes,
+            maxmemory_human: human_readable(limit_bytes),
         ]
     });
     fields.extend(fields![
-        maxmemory_policy: "noeviction",
+        maxmemory_policy: huddle_redis::tasks::policy_name(service.policy),
         mem_allocator: "libc",
         mem_clients_normal: gateway.budget.held_bytes(),
     ]);
@@ -148,11 +152,10 @@ fn stats(gateway: &Gateway) -> Fields {
         total_net_input_bytes: gateway.total(|counters| &counters.input_bytes),
         total_net_output_bytes: gateway.total(|counters| &counters.output_bytes),
         rejected_connections: gateway.metrics.connections_refused.get(),
-        evicted_keys: 0,
         keyspace_hits: gateway.total(|counters| &counters.hits),
         keyspace_misses: gateway.total(|counters| &counters.misses),
-        pubsub_channels: 0,
-        pubsub_patterns: 0,
+        pubsub_channels: gateway.channels.count(TopicKind::Channel),
+        pubsub_patterns: gateway.channels.count(TopicKind::Pattern),
         total_error_replies: gateway.total(|counters| &counters.errors),
     ]
 }

@@ -8,6 +8,7 @@ mod dump;
 mod info;
 mod keyspace;
 mod orders;
+mod users;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -117,12 +118,13 @@ pub fn work_bytes(task: &Task) -> usize {
     }
 }
 
-/// Carries out any task but a flush or `MONITOR`, which need the connection's socket.
+/// Carries out any task but a flush, `MONITOR` or one on channels, which need the connection's socket.
 pub async fn run(task: &Task, setting: &Setting<'_>) -> Done {
     let (gateway, words) = (&setting.worker.gateway, &task.words[..]);
     let replied = match task.kind {
         TaskKind::Client => return clients::run(task, gateway, setting.record),
-        TaskKind::Config => config::run(words, task.settings.right, gateway),
+        TaskKind::Config => config::run(task, setting).await,
+        TaskKind::Acl => users::run(task, setting).await,
         TaskKind::Time => Ok(time()),
         TaskKind::Info => Ok(info::run(setting.worker, words).await),
         TaskKind::HotKeys => gateway.monitors.hot_keys.answer(words).await,

@@ -60,6 +60,7 @@ pub struct Node {
     generations: Generations,
     forwarding: Forwarding,
     gateways: Gateways,
+    hub: crate::hub::Hub,
     /// When it last refused a later map, which had forgotten something.
     refused_map_at: Option<Time>,
     relay: Relay,
@@ -106,6 +107,7 @@ impl Node {
             generations: Generations::default(),
             forwarding: Forwarding::default(),
             gateways: Gateways::default(),
+            hub: Default::default(),
             refused_map_at: None,
             relay: Relay::default(),
             supplier: Supplier::default(),
@@ -368,6 +370,11 @@ impl Node {
                 ) if self.is_left_behind() => {}
                 Output::Peer(to, message) => self.send(to, message),
                 output => self.outputs.push_back(output),
+            }
+        }
+        if let Some(events) = self.cell_mut().map(Cell::take_events).filter(|it| !it.is_empty()) {
+            for some in events.chunks(huddle_wire::limits::REQUEST_KEYS_MAX) {
+                self.send_to_coordinator(PeerMessage::Events(some.into()));
             }
         }
         while let Some(report) = self.cell_mut().and_then(Cell::poll_report) {

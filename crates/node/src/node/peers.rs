@@ -147,6 +147,9 @@ impl Node {
                     self.obey_coordinator(now, from, reply);
                 }
             }
+            PeerMessage::Events(events) => {
+                self.with_hub(|hub| events.into_iter().for_each(|event| _ = hub.publish(event)));
+            }
             PeerMessage::Forwarded(forwarded) => self.handle_forwarded(now, from, *forwarded),
             PeerMessage::HostAddresses(addresses) => self.membership.note_host_addresses(addresses),
             PeerMessage::AskTimeOfDay { asked_at } => {

@@ -274,7 +274,10 @@ impl Connection {
         self.awaits_outcome = match &request {
             Request::Watch(_) => true,
             Request::Unit(unit) => unit.settings.is_some() || !unit.expected.is_empty(),
-            Request::Task(task) => matches!(task.kind, TaskKind::Monitor | TaskKind::Client),
+            Request::Task(task) => {
+                matches!(task.kind, TaskKind::Monitor | TaskKind::Client | TaskKind::Acl)
+                    || task.kind.changes_subscriptions()
+            }
             _ => false,
         };
         let query = self.fanout.number(&request, self.pipeline.is_backlog);
@@ -322,6 +325,11 @@ impl Connection {
         self.pipeline.is_late |=
             has_failed && now - running.began_at >= self.bounds.deadline / LATE_DIVISOR;
         self.answer_ready(outbox);
+    }
+
+    /// A task has changed its subscriptions.
+    pub fn set_subscribed(&mut self, is_subscribed: bool) {
+        self.session.is_subscribed = is_subscribed;
     }
 
     /// The write that `doubt` names has taken effect, or never will.

@@ -33,7 +33,9 @@ fn weigh(reply: &Reply, overhead_bytes: usize) -> usize {
     match reply {
         Reply::Bulk(bytes) | Reply::Verbatim(_, bytes) => bytes.len(),
         Reply::Error(huddle_commands::Error::Other(text)) => text.len(),
-        Reply::Array(replies) | Reply::Set(replies) => replies.iter().map(element_bytes).sum(),
+        Reply::Array(replies) | Reply::Set(replies) | Reply::Push(replies) => {
+            replies.iter().map(element_bytes).sum()
+        }
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             pairs.iter().map(|pair| element_bytes(&pair.0) + element_bytes(&pair.1)).sum()
         }
@@ -54,6 +56,7 @@ impl Outbox {
             Reply::Bulk(string) => self.value(string),
             Reply::Array(replies) => self.list(b'*', replies),
             Reply::Set(replies) => self.list(if is_resp2 { b'*' } else { b'~' }, replies),
+            Reply::Push(replies) => self.list(if is_resp2 { b'*' } else { b'>' }, replies),
             Reply::Map(pairs) | Reply::Pairs(pairs) if is_resp2 => {
                 self.array(2 * pairs.len());
                 pairs.into_iter().for_each(|pair| self.pair(pair));

@@ -19,7 +19,7 @@ use super::{Host, Logins, NO_DATABASE, Session};
 use crate::request::{Data, Member, Request, Unit};
 use crate::resp::{Limits, ProtocolError, Words};
 use crate::settings::Right;
-use crate::table::Spec;
+use crate::table::{Own, Spec};
 
 /// Follows one connection to a gateway that has the default options. Any password is taken to be right.
 pub struct Judge {
@@ -82,6 +82,9 @@ impl Judge {
             self.queued.clear();
         }
         self.session.settings.right = Right::Operator;
+        if spec.is_some_and(|spec| spec.is(Own::Auth)) && !was_queueing {
+            return Vec::new();
+        }
         let request = match check_size(name, words, self.session.limits()) {
             Ok(()) => self.session.interpret(spec, name, Words::from(words)),
             Err(limit) => Request::Reply(Reply::Error(

@@ -1,12 +1,16 @@
 //! The commands with which a client introduces itself: `AUTH` and `HELLO`.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use huddle_commands::words::is;
 use huddle_commands::{Error, Reply};
 
 use super::{NO_AUTHENTICATION, Session, handshake};
 use crate::resp::Protocol;
-use crate::settings::Right;
+use crate::settings::{DEFAULT, Right, Settings};
+use crate::table::{Own, Spec};
+use crate::users::{self, Users};
 
 /// A connection is closed after this many wrong passwords. Guessed.
 const WRONG_PASSWORDS_MAX: u32 = 8;
@@ -19,6 +23,18 @@ pub trait Logins: Send + Sync {
     fn free_right(&self) -> Right;
     /// The right that a password gives, unless it is wrong.
     fn right_of(&self, password: &[u8]) -> Option<Right>;
+    /// That of `default`. It is less than an operator's if there is a separate password for those.
+    fn usual_right(&self) -> Right {
+        Right::Operator
+    }
+    /// It changes whenever the users do. It is zero until they are known.
+    fn users_version(&self) -> u64 {
+        0
+    }
+    /// None until they are known.
+    fn users(&self) -> Option<Arc<Users>> {
+        Some(Arc::default())
+    }
 }
 
 /// There are no passwords, and everybody has this right.
@@ -32,27 +48,73 @@ impl Logins for Right {
     }
 }
 
+/// Those of a client that has shown no password.
+pub(super) fn first_settings(logins: &dyn Logins) -> Settings {
+    let users_version = logins.users_version();
+    let login = logins.users().unwrap_or_default().log_in(DEFAULT.as_bytes(), None);
+    let right = if login.is_some() { logins.free_right() } else { Right::Unauthenticated };
+    Settings { login, users_version, ..Settings::new(right) }
+}
+
 impl Session {
-    /// There is one user, `default`, and the password decides its right.
+    /// Takes up any change of its user. If that has been deleted, the session ends.
+    #[inline]
+    pub(super) fn follow_users(&mut self) {
+        let version = self.host.logins.users_version();
+        if std::mem::replace(&mut self.settings.users_version, version) != version
+            && let Some(login) = &self.settings.login
+        {
+            self.settings.login = self.host.logins.users().unwrap_or_default().renewed(login);
+            if self.settings.login.is_none() {
+                (self.settings.right, self.has_ended) = (Right::Unauthenticated, true);
+            }
+        }
+    }
+
+    /// A refused `WATCH` or `SELECT` has failed, as far as later commands are concerned.
+    #[inline]
+    pub(super) fn check_access(&mut self, spec: &Spec, words: &[Bytes]) -> Result<(), Error> {
+        let Some(access) = self.settings.access() else { return Ok(()) };
+        users::check(access, spec, words).inspect_err(|_| match spec {
+            _ if self.is_queueing() => {}
+            _ if spec.is(Own::Watch) => self.watching.fail(),
+            _ if spec.is(Own::Select) => self.settings.database = None,
+            _ => {}
+        })
+    }
+
+    /// For `default`, the password decides the right. Any other user has just what its rules allow.
     pub(super) fn authenticate(&mut self, words: &[Bytes]) -> Result<(), Error> {
-        let (user, password) = match words {
-            [password] => (None, password),
-            [user, password] => (Some(user), password),
+        let (name, password) = match words {
+            [password] => (DEFAULT.as_bytes(), password),
+            [name, password] => (&name[..], password),
             _ => return Err(Error::wrong_arity("auth")),
         };
-        let free_right = self.host.logins.free_right();
-        if user.is_none() && free_right == Right::Operator {
+        let (logins, is_default) = (&*self.host.logins, name == DEFAULT.as_bytes());
+        let free = first_settings(logins);
+        if words.len() == 1 && free.right == Right::Operator {
             return Err("ERR Client sent AUTH, but no password is set".into());
         }
-        let is_default = user.is_none_or(|user| user == "default");
-        // A transaction runs to its end, even after the session has ended.
-        let may_try = is_default && self.wrong_passwords < WRONG_PASSWORDS_MAX;
-        let earned = self.host.logins.right_of(password).filter(|_| may_try);
+        let users = logins.users().or(is_default.then(Arc::default));
+        let users = users.ok_or("LOADING the gateway has yet to hear of the cluster's users")?;
+        let own_right = if is_default { logins.usual_right() } else { Right::Operator };
+        let earned = match logins.right_of(password).filter(|_| is_default) {
+            // A transaction runs to its end, even after the session has ended.
+            _ if self.wrong_passwords >= WRONG_PASSWORDS_MAX => None,
+            Some(right) if right > own_right => Some((right, None)),
+            Some(right) => users.usual().map(|login| (right, Some(login))),
+            None => users.log_in(name, Some(password)).map(|login| (own_right, Some(login))),
+        };
         self.wrong_passwords = self.wrong_passwords.saturating_add(earned.is_none().into());
         // As in Redis, a user who needs no password is let in with any.
-        let needs_none = is_default && user.is_some() && free_right > Right::Unauthenticated;
-        if let Some(right) = earned.or(needs_none.then_some(free_right)) {
-            self.settings.right = right;
+        let unearned = match is_default {
+            true => (words.len() == 2 && free.right > Right::Unauthenticated)
+                .then_some((free.right, free.login)),
+            false => users.log_in(name, None).map(|login| (own_right, Some(login))),
+        };
+        if let Some(admitted) = earned.or(unearned) {
+            (self.settings.right, self.settings.login) = admitted;
+            self.settings.users_version = free.users_version;
             return Ok(());
         }
         self.has_ended |= self.wrong_passwords >= WRONG_PASSWORDS_MAX;

@@ -23,7 +23,7 @@ use huddle_wire::limits::{COMMAND_KEYS_MAX, KEY_BYTES_MAX};
 use crate::cluster_mode;
 use crate::failure::Failure;
 use crate::request::{Form, Request, Task, Unit};
-use crate::resp::{Limits, Oversized, ProtocolError, Words};
+use crate::resp::{Limits, Oversized, Protocol, ProtocolError, Words};
 use crate::settings::{Right, Settings};
 use crate::table::{Action, Own, Spec, TaskKind};
 pub use judging::{Judge, Refused};
@@ -63,6 +63,7 @@ pub struct Session {
     queued: Option<Queued>,
     pub(crate) watching: Watching,
     pub(crate) has_ended: bool,
+    pub(crate) is_subscribed: bool,
 }
 
 /// What a command comes to, whether it is alone or in a transaction.
@@ -74,8 +75,16 @@ enum Meaning {
 
 impl Session {
     pub(crate) fn new(host: Host) -> Self {
-        let (settings, watching) = (Settings::new(host.logins.free_right()), Watching::default());
-        Self { host, settings, wrong_passwords: 0, queued: None, watching, has_ended: false }
+        let (settings, watching) = (login::first_settings(&*host.logins), Watching::default());
+        Self {
+            host,
+            settings,
+            wrong_passwords: 0,
+            queued: None,
+            watching,
+            has_ended: false,
+            is_subscribed: false,
+        }
     }
 
     /// As the commands so far have left them.
@@ -91,6 +100,16 @@ impl Session {
     /// Whether it is between `MULTI` and `EXEC`.
     pub fn is_queueing(&self) -> bool {
         self.queued.is_some()
+    }
+
+    /// Whether it has subscribed to any channel or pattern.
+    pub fn is_subscribed(&self) -> bool {
+        self.is_subscribed
+    }
+
+    /// In RESP2 a subscriber can't tell most replies from messages.
+    fn only_listens(&self) -> bool {
+        self.is_subscribed && self.settings.protocol == Protocol::Resp2
     }
 
     /// Whether a read would be carried out now, rather than queued or turned down.
@@ -169,14 +188,22 @@ impl Session {
             self.has_ended |= is(name, "post") || is(name, "host:");
             return Err(unknown_command(name, words));
         };
+        self.follow_users();
+        let suits_listener = || {
+            spec.changes_subscriptions()
+                || [Own::Ping, Own::Quit, Own::Reset].into_iter().any(|it| spec.is(it))
+        };
         if spec.right > self.settings.right && self.is_unauthenticated() {
             Err(NO_AUTHENTICATION.into())
         } else if spec.right > self.settings.right {
             Err(format!("NOPERM '{}' needs the operator's password", spec.name).into())
         } else if !spec.takes(words.len() + 1) {
             Err(Error::wrong_arity(spec.name))
+        } else if self.only_listens() && !suits_listener() {
+            Err(format!("ERR Can't execute '{}' while subscribed, unless in RESP3", spec.name)
+                .into())
         } else {
-            Ok(spec)
+            self.check_access(spec, words).map(|()| spec)
         }
     }
 
@@ -211,12 +238,16 @@ impl Session {
                 return Ok(Meaning::Data { part: Part::Command(command), writes });
             }
             Action::Eval { is_digest } => {
-                let eval = Eval::parse(words.into_vec(), database?, is_digest, writes)?;
+                let mut eval = Eval::parse(words.into_vec(), database?, is_digest, writes)?;
+                eval.access = self.settings.access().cloned();
                 return Ok(Meaning::Data { part: Part::Eval(eval), writes });
             }
             Action::Own(Own::Client) if concerns_others() => TaskKind::Client,
             Action::Own(command) => return self.carry_out(command, &words).map(Meaning::Reply),
             Action::Task(kind) if kind.needs_database() => database.map(|_| kind)?,
+            Action::Task(TaskKind::Acl) => {
+                subcommands::check_subcommand("acl", &words).map(|()| TaskKind::Acl)?
+            }
             Action::Task(kind) => kind,
         };
         let (words, settings) = (words.into_vec(), self.settings.clone());
@@ -226,6 +257,12 @@ impl Session {
     fn carry_out(&mut self, command: Own, words: &[Bytes]) -> Result<Reply, Error> {
         let node = self.host.cluster_node.as_ref().ok_or(cluster_mode::DISABLED);
         match command {
+            Own::Ping if self.only_listens() && words.len() < 2 => {
+                return Ok(Reply::strings([
+                    "pong".into(),
+                    words.first().cloned().unwrap_or_default(),
+                ]));
+            }
             Own::Ping => return handshake::ping(words),
             Own::Echo => return Ok(Reply::Bulk(words[0].clone())),
             Own::Role => return Ok(handshake::role()),
@@ -263,7 +300,7 @@ impl Session {
                 _ if is(field, "lib-ver") => library.version = login::checked_name(value)?,
                 _ => {}
             },
-            // Nothing is ever evicted, and no time of last use is kept.
+            // No reply depends on these.
             [verb, _] if is(verb, "no-evict") || is(verb, "no-touch") => {}
             _ => return Err(unknown_subcommand("CLIENT", &words[0])),
         }

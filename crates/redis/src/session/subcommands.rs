@@ -31,6 +31,11 @@ const CLIENT: &[(&str, i64)] = &[
 ];
 #[rustfmt::skip]
 const COMMAND: &[(&str, i64)] = &[("count", 2), ("docs", -2), ("getkeys", -4), ("info", -2), ("list", 2)];
+#[rustfmt::skip]
+const ACL: &[(&str, i64)] = &[
+    ("cat", -2), ("deluser", -3), ("dryrun", -4), ("genpass", -2), ("getuser", 3), ("list", 2), ("save", 2),
+    ("setuser", -3), ("users", 2), ("whoami", 2),
+];
 const CONFIG: &[(&str, i64)] = &[("get", -3), ("set", -4)];
 const MEMORY: &[(&str, i64)] = &[("usage", -3)];
 const SCRIPT: &[(&str, i64)] = &[("exists", -3), ("flush", -2), ("kill", 2), ("load", 3)];
@@ -40,6 +45,7 @@ const SLOWLOG: &[(&str, i64)] = &[("get", -2), ("help", 2), ("len", 2), ("reset"
 pub fn check_subcommand(name: &str, arguments: &[Bytes]) -> Result<(), Error> {
     let Some(verb) = arguments.first() else { return Ok(()) };
     let known = match name {
+        "acl" => ACL,
         "client" => CLIENT,
         "cluster" => CLUSTER,
         "command" => COMMAND,

@@ -89,7 +89,11 @@ impl Session {
     fn add_to_queue(&mut self, spec: &'static Spec, words: &[Bytes]) -> Result<(), Error> {
         check_subcommand(spec.name, words)?;
         let kills = spec.name == "client" && is(&words[0], "kill");
-        if spec.name.starts_with("huddle.") || spec.name == "monitor" || kills {
+        if spec.name.starts_with("huddle.")
+            || spec.name == "monitor"
+            || kills
+            || spec.changes_subscriptions()
+        {
             return Err("ERR Command not allowed inside a transaction".into());
         }
         if let Some(Queued::Commands(commands, held_bytes)) = &mut self.queued {
@@ -131,7 +135,9 @@ impl Session {
         commands: Vec<(&'static Spec, Words)>,
         mut held_bytes: usize,
     ) -> Result<Vec<(Protocol, Meaning)>, Error> {
-        let interpret = |(spec, words)| {
+        let interpret = |(spec, words): (_, Words)| {
+            // Its user may have changed since it was queued.
+            self.check_access(spec, &words)?;
             let meaning = match self.meaning(spec, words) {
                 Ok(meaning) => meaning,
                 // Redis would have run it, so the transaction must not run without it.

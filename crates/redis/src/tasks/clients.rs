@@ -38,6 +38,10 @@ pub enum ClientFilter {
     Local(String),
     /// It has been open for this long.
     OlderThan(Duration),
+    /// It has logged in as this user.
+    User(Bytes),
+    /// Whether it has subscriptions.
+    Subscribes(bool),
     /// A condition that all of a gateway's connections meet, or none.
     Every(bool),
 }
@@ -82,7 +86,7 @@ fn kill(options: &[Bytes]) -> Result<ClientRequest, Error> {
             b"laddr" => filters.push(Local(echoed(value))),
             b"maxage" => filters.push(OlderThan(Duration::from_secs(number(value)?))),
             b"type" => filters.push(type_filter(value)?),
-            b"user" => filters.push(Every(value == "default")),
+            b"user" => filters.push(User(value.clone())),
             b"skipme" if is(value, "yes") || is(value, "no") => skips_self = is(value, "yes"),
             _ => return Err(Error::Syntax),
         }
@@ -92,7 +96,8 @@ fn kill(options: &[Bytes]) -> Result<ClientRequest, Error> {
 
 fn type_filter(kind: &[u8]) -> Result<ClientFilter, Error> {
     match ["normal", "master", "replica", "slave", "pubsub"].iter().find(|name| is(kind, name)) {
-        Some(name) => Ok(ClientFilter::Every(*name == "normal")),
+        Some(&name @ ("normal" | "pubsub")) => Ok(ClientFilter::Subscribes(name == "pubsub")),
+        Some(_) => Ok(ClientFilter::Every(false)),
         None => Err(format!("ERR Unknown client type '{}'", echoed(kind)).into()),
     }
 }

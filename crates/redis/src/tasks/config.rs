@@ -2,21 +2,21 @@
 //!
 //! Huddle is configured on its command line and with `HUDDLE.ADMIN`. `CONFIG` only describes it
 //! in Redis's terms, so `CONFIG SET` refuses anything that would promise other behaviour.
-//! Only the slow log's settings can be changed.
+//! Only the slow log's settings can be changed, and those in `service`.
 
 use bytes::Bytes;
 use huddle_commands::words::{check_pattern, echoed, integer, is, unknown_subcommand};
 use huddle_commands::{Error, glob_matches};
 use huddle_wire::limits::VALUE_BYTES_MAX;
+use huddle_wire::service::Change;
+
+use super::service;
 
 /// Redis's names for how Huddle behaves.
-const SETTINGS: [(&str, &str); 10] = [
+const SETTINGS: [(&str, &str); 7] = [
     ("appendfsync", "always"),
     ("appendonly", "yes"),
     ("databases", "16"),
-    ("maxmemory", "0"),
-    ("maxmemory-policy", "noeviction"),
-    ("notify-keyspace-events", ""),
     ("replica-read-only", "yes"),
     ("save", ""),
     ("slave-read-only", "yes"),
@@ -25,7 +25,8 @@ const SETTINGS: [(&str, &str); 10] = [
 
 /// Settings that only choose how Redis lays a value out in memory, which changes no reply. They can
 /// be set, to no effect, because Redis's test suite needs that.
-const LAYOUT_PATTERNS: [&str; 3] = ["hash-max-*", "set-max-*", "sanitize-dump-payload"];
+const LAYOUT_PATTERNS: [&str; 6] =
+    ["hash-max-*", "set-max-*", "zset-max-*", "list-*", "hll-*", "sanitize-dump-payload"];
 
 /// As in Redis.
 const SLOW_LOG_COUNT_DEFAULT: usize = 10;
@@ -40,8 +41,8 @@ type Setting = (&'static str, String);
 pub enum ConfigRequest {
     /// These are the settings that it asks for.
     Get(Vec<Setting>),
-    /// These are all that it would change.
-    Set(Vec<(SlowLogSetting, i64)>),
+    /// These are all that it would change: in the gateway, and in the cluster.
+    Set(Vec<(SlowLogSetting, i64)>, Vec<Change>),
 }
 
 /// What may be changed.
@@ -84,10 +85,14 @@ impl ConfigRequest {
                 let (pairs @ [_, ..], []) = pairs.as_chunks() else {
                     return Err(Error::wrong_arity("config|set"));
                 };
-                let changes = pairs
-                    .iter()
-                    .filter_map(|[name, value]| change(name, value, &settings).transpose());
-                changes.collect::<Result<_, _>>().map(Self::Set)
+                let (mut own, mut shared) = (Vec::new(), Vec::new());
+                for [name, value] in pairs {
+                    match service::change(name, value) {
+                        Some(change) => shared.push(change?),
+                        None => own.extend(change(name, value, &settings)?),
+                    }
+                }
+                Ok(Self::Set(own, shared))
             }
             _ => Err(unknown_subcommand("CONFIG", &words[0])),
         }

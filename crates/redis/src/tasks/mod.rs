@@ -1,7 +1,9 @@
 //! What the words of a [`Task`] ask for, and which are refused whatever the cluster holds.
 
+mod channels;
 mod clients;
 mod config;
+mod service;
 
 use bytes::Bytes;
 use huddle_commands::Error;
@@ -10,8 +12,10 @@ use huddle_script::CacheRequest;
 
 use crate::request::Task;
 use crate::table::TaskKind;
+pub use channels::{ChannelRequest, TOPICS_MAX, confirmation, delivery};
 pub use clients::{ClientFilter, ClientRequest};
 pub use config::{ConfigRequest, SlowLogRequest, SlowLogSetting};
+pub use service::{policy_name, service_settings};
 
 /// `SCAN cursor [MATCH pattern] [COUNT n] [TYPE type]`
 pub fn parse_scan(words: &[Bytes]) -> Result<(u64, PageOptions), Error> {
@@ -31,6 +35,7 @@ pub fn check_flush(words: &[Bytes]) -> Result<(), Error> {
 pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
     use TaskKind::*;
     match kind {
+        Channels(verb) => ChannelRequest::parse(*verb, words).map(drop),
         Client => ClientRequest::parse(words).map(drop),
         Config => ConfigRequest::parse(words, Vec::new()).map(drop),
         FlushAll | FlushDb => check_flush(words),
@@ -39,6 +44,6 @@ pub(crate) fn check(Task { kind, words, .. }: &Task) -> Result<(), Error> {
         Script => CacheRequest::parse(words).map(drop),
         SlowLog => SlowLogRequest::parse(words).map(drop),
         DbSize | HotKeys | Info | Monitor | Time => Ok(()),
-        Admin | Backup | Cluster | Dump | Explain | Load | Move | Bundle | Status => Ok(()),
+        Acl | Admin | Backup | Cluster | Dump | Explain | Load | Move | Bundle | Status => Ok(()),
     }
 }

@@ -18,6 +18,7 @@ use super::errors::raise;
 
 use super::replies::{number_of, value_of};
 use crate::overlay::Overlay;
+use crate::work::Script;
 
 /// The most that one command's words may take. Guessed.
 const WORD_BYTES_MAX: usize = 64 << 20;
@@ -28,10 +29,11 @@ const LACKS_MAX: usize = 8;
 const KEYLESS: &str = "time ping echo select";
 /// What Redis doesn't let a script call either.
 const NOT_IN_SCRIPTS: &str = "multi exec discard watch unwatch auth hello reset quit client config monitor \
-    eval evalsha eval_ro evalsha_ro script function role";
+    eval evalsha eval_ro evalsha_ro script function role acl subscribe psubscribe ssubscribe unsubscribe \
+    punsubscribe sunsubscribe";
 /// What a gateway has, but can't do at a script's instant. So are Huddle's own commands.
-const REFUSED: &str =
-    "scan keys dbsize flushdb flushall info command cluster readonly readwrite asking slowlog";
+const REFUSED: &str = "scan keys dbsize flushdb flushall info command cluster readonly readwrite asking slowlog \
+    publish spublish pubsub";
 
 pub const NO_WORDS: &str = "ERR Please specify at least one argument for this redis lib call";
 const WRONG_ARITY: &str = "ERR Wrong number of args calling Redis command from script";
@@ -43,6 +45,7 @@ pub struct Calls<'a, 'b>(RefCell<State<'a, 'b>>);
 struct State<'a, 'b> {
     overlay: &'a mut Overlay<'b>,
     database: Database,
+    script: &'a Script,
     may_write: bool,
     has_written: bool,
     is_resp3: bool,
@@ -58,7 +61,7 @@ struct State<'a, 'b> {
 impl<'a, 'b> Calls<'a, 'b> {
     pub fn new(
         overlay: &'a mut Overlay<'b>,
-        database: Database,
+        script: &'a Script,
         may_write: bool,
         micros: u16,
         counted: &'a mut BTreeSet<String>,
@@ -67,7 +70,8 @@ impl<'a, 'b> Calls<'a, 'b> {
         Self(
             State {
                 overlay,
-                database,
+                database: script.database,
+                script,
                 may_write,
                 has_written,
                 is_resp3,
@@ -153,6 +157,10 @@ impl State<'_, '_> {
         if row.writes && !self.may_write {
             return Err("ERR Write commands are not allowed from read-only scripts.".into());
         }
+        if let Some(access) = &self.script.access {
+            access.check_command(row.name)?;
+            access.check_keys(row.keys.among(&words).map(|place| &words[place]), row.writes)?;
+        }
         let verb = words
             .first()
             .filter(|_| row.keys == KeyPlaces::Second)
@@ -198,6 +206,9 @@ impl State<'_, '_> {
 
     fn call_keyless(&mut self, name: &[u8], words: &[Bytes]) -> Result<Reply, Error> {
         let lower = echoed(name).to_ascii_lowercase();
+        if let Some(access) = self.script.access.as_ref().filter(|_| is_among(name, KEYLESS)) {
+            access.check_command(&lower)?;
+        }
         match (&lower[..], words) {
             ("time", []) => {
                 let UnixMillis(millis) = self.overlay.keys.show_time();

@@ -77,7 +77,7 @@ pub(crate) fn run(
         }
     };
     let may_write = script.may_write && shebang.is_none_or(|it| it.may_write);
-    let calls = Calls::new(overlay, script.database, may_write, micros, &mut notes.lacks);
+    let calls = Calls::new(overlay, script, may_write, micros, &mut notes.lacks);
     let result = lua.scope(|scope| {
         let redis = redis::table(&lua)?;
         redis.set("call", scope.create_function(|lua, words| calls.call(lua, words))?)?;

@@ -46,7 +46,7 @@ pub fn value_of(lua: &Lua, reply: Reply, is_resp3: bool) -> mlua::Result<Value> 
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             inner(Reply::Array(pairs.into_iter().flat_map(<[_; 2]>::from).collect()))
         }
-        Reply::Array(replies) | Reply::Set(replies) => {
+        Reply::Array(replies) | Reply::Set(replies) | Reply::Push(replies) => {
             let table = lua.create_table_with_capacity(replies.len(), 0)?;
             (1..)
                 .zip(replies)

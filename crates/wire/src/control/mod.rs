@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::survey::{RecoverRequest, Survey};
 use crate::backup::{BackupId, BackupReply, BackupRequest};
 use crate::bundles::{BundleCounts, CopyHolders};
+use crate::channels::{FromHub, ToHub};
 use crate::coordination::{Effect, Order, Overview};
 use crate::copies::{ToGrantor, ToHolder};
 use crate::feed::News;
@@ -84,6 +85,8 @@ pub enum Control {
     AnnounceGateway { address: String, has_tls: bool },
     /// Asks a leader for a step of a backup.
     Backup { id: RequestId, backup: BackupId, request: BackupRequest },
+    /// From a gateway to the coordinator's leader.
+    Channels(ToHub),
 }
 
 /// From a server to a router or an operator.
@@ -147,6 +150,8 @@ pub enum Notice {
     Gateways(Vec<String>),
     /// The answer to a step of a backup.
     Backup { id: RequestId, reply: BackupReply },
+    /// To a gateway that publishes or subscribes.
+    Channels(FromHub),
 }
 
 /// What a server says of itself.

@@ -55,6 +55,8 @@ pub(crate) enum CommitCommand {
         keys: Vec<(Bytes, Option<MoveId>)>,
         wall_time: UnixMillis,
     },
+    /// Deletes those of these items that still have these versions.
+    Evict(Vec<(Bytes, u64)>),
 }
 
 /// What the leader knew as it proposed a share, so that every replica runs it alike.
@@ -78,6 +80,7 @@ impl CommitCommand {
     pub fn keys(&self) -> Vec<&[u8]> {
         match self {
             Self::Expire { keys, .. } => keys.iter().map(|(key, _)| &key[..]).collect(),
+            Self::Evict(items) => items.iter().map(|(key, _)| &key[..]).collect(),
             _ => self.share().iter().flat_map(|it| it.commit.keys()).map(|key| &key[..]).collect(),
         }
     }
@@ -103,6 +106,10 @@ impl Applier<'_> {
             }
             CommitCommand::Forget { through } => {
                 self.forget_outcomes(through);
+                None
+            }
+            CommitCommand::Evict(items) => {
+                self.evict(&items);
                 None
             }
             CommitCommand::Expire { keys, wall_time } => {

@@ -319,6 +319,7 @@ impl Applier<'_> {
         if item.exists {
             self.state.changes.note_joint(self.index, key.hash);
             self.state.changes.note_expired(item.expires_at);
+            self.state.removals.note_expired(key.bytes);
         }
         // Away from home, an item leaves a placeholder.
         let keeps_place = item.exists && !self.state.slots.is_home(key.hash.slot());

@@ -135,6 +135,7 @@ impl FakeCluster {
             seating: Default::default(),
             places_by_tag: true,
             uses_panels: true,
+            service: Default::default(),
             promised: huddle_wire::Promised::at_founding(&Settings::default(), 0),
         };
         let now = Time::ZERO + Duration::from_secs(100);

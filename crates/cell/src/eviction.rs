@@ -1,0 +1,272 @@
+//! Deleting a cache's items before the cell is full, if the map has a policy for that.
+//!
+//! As with expiry, only a delete in the log evicts an item, and only once its copies are revoked. The leader samples its
+//! records in the order of their hashes, and proposes the coldest few of each sample.
+//!
+//! Invariant: a write isn't refused as full while there are items to evict for it. It is told to try again instead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use huddle_base::Time;
+use huddle_replica::Position;
+use huddle_wire::KeyHash;
+use huddle_wire::keyspace::Database;
+use huddle_wire::limits::REPLY_BYTES_MAX;
+use huddle_wire::peer::CellMessage;
+use huddle_wire::service::Victim;
+
+use crate::context::Context;
+use crate::copies::Copies;
+use crate::leader::Leader;
+use crate::state::{Command, CommitCommand, Header, ItemKey, Section, State, scan_keys_after};
+
+/// The records in one sample. Guessed: it takes as long as a few large queries.
+const SAMPLE_RECORDS: usize = 1024;
+/// One in this many of a sample's candidates may go. As in Redis.
+const CANDIDATES_PER_VICTIM: usize = 5;
+/// A sample with fewer candidates also takes this many from the index of expiries. Guessed.
+const CANDIDATES_MIN: usize = 128;
+/// One entry frees this part of the limit more than it must, so that not every write needs one. Guessed.
+const SLACK_DIVISOR: u64 = 200;
+/// How long to wait after a sample in which nothing could go, and between a follower's reports of reads. Guessed.
+const PAUSE: Duration = Duration::from_millis(5);
+const REPORT_INTERVAL: Duration = Duration::from_millis(50);
+/// How long room is kept free for a write that was told to try again. Guessed: its router has by then.
+const ROOM_KEPT_FOR: Duration = Duration::from_secs(1);
+/// Reads beyond this many in one report are left out. Guessed.
+const REPORTED_READS_MAX: usize = 1 << 14;
+/// The leader remembers reads in a table of so many places. Guessed: it takes 8 MiB.
+const READ_PLACES: usize = 1 << 20;
+/// A place has these bits of an item's hash, and below them the log's index at its last read.
+const HASH_MASK: u64 = 0xFFFF << 48;
+
+/// The items that this replica has lately served, while the policy depends on that.
+#[derive(Debug, Default)]
+pub(crate) struct Reads {
+    are_wanted: bool,
+    items: Vec<KeyHash>,
+    report_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Eviction {
+    last_reads: Vec<u64>,
+    /// The key after which the next sample begins.
+    cursor: Option<Bytes>,
+    /// Those chosen items whose copies were still to be revoked.
+    chosen: Vec<Candidate>,
+    /// The last entry, until it is applied.
+    proposed: Option<Position>,
+    retry_at: Option<Time>,
+    /// The most that each write in the log may add, by its index.
+    growth: VecDeque<(u64, u64)>,
+    growth_bytes: u64,
+    /// How full the cell may be for the writes that were told to try again, and until when.
+    wanted: Option<(u64, Time)>,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    warmth: u64,
+    key: Bytes,
+    version: u64,
+    has_expiry: bool,
+    bytes: u64,
+}
+
+impl Reads {
+    #[inline]
+    pub fn note(&mut self, items: &[KeyHash]) {
+        if self.are_wanted && self.items.len() < REPORTED_READS_MAX {
+            self.items.extend_from_slice(items);
+        }
+    }
+}
+
+impl Eviction {
+    /// Passes this replica's reads on to the leader. `term` is the one in which it leads, if it does.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        reads: &mut Reads,
+        term: Option<u64>,
+    ) {
+        let (policy, applied) = (context.map.service.policy, context.replica.applied());
+        reads.are_wanted = policy.is_some_and(|policy| policy.first == Victim::LeastRecent);
+        if term.is_some() && policy.is_some() {
+            self.note_reads(applied, &std::mem::take(&mut reads.items));
+            self.proposed.take_if(|entry| entry.index <= applied || Some(entry.term) != term);
+            return;
+        }
+        *self = Self::default();
+        if !reads.items.is_empty() && now >= reads.report_at {
+            context.send_to_leader(CellMessage::Reads(std::mem::take(&mut reads.items)));
+            reads.report_at = now + REPORT_INTERVAL;
+        }
+    }
+
+    pub fn note_reads(&mut self, applied: u64, items: &[KeyHash]) {
+        for item in items {
+            self.last_reads.resize(READ_PLACES, 0);
+            self.last_reads[item.0 as usize % READ_PLACES] = fingerprint(*item) | applied;
+        }
+    }
+
+    /// Whether a write that may add `bytes` should be the log's next entry, rather than wait for room to be made.
+    pub fn admits(
+        &mut self,
+        now: Time,
+        context: &Context,
+        bytes: impl FnOnce() -> u64,
+        room_bytes: u64,
+    ) -> bool {
+        if context.map.service.policy.is_none() {
+            return true;
+        }
+        while let Some((_, bytes)) =
+            self.growth.pop_front_if(|it| it.0 <= context.replica.applied())
+        {
+            self.growth_bytes -= bytes;
+        }
+        let (bytes, held_bytes) = (bytes(), context.state.totals.bytes);
+        if let Some(wanted_bytes) = room_bytes.checked_sub(bytes)
+            && held_bytes + self.growth_bytes > wanted_bytes
+            && (self.growth_bytes > 0 || has_candidates(context))
+        {
+            self.wanted = self
+                .wanted
+                .filter(|it| it.0 < wanted_bytes)
+                .or(Some((wanted_bytes, now + ROOM_KEPT_FOR)));
+            return false;
+        }
+        self.growth.push_back((context.replica.last_index() + 1, bytes));
+        self.growth_bytes += bytes;
+        true
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.retry_at.unwrap_or(Time::NEVER)
+    }
+
+    /// Has some items evicted, if the cell holds too much. Only a leader may call it.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        context: &mut Context,
+        copies: &mut Copies,
+        leader: &Leader,
+    ) {
+        self.retry_at.take_if(|at| *at <= now);
+        self.wanted.take_if(|(_, until)| *until <= now);
+        let (service, totals) = (&context.map.service, &context.state.totals);
+        let Some(policy) =
+            service.policy.filter(|_| self.proposed.is_none() && self.retry_at.is_none())
+        else {
+            return;
+        };
+        let limit_bytes =
+            service.eviction_bytes(totals.capacity_bytes, context.map.live_cells().count());
+        let excess_bytes =
+            totals.bytes.saturating_sub(limit_bytes.min(self.wanted.map_or(u64::MAX, |it| it.0)));
+        if excess_bytes == 0 || !has_candidates(context) {
+            return self.chosen.clear();
+        }
+        let mut earlier = std::mem::take(&mut self.chosen);
+        earlier.retain(|it| service.may_evict(Database::of(&it.key), it.has_expiry));
+        let bytes = (excess_bytes + limit_bytes / SLACK_DIVISOR).min(REPLY_BYTES_MAX as u64);
+        let is_second_try = !earlier.is_empty();
+        let chosen =
+            if is_second_try { earlier } else { self.choose(context, copies, policy.first, bytes) };
+        let (victims, waiting): (Vec<_>, _) = chosen.into_iter().partition(|it| {
+            !context.read_holds.has(&it.key)
+                && !leader.in_flight.is_frozen(now, &it.key)
+                && copies.clear_for_expiry(now, context, &it.key)
+        });
+        self.chosen = if is_second_try { Vec::new() } else { waiting };
+        if !victims.is_empty() {
+            let items = victims.into_iter().map(|it| (it.key, it.version)).collect();
+            self.proposed =
+                context.propose_untracked(&Command::Commit(CommitCommand::Evict(items))).ok();
+        }
+        self.retry_at = self.proposed.is_none().then_some(now + PAUSE);
+    }
+
+    /// The coldest of the next sample, as many as it takes to free `bytes`.
+    fn choose(
+        &mut self,
+        context: &Context,
+        copies: &Copies,
+        first: Victim,
+        mut bytes: u64,
+    ) -> Vec<Candidate> {
+        let (table, state) = (context.replica.table(), &context.state);
+        let candidate = |key: ItemKey<'_>, header: Header| {
+            let item = header
+                .owned()
+                .filter(|item| item.exists && !state.shares.locks().has(key.bytes))?;
+            let has_expiry = item.expires_at.is_some();
+            context.map.service.may_evict(Database::of(key.bytes), has_expiry).then(|| Candidate {
+                warmth: match first {
+                    // Its readers may never come to this cell.
+                    Victim::LeastRecent if copies.is_held(key.hash) => u64::MAX,
+                    Victim::LeastRecent => item.version.max(self.last_read(key.hash)),
+                    Victim::Soonest => item.expires_at.map_or(u64::MAX, |at| at.0.max(0) as u64),
+                    Victim::Random => key.hash.0.wrapping_mul(2 * context.replica.applied() + 1),
+                },
+                key: Bytes::copy_from_slice(key.bytes),
+                version: item.version,
+                has_expiry,
+                bytes: header.charge_bytes(key.bytes),
+            })
+        };
+        let (mut all, mut records, mut cursor) = (Vec::new(), 0, None);
+        scan_keys_after(
+            table,
+            Section::Records,
+            KeyHash(0),
+            self.cursor.as_deref(),
+            |key, head| {
+                all.extend(candidate(key, Header::decode(head)));
+                records += 1;
+                cursor = (records == SAMPLE_RECORDS).then(|| Bytes::copy_from_slice(key.bytes));
+                cursor.is_none()
+            },
+        );
+        if all.len() < CANDIDATES_MIN || first == Victim::Soonest {
+            let soonest = state.soonest_keys(table, CANDIDATES_MIN);
+            let keys = soonest.iter().map(|key| ItemKey::new(key));
+            all.extend(keys.filter_map(|key| candidate(key, State::header(table, key)?)));
+        }
+        self.cursor = cursor;
+        all.sort_unstable();
+        all.dedup();
+        all.truncate(all.len().div_ceil(CANDIDATES_PER_VICTIM));
+        all.retain(|it| {
+            let is_needed = bytes > 0;
+            bytes = bytes.saturating_sub(it.bytes);
+            is_needed
+        });
+        all
+    }
+
+    fn last_read(&self, item: KeyHash) -> u64 {
+        let place = self.last_reads.get(item.0 as usize % READ_PLACES);
+        place.filter(|&it| it & HASH_MASK == fingerprint(item)).map_or(0, |it| it & !HASH_MASK)
+    }
+}
+
+/// Not the top bits, which all keys with one tag share.
+fn fingerprint(item: KeyHash) -> u64 {
+    item.0 << 16 & HASH_MASK
+}
+
+fn has_candidates(context: &Context) -> bool {
+    let (service, counts) = (&context.map.service, &context.state.totals.key_counts);
+    (0..).map_while(Database::new).zip(counts).any(|(database, count)| {
+        count.expiring > 0 && service.may_evict(database, true)
+            || count.keys > 0 && service.may_evict(database, false)
+    })
+}

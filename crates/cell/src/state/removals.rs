@@ -1,0 +1,63 @@
+//! Items that no client has deleted: evicting them, and telling subscribers of those that were evicted or have expired.
+
+use bytes::Bytes;
+use huddle_base::probe;
+use huddle_wire::channels::{Publication, TopicKind};
+use huddle_wire::keyspace::{Database, unqualified};
+use huddle_wire::service::Events;
+
+use super::layout::{Header, ItemKey};
+use super::{Applier, State};
+
+/// More events than this between two turns are dropped. Derived: two for each key of the largest sweep.
+const UNSENT_MAX: usize = 1 << 17;
+
+/// The events that a leader has yet to send to the hub. Nothing here is stored.
+#[derive(Debug, Default)]
+pub(crate) struct Removals {
+    pub wanted: Events,
+    pub unsent: Vec<Publication>,
+}
+
+impl Removals {
+    pub(super) fn note_expired(&mut self, key: &[u8]) {
+        if self.wanted.expired {
+            self.note(key, "expired");
+        }
+    }
+
+    fn note(&mut self, key: &[u8], kind: &'static str) {
+        let (database, key) =
+            (Database::of(key).number(), unqualified(&Bytes::copy_from_slice(key)));
+        let by_key = ([format!("__keyspace@{database}__:").as_bytes(), &key].concat(), kind.into());
+        let by_kind = (format!("__keyevent@{database}__:{kind}").into(), key);
+        for (is_wanted, (channel, message)) in
+            [(self.wanted.by_key, by_key), (self.wanted.by_kind, by_kind)]
+        {
+            if is_wanted && self.unsent.len() < UNSENT_MAX {
+                self.unsent
+                    .push(Publication { channel: (TopicKind::Channel, channel.into()), message });
+            }
+        }
+    }
+}
+
+impl Applier<'_> {
+    /// One that has been written since it was chosen stays, since it may have lost its expiry.
+    pub(super) fn evict(&mut self, items: &[(Bytes, u64)]) {
+        for (name, version) in items {
+            let key = ItemKey::new(name);
+            let item = State::header(self.table, key).and_then(Header::owned);
+            if item.is_some_and(|it| it.exists && it.version == *version)
+                && !self.state.shares.locks().has(name)
+            {
+                probe::hit("cell: an item was evicted");
+                self.state.changes.note_joint(self.index, key.hash);
+                self.store(key, item, None, None);
+                if self.state.removals.wanted.evicted {
+                    self.state.removals.note(name, "evicted");
+                }
+            }
+        }
+    }
+}

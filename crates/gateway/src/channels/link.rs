@@ -1,0 +1,104 @@
+//! The gateway's one connection to the hub. It is made when a client first needs it.
+
+use std::collections::VecDeque;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::select_ok;
+use huddle_client::Client;
+use huddle_net::Connection;
+use huddle_wire::ServerEntry;
+use huddle_wire::channels::{FromHub, ToHub};
+use huddle_wire::control::{Control, Notice};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+use super::{Channels, lock};
+
+/// The hub is asked this often whether it still leads. Guessed.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause before a host that doesn't lead is asked again. Guessed.
+const SEARCH_PAUSE: Duration = Duration::from_millis(100);
+const CHECK: ToHub = ToHub::Subscribe(Vec::new());
+
+/// Runs for as long as the process lives.
+pub async fn keep_linked(channels: &Channels, client: &SetOnce<Client>, patience: Duration) {
+    loop {
+        while lock(&channels.state).unsent.is_empty() {
+            channels.has_requests.notified().await;
+        }
+        let search = async {
+            let client = client.wait().await;
+            let map = client.map();
+            let hosts =
+                map.coordinator.servers.into_iter().filter_map(|id| map.server(id).cloned());
+            Ok(select_ok(hosts.map(|host| Box::pin(await_leader(client, host)))).await?.0)
+        };
+        let ended = match timeout(patience, search).await.context("no host leads").flatten() {
+            Ok((connection, term)) => serve(channels, connection, term, patience).await,
+            Err(error) => Err(error),
+        };
+        tracing::warn!(
+            ?ended,
+            "has no link to the coordinator's leader, and closes any subscribers"
+        );
+        channels.start_over();
+    }
+}
+
+/// A connection to `host`, once it leads, and its term.
+async fn await_leader(client: &Client, host: ServerEntry) -> Result<(Connection, u64)> {
+    let ask = async || {
+        let mut connection = client.dial(host.clone()).await?;
+        connection.writer.send(&Control::Channels(CHECK)).await.ok()?;
+        match connection.reader.receive().await {
+            Ok(Notice::Channels(FromHub::Answer(answer))) => Some((connection, answer.term)),
+            _ => None,
+        }
+    };
+    loop {
+        match ask().await {
+            Some(found) => return Ok(found),
+            None => sleep(SEARCH_PAUSE).await,
+        }
+    }
+}
+
+/// Ends once the hub has failed, has left `term`, or has been silent for `patience`.
+async fn serve(
+    channels: &Channels,
+    connection: Connection,
+    term: u64,
+    patience: Duration,
+) -> Result<()> {
+    let (Connection { mut reader, mut writer, .. }, waiting) =
+        (connection, Mutex::new(VecDeque::new()));
+    let sending = async {
+        loop {
+            let unsent = std::mem::take(&mut lock(&channels.state).unsent);
+            for (request, asker) in unsent {
+                lock(&waiting).push_back(asker);
+                timeout(patience, writer.send(&Control::Channels(request))).await??;
+            }
+            if timeout(CHECK_INTERVAL, channels.has_requests.notified()).await.is_err() {
+                drop(channels.ask(CHECK));
+            }
+        }
+    };
+    let receiving = async {
+        loop {
+            match timeout(CHECK_INTERVAL + patience, reader.receive()).await?? {
+                Notice::Channels(FromHub::Delivery(publication, topics)) => {
+                    channels.deliver(&publication, &topics)
+                }
+                Notice::Channels(FromHub::Answer(answer)) if answer.term == term => {
+                    _ = lock(&waiting).pop_front().map(|asker| asker.send(answer));
+                }
+                _ => bail!("the coordinator has changed leaders"),
+            }
+        }
+    };
+    tokio::select! { ended = sending => ended, ended = receiving => ended }
+}

@@ -1,0 +1,162 @@
+//! The gateway's subscribers. `link` joins them to the hub, as `huddle_wire::channels` describes.
+//!
+//! Invariant: a subscriber gets every message from its confirmation on, in the hub's order, until it is closed. It is
+//! closed if it falls behind, or if the link to the hub ends.
+
+mod link;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use huddle_commands::Reply;
+use huddle_redis::Login;
+use huddle_redis::resp::reply_bytes;
+use huddle_redis::tasks::delivery;
+use huddle_redis::users::Users;
+use huddle_wire::channels::{HubAnswer, Publication, ToHub, Topic, TopicKind};
+use tokio::sync::{Notify, oneshot};
+
+use crate::records::Record;
+pub use link::keep_linked;
+
+/// A subscriber that has this much unsent is closed. Guessed: a quarter of what Redis allows.
+pub const UNSENT_BYTES_MAX: usize = 8 << 20;
+
+/// A request, and who waits for its answer.
+type Asking = (ToHub, oneshot::Sender<HubAnswer>);
+
+#[derive(Default)]
+pub struct Channels {
+    state: Mutex<State>,
+    has_requests: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each topic's subscribers, by their connections' ids.
+    topics: BTreeMap<Topic, BTreeMap<u64, Arc<Mailbox>>>,
+    /// A connection has one of these at a time, and one more as it ends.
+    unsent: Vec<Asking>,
+}
+
+/// What has come for one connection.
+pub struct Mailbox {
+    record: Arc<Record>,
+    /// Whom it last subscribed as.
+    login: Mutex<Option<Arc<Login>>>,
+    /// With the memory that they take. None once it is to be closed.
+    messages: Mutex<Option<(Vec<Reply>, usize)>>,
+}
+
+impl Channels {
+    /// The answer is dropped if the link to the hub ends first.
+    pub fn ask(&self, request: ToHub) -> oneshot::Receiver<HubAnswer> {
+        self.send(&mut lock(&self.state), request)
+    }
+
+    /// Subscribes a mailbox to these topics, or ends that.
+    pub fn change(
+        &self,
+        mailbox: &Arc<Mailbox>,
+        topics: Vec<Topic>,
+        subscribes: bool,
+    ) -> oneshot::Receiver<HubAnswer> {
+        let state = &mut *lock(&self.state);
+        let change = |topic: Topic| {
+            let mut all = state.topics.remove(&topic).unwrap_or_default();
+            all.remove(&mailbox.record.id);
+            all.extend(subscribes.then(|| (mailbox.record.id, mailbox.clone())));
+            let count = all.len() as u32;
+            state.topics.extend((count > 0).then(|| (topic.clone(), all)));
+            (topic, count)
+        };
+        let request = ToHub::Subscribe(topics.into_iter().map(change).collect());
+        self.send(state, request)
+    }
+
+    /// How many topics of this kind its clients subscribe to.
+    pub fn count(&self, kind: TopicKind) -> usize {
+        lock(&self.state).topics.keys().filter(|topic| topic.0 == kind).count()
+    }
+
+    /// Closes the subscribers whose users have gone, or may no longer use their topics.
+    pub fn close_forbidden(&self, users: &Users) {
+        for (topic, mailboxes) in &lock(&self.state).topics {
+            mailboxes.values().for_each(|mailbox| mailbox.close_if_forbidden(topic, users));
+        }
+    }
+
+    fn send(&self, state: &mut State, request: ToHub) -> oneshot::Receiver<HubAnswer> {
+        let (sender, answer) = oneshot::channel();
+        state.unsent.push((request, sender));
+        self.has_requests.notify_one();
+        answer
+    }
+
+    fn deliver(&self, publication: &Publication, topics: &[Topic]) {
+        let state = lock(&self.state);
+        for (topic, mailboxes) in
+            topics.iter().filter_map(|topic| state.topics.get_key_value(topic))
+        {
+            let message = delivery(topic, publication);
+            mailboxes.values().for_each(|mailbox| mailbox.put(message.clone()));
+        }
+    }
+
+    /// The hub has forgotten this gateway, or may have.
+    fn start_over(&self) {
+        let State { topics, .. } = std::mem::take(&mut *lock(&self.state));
+        topics.values().flat_map(BTreeMap::values).for_each(|mailbox| mailbox.close());
+    }
+}
+
+impl Mailbox {
+    pub fn new(record: Arc<Record>) -> Arc<Self> {
+        Arc::new(Self {
+            record,
+            login: Mutex::default(),
+            messages: Mutex::new(Some(Default::default())),
+        })
+    }
+
+    pub fn set_login(&self, login: Option<Arc<Login>>) {
+        *lock(&self.login) = login;
+    }
+
+    /// None if its connection must be closed.
+    pub fn take(&self) -> Option<Vec<Reply>> {
+        lock(&self.messages).as_mut().map(|messages| std::mem::take(messages).0)
+    }
+
+    pub fn close_if_forbidden(&self, (kind, name): &Topic, users: &Users) {
+        let Some(login) = lock(&self.login).clone() else { return };
+        let allows = |login: Arc<Login>| {
+            login
+                .access
+                .as_ref()
+                .is_none_or(|it| it.check_channel(name, *kind == TopicKind::Pattern).is_ok())
+        };
+        if !users.renewed(&login).is_some_and(allows) {
+            self.close();
+        }
+    }
+
+    fn put(&self, message: Reply) {
+        let mut messages = lock(&self.messages);
+        let Some((all, bytes)) = &mut *messages else { return };
+        *bytes += reply_bytes(&message);
+        all.push(message);
+        if all.len() == 1 || messages.take_if(|(_, bytes)| *bytes > UNSENT_BYTES_MAX).is_some() {
+            self.record.wake();
+        }
+    }
+
+    fn close(&self) {
+        *lock(&self.messages) = None;
+        self.record.wake();
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}

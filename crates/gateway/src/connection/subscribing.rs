@@ -1,0 +1,155 @@
+//! A connection's commands on channels, and the messages that come for it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Buf;
+use huddle_commands::{Error, Glob, Reply};
+use huddle_redis::Task;
+use huddle_redis::failure::Failure;
+use huddle_redis::table::ChannelVerb;
+use huddle_redis::tasks::{ChannelRequest, TOPICS_MAX, confirmation};
+use huddle_wire::channels::{HubAnswer, ToHub, Topic, TopicKind};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::Shell;
+use crate::channels::{Channels, Mailbox, UNSENT_BYTES_MAX};
+
+/// A connection's subscriptions, which end when this is dropped.
+pub(super) struct Subscriber<'a> {
+    channels: &'a Channels,
+    mailbox: Arc<Mailbox>,
+    /// Those of `SSUBSCRIBE` are counted apart, and so come second.
+    topics: [BTreeSet<Topic>; 2],
+}
+
+impl Drop for Subscriber<'_> {
+    fn drop(&mut self) {
+        let topics = Vec::from_iter(std::mem::take(&mut self.topics).into_iter().flatten());
+        if !topics.is_empty() {
+            drop(self.channels.change(&self.mailbox, topics, false));
+        }
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
+    /// Moves the messages that have come into the outbox. An error means that some have been lost, or would be.
+    #[inline]
+    pub(super) fn take_messages(&mut self) -> io::Result<()> {
+        let Some(subscriber) = &self.subscriber else { return Ok(()) };
+        let is_behind = self.socket.outbox.remaining() > UNSENT_BYTES_MAX;
+        match subscriber.mailbox.take() {
+            // `RESET` has ended its subscriptions.
+            _ if !self.connection.session().is_subscribed() => self.subscriber = None,
+            Some(messages) if messages.is_empty() || !is_behind => {
+                messages.into_iter().for_each(|message| self.socket.outbox.reply(message));
+            }
+            _ => return Err(io::ErrorKind::ConnectionAborted.into()),
+        }
+        Ok(())
+    }
+
+    pub(super) async fn use_channels(
+        &mut self,
+        verb: ChannelVerb,
+        task: &Task,
+    ) -> Result<Reply, Error> {
+        let channels = &self.worker.gateway.channels;
+        match ChannelRequest::parse(verb, &task.words)? {
+            ChannelRequest::Publish(publication) => {
+                let answer =
+                    self.hear(channels.ask(ToHub::Publish(publication)), Failure::Unknown).await?;
+                Ok(Reply::Integer(answer.counts.into_iter().map(i64::from).sum()))
+            }
+            ChannelRequest::Count(topics) => {
+                let answer = self
+                    .hear(channels.ask(ToHub::Count(topics.clone())), Failure::Unavailable)
+                    .await?;
+                let both = |((_, name), count): (Topic, u32)| {
+                    [Reply::Bulk(name), Reply::Integer(count.into())]
+                };
+                Ok(Reply::Array(topics.into_iter().zip(answer.counts).flat_map(both).collect()))
+            }
+            ChannelRequest::List(kind, pattern) => {
+                let names =
+                    self.hear(channels.ask(ToHub::List(kind)), Failure::Unavailable).await?.names;
+                let glob = Glob::new(&pattern);
+                Ok(match kind {
+                    TopicKind::Pattern => Reply::count(names.len()),
+                    _ => Reply::strings(names.into_iter().filter(|name| glob.matches(name))),
+                })
+            }
+            ChannelRequest::Subscribe(kind, topics) => self.change(task, kind, topics, true).await,
+            ChannelRequest::Unsubscribe(kind, topics) => {
+                self.change(task, kind, topics, false).await
+            }
+        }
+    }
+
+    /// Sends a confirmation for each topic but the last, and returns that one's. After an error the connection ends.
+    async fn change(
+        &mut self,
+        task: &Task,
+        kind: TopicKind,
+        mut topics: Vec<Topic>,
+        subscribes: bool,
+    ) -> Result<Reply, Error> {
+        let (gateway, record) = (&self.worker.gateway, self.record);
+        self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
+        let subscriber = self.subscriber.get_or_insert_with(|| {
+            let (mailbox, topics) = (Mailbox::new(record.clone()), Default::default());
+            Box::new(Subscriber { channels: &gateway.channels, mailbox, topics })
+        });
+        let own = &mut subscriber.topics[usize::from(kind == TopicKind::Shard)];
+        if subscribes && own.len() + topics.len() > TOPICS_MAX {
+            return Err(format!("ERR a connection may have {TOPICS_MAX} subscriptions").into());
+        } else if topics.is_empty() {
+            topics.extend(own.iter().filter(|topic| topic.0 == kind).cloned());
+        }
+        let mut confirmations = Vec::new();
+        for topic in &topics {
+            _ = if subscribes { own.insert(topic.clone()) } else { own.remove(topic) };
+            confirmations.push(confirmation(kind, subscribes, Some(topic.1.clone()), own.len()));
+        }
+        let last =
+            confirmations.pop().unwrap_or_else(|| confirmation(kind, false, None, own.len()));
+        let is_subscribed = subscriber.topics.iter().any(|topics| !topics.is_empty());
+        subscriber.mailbox.set_login(task.settings.login.clone());
+        let answer = gateway.channels.change(&subscriber.mailbox, topics.clone(), subscribes);
+        if !subscribes {
+            self.socket.failure = self.socket.failure.take().or(self.take_messages().err());
+        } else if let Some(users) = gateway.passwords.known.users() {
+            // They may have changed since the command was judged.
+            topics.iter().for_each(|topic| subscriber.mailbox.close_if_forbidden(topic, &users));
+        }
+        self.hear(answer, Failure::Unavailable).await.inspect_err(|_| {
+            self.subscriber = None;
+            self.connection.take_no_more();
+        })?;
+        self.connection.set_subscribed(is_subscribed);
+        self.socket.outbox.protocol = task.settings.protocol;
+        confirmations.into_iter().for_each(|confirmation| self.socket.outbox.reply(confirmation));
+        Ok(last)
+    }
+
+    async fn hear(
+        &mut self,
+        answer: oneshot::Receiver<HubAnswer>,
+        failure: Failure,
+    ) -> Result<HubAnswer, Error> {
+        let (waiting, other_bytes) =
+            (timeout(self.worker.gateway.deadline(), answer), self.command_bytes());
+        match self.socket.attend(waiting, &self.holding, other_bytes).await {
+            Ok(Ok(answer)) if answer.is_full => {
+                Err("ERR the cluster has too many subscriptions for that".into())
+            }
+            Ok(Ok(answer)) => Ok(answer),
+            _ => Err(failure
+                .for_all([].into_iter(), "the coordinator's leader didn't answer")
+                .into()),
+        }
+    }
+}

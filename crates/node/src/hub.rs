@@ -1,0 +1,157 @@
+//! Gateways' subscriptions, while this server leads the coordinator. `huddle_wire::channels` has the protocol.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use huddle_commands::Glob;
+use huddle_wire::ConnectionId;
+use huddle_wire::channels::{
+    FromHub, HubAnswer, NAME_BYTES_MAX, Publication, ToHub, Topic, TopicKind,
+};
+use huddle_wire::limits::REPLY_BYTES_MAX;
+
+/// The memory for all subscriptions. Guessed.
+const BYTES_MAX: usize = 64 << 20;
+/// What one takes beside its name. Derived: a node of a map.
+const OVERHEAD_BYTES: usize = 256;
+/// Derived: each message is matched against all of them, which then takes about a tenth of a millisecond.
+const PATTERNS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Hub {
+    term: u64,
+    /// How many subscribers each gateway has.
+    topics: BTreeMap<Topic, BTreeMap<ConnectionId, u32>>,
+    patterns: BTreeMap<Bytes, Glob>,
+    bytes: usize,
+    /// Those that have ever subscribed.
+    gateways: BTreeSet<ConnectionId>,
+    pub outputs: Vec<(ConnectionId, FromHub)>,
+}
+
+impl Hub {
+    /// Forgets the subscriptions of any other term.
+    pub fn in_term(&mut self, term: u64) -> &mut Self {
+        if self.term != term {
+            *self = Self { term, ..Self::default() };
+        }
+        self
+    }
+
+    pub fn handle(&mut self, from: ConnectionId, request: ToHub) {
+        let mut answer = HubAnswer { term: self.term, ..HubAnswer::default() };
+        match request {
+            ToHub::Subscribe(all) => {
+                all.into_iter()
+                    .for_each(|(topic, count)| answer.is_full |= !self.set(from, &topic, count));
+            }
+            ToHub::Publish(publication) => answer.counts.push(self.publish(publication)),
+            ToHub::Count(topics) => answer.counts.extend(topics.iter().map(|it| self.count(it))),
+            ToHub::List(kind) => {
+                let (topics, mut bytes) = (self.topics.range((kind, Bytes::new())..), 0);
+                for ((_, name), _) in topics.take_while(|(topic, _)| topic.0 == kind) {
+                    bytes += name.len();
+                    answer.is_full = bytes > REPLY_BYTES_MAX;
+                    answer.names.extend((!answer.is_full).then(|| name.clone()));
+                }
+            }
+        }
+        self.outputs.push((from, FromHub::Answer(answer)));
+    }
+
+    /// Says how many subscriptions it matches.
+    pub fn publish(&mut self, publication: Publication) -> u32 {
+        let (kind, name) = &publication.channel;
+        let patterns =
+            self.patterns.iter().filter(|it| *kind == TopicKind::Channel && it.1.matches(name));
+        let patterns = patterns.map(|(pattern, _)| (TopicKind::Pattern, pattern.clone()));
+        let (mut matched, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0_u32);
+        for topic in [publication.channel.clone()].into_iter().chain(patterns) {
+            count = count.saturating_add(self.count(&topic));
+            for &gateway in self.topics.get(&topic).into_iter().flat_map(BTreeMap::keys) {
+                matched.entry(gateway).or_default().push(topic.clone());
+            }
+        }
+        let delivery =
+            |(gateway, topics)| (gateway, FromHub::Delivery(publication.clone(), topics));
+        self.outputs.extend(matched.into_iter().map(delivery));
+        count
+    }
+
+    pub fn forget(&mut self, gateway: ConnectionId) {
+        if !self.gateways.remove(&gateway) {
+            return;
+        }
+        let own = self.topics.iter().filter(|(_, gateways)| gateways.contains_key(&gateway));
+        for topic in Vec::from_iter(own.map(|(topic, _)| topic.clone())) {
+            self.set(gateway, &topic, 0);
+        }
+    }
+
+    fn count(&self, topic: &Topic) -> u32 {
+        self.topics.get(topic).map_or(0, |it| it.values().copied().fold(0, u32::saturating_add))
+    }
+
+    /// Says whether there was room.
+    fn set(&mut self, gateway: ConnectionId, (kind, name): &Topic, count: u32) -> bool {
+        // A view would keep the whole frame that it came in.
+        let (topic, bytes) = ((*kind, Bytes::copy_from_slice(name)), OVERHEAD_BYTES + name.len());
+        let mut gateways = self.topics.remove(&topic).unwrap_or_default();
+        let is_pattern = *kind == TopicKind::Pattern;
+        let is_one_too_many =
+            is_pattern && gateways.is_empty() && self.patterns.len() == PATTERNS_MAX;
+        self.bytes -= gateways.remove(&gateway).map_or(0, |_| bytes);
+        let fits =
+            self.bytes + bytes <= BYTES_MAX && name.len() <= NAME_BYTES_MAX && !is_one_too_many;
+        if fits && count > 0 {
+            self.bytes += bytes;
+            gateways.insert(gateway, count);
+            self.gateways.insert(gateway);
+        }
+        if is_pattern && gateways.is_empty() {
+            self.patterns.remove(name);
+        } else if is_pattern {
+            self.patterns.entry(topic.1.clone()).or_insert_with(|| Glob::new(name));
+        }
+        self.topics.extend((!gateways.is_empty()).then_some((topic, gateways)));
+        fits || count == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn news(kind: TopicKind) -> Publication {
+        Publication { channel: (kind, "news".into()), message: "tea".into() }
+    }
+
+    #[test]
+    fn a_message_goes_once_to_each_gateway_that_matches_until_it_leaves_or_the_term_ends() {
+        let (mut hub, [first, second]) = (Hub::default(), [1, 2].map(ConnectionId));
+        let (channel, pattern) =
+            (news(TopicKind::Channel).channel, (TopicKind::Pattern, "n*".into()));
+        hub.handle(first, ToHub::Subscribe(vec![(channel.clone(), 2), (pattern, 1)]));
+        hub.handle(second, ToHub::Subscribe(vec![(channel, 4)]));
+        hub.outputs.clear();
+        assert_eq!([TopicKind::Channel, TopicKind::Shard].map(|it| hub.publish(news(it))), [7, 0]);
+        assert_eq!(Vec::from_iter(hub.outputs.iter().map(|it| it.0)), [first, second]);
+        hub.forget(first);
+        assert_eq!((hub.publish(news(TopicKind::Channel)), hub.patterns.len()), (4, 0));
+        assert_eq!(hub.in_term(1).publish(news(TopicKind::Channel)), 0);
+    }
+
+    #[test]
+    fn subscriptions_are_bounded_and_their_room_comes_back() {
+        let (mut hub, gateway) = (Hub::default(), ConnectionId(1));
+        for (kind, count) in
+            [(TopicKind::Pattern, PATTERNS_MAX), (TopicKind::Channel, BYTES_MAX / 1024)]
+        {
+            let fits =
+                |number: &usize| hub.set(gateway, &(kind, format!("{number:768}").into()), 1);
+            assert_eq!((0..).take_while(fits).count(), count);
+            hub.forget(gateway);
+            assert_eq!((hub.bytes, hub.topics.len()), (0, 0));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Users, as Redis's `ACL` has them. The cluster's map keeps their rules, and each gateway enforces them.
+//!
+//! `default` is whoever has the gateway's own password, or needs none. No rule binds a client that has shown a separate
+//! operator's password, so users can always be mended.
+
+mod categories;
+mod rules;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use huddle_commands::words::{echoed, is, unknown_subcommand};
+use huddle_commands::{Access, Error, Reply};
+use huddle_wire::service::{Change, User};
+
+pub use crate::settings::DEFAULT;
+use crate::settings::{Login, Right};
+use crate::table::{Action, Spec, TaskKind};
+use crate::tasks::ChannelRequest;
+use categories::{CATEGORIES, COMMANDS, ruled_name};
+pub use rules::Rules;
+
+/// Guessed.
+const NAME_BYTES_MAX: usize = 256;
+
+/// All users, as of one map.
+#[derive(Debug, Default)]
+pub struct Users {
+    stored: BTreeMap<String, User>,
+    logins: BTreeMap<String, (Rules, Arc<Login>)>,
+}
+
+impl Users {
+    /// Prepares those that a map has.
+    pub fn new(stored: BTreeMap<String, User>) -> Self {
+        let login = |(name, User { serial, rules }): (&String, &User)| {
+            let (rules, serial) = (Rules::of(rules), if name == DEFAULT { 0 } else { *serial });
+            let login =
+                Login { name: name.clone(), serial, access: rules.access(name).map(Arc::new) };
+            (name.clone(), (rules, Arc::new(login)))
+        };
+        Self { logins: stored.iter().map(login).collect(), stored }
+    }
+
+    /// As the map has them.
+    pub fn stored(&self) -> &BTreeMap<String, User> {
+        &self.stored
+    }
+
+    /// What a client that has logged in may do now. None if its user has been deleted.
+    pub fn renewed(&self, login: &Login) -> Option<Arc<Login>> {
+        match self.logins.get(&login.name) {
+            None => (login.name == DEFAULT).then(Arc::default),
+            Some((_, new)) => (new.serial == login.serial).then(|| new.clone()),
+        }
+    }
+
+    /// The user, if it is on and this is one of its passwords. Without one, it must need none.
+    pub fn log_in(&self, name: &[u8], password: Option<&[u8]>) -> Option<Arc<Login>> {
+        let admits =
+            |rules: &Rules| password.map_or(rules.needs_no_password, |it| rules.has_password(it));
+        match self.logins.get(str::from_utf8(name).ok()?) {
+            None => (name == DEFAULT.as_bytes() && password.is_none()).then(Arc::default),
+            Some((rules, login)) => (rules.is_on && admits(rules)).then(|| login.clone()),
+        }
+    }
+
+    /// `default`, unless it is off.
+    pub(crate) fn usual(&self) -> Option<Arc<Login>> {
+        self.logins
+            .get(DEFAULT)
+            .map_or(Some(Arc::default()), |(rules, it)| rules.is_on.then(|| it.clone()))
+    }
+
+    /// The reply of an `ACL` that needs nothing but the users, and the changes that the cluster must make first.
+    pub fn carry_out(&self, words: &[Bytes]) -> Result<(Reply, Vec<Change>), Error> {
+        let names = || {
+            self.stored
+                .keys()
+                .map(|it| &it[..])
+                .chain((!self.stored.contains_key(DEFAULT)).then_some(DEFAULT))
+        };
+        let change = |name: &str, new| Change::User {
+            name: name.into(),
+            old: self.stored.get(name).map(|it| it.rules.clone()),
+            new,
+        };
+        let reply = match words {
+            [verb, name, rules @ ..] if is(verb, "setuser") => {
+                let name = checked_name(name)?;
+                let rules = self.rules(name).unwrap_or_default().with(rules)?;
+                return Ok((Reply::OK, vec![change(name, Some(rules.to_string()))]));
+            }
+            [verb, all @ ..] if is(verb, "deluser") && !all.is_empty() => {
+                if all.iter().any(|name| name == DEFAULT) {
+                    return Err("ERR The 'default' user cannot be removed".into());
+                }
+                let known = names().filter(|name| all.iter().any(|it| it == name));
+                let changes = Vec::from_iter(known.map(|name| change(name, None)));
+                return Ok((Reply::count(changes.len()), changes));
+            }
+            [verb, name] if is(verb, "getuser") => {
+                self.rules(checked_name(name)?).map_or(Reply::Null, |rules| rules.describe())
+            }
+            [verb] if is(verb, "users") => Reply::strings(names().map(String::from)),
+            [verb] if is(verb, "list") => Reply::strings(
+                names().filter_map(|name| Some(format!("user {name} {}", self.rules(name)?))),
+            ),
+            [verb] if is(verb, "cat") => Reply::strings(CATEGORIES.split(' ')),
+            [verb, word] if is(verb, "cat") => {
+                let category = CATEGORIES.split(' ').find(|it| is(word, it));
+                let category =
+                    category.ok_or_else(|| format!("ERR Unknown category '{}'", echoed(word)))?;
+                Reply::strings(COMMANDS.iter().filter(|it| it.1.contains(&category)).map(|it| it.0))
+            }
+            [verb, name, command, words @ ..] if is(verb, "dryrun") => {
+                let name = checked_name(name)?;
+                let rules =
+                    self.rules(name).ok_or_else(|| format!("ERR User '{name}' not found"))?;
+                let spec = Spec::find(command).filter(|spec| spec.takes(words.len() + 1));
+                let spec = spec.ok_or("ERR there is no such command with so many arguments")?;
+                let checked =
+                    rules.access(name).map_or(Ok(()), |access| check(&access, spec, words));
+                checked.map_or_else(
+                    |it| Reply::bulk(it.to_string().replacen("NOPERM ", "", 1)),
+                    |()| Reply::OK,
+                )
+            }
+            _ => return Err(unknown_subcommand("ACL", &words[0])),
+        };
+        Ok((reply, Vec::new()))
+    }
+
+    fn rules(&self, name: &str) -> Option<Rules> {
+        let own = self.logins.get(name).map(|(rules, _)| rules.clone());
+        own.or_else(|| (name == DEFAULT).then(|| Rules::of(Rules::USUAL)))
+    }
+}
+
+/// Refuses a command that a user may not run with these words. It must have as many as it takes.
+pub(crate) fn check(access: &Access, spec: &Spec, words: &[Bytes]) -> Result<(), Error> {
+    if spec.right == Right::Unauthenticated {
+        return Ok(());
+    }
+    access.check_command(ruled_name(spec, words.first().map(|verb| &verb[..])))?;
+    match spec.action {
+        Action::Task(TaskKind::Backup | TaskKind::Dump | TaskKind::Load) => {
+            access.check_all_keys(spec.writes())
+        }
+        Action::Task(TaskKind::Channels(verb)) => {
+            ChannelRequest::parse(verb, words).map_or(Ok(()), |it| it.check(access))
+        }
+        _ => access.check_keys(spec.keys_in(words).into_iter().flatten(), spec.writes()),
+    }
+}
+
+fn checked_name(name: &[u8]) -> Result<&str, Error> {
+    let is_plain =
+        (1..=NAME_BYTES_MAX).contains(&name.len()) && name.iter().all(u8::is_ascii_graphic);
+    let name = str::from_utf8(name).ok().filter(|_| is_plain);
+    name.ok_or_else(|| {
+        format!("ERR a user's name is at most {NAME_BYTES_MAX} characters, with no spaces").into()
+    })
+}

@@ -1,0 +1,161 @@
+//! Sessions under users' rules, without a cluster.
+
+use std::sync::Mutex;
+
+use huddle_wire::service::Service;
+
+use super::*;
+use crate::request::Request;
+use crate::session::{Host, Logins, Session};
+
+/// A gateway whose clients' password is `shared`, and whose operators' is `root`.
+#[derive(Default)]
+struct Gateway(Mutex<(u64, Service)>);
+
+impl Logins for Gateway {
+    fn free_right(&self) -> Right {
+        Right::Unauthenticated
+    }
+
+    fn usual_right(&self) -> Right {
+        Right::Client
+    }
+
+    fn right_of(&self, password: &[u8]) -> Option<Right> {
+        huddle_commands::words::either(
+            password,
+            [("shared", Right::Client), ("root", Right::Operator)],
+        )
+        .ok()
+    }
+
+    fn users_version(&self) -> u64 {
+        self.0.lock().unwrap().0
+    }
+
+    fn users(&self) -> Option<Arc<Users>> {
+        Some(Users::new(self.0.lock().unwrap().1.users.clone()).into())
+    }
+}
+
+/// Checks each `command -> start of its error`, or `-> ok`. A line that begins with `!` is an operator's `ACL`.
+#[track_caller]
+fn check_session(script: &str) {
+    let gateway = Arc::new(Gateway::default());
+    let host =
+        Host { connection_id: 0, logins: gateway.clone(), cluster_node: None, has_tls: false };
+    let mut session = Session::new(host);
+    for line in script.lines() {
+        let (command, expected) = line.split_once(" -> ").unwrap_or((line, ""));
+        let words = Vec::from_iter(command.split_whitespace().map(|it| Bytes::from(it.to_owned())));
+        if words[0] == "!" {
+            let (_, changes) = gateway.users().unwrap().carry_out(&words[1..]).unwrap();
+            let (version, service) = &mut *gateway.0.lock().unwrap();
+            (*version, *service) = (*version + 1, service.changed(&changes, *version + 1).unwrap());
+            continue;
+        }
+        let outcome = match session.interpret(Spec::find(&words[0]), &words[0], words[1..].into()) {
+            Request::Reply(Reply::Error(error)) => error.to_string(),
+            _ => "ok".into(),
+        };
+        assert!(outcome.starts_with(expected), "{line}: {outcome}");
+    }
+}
+
+#[test]
+fn a_user_keeps_to_its_commands_keys_and_channels() {
+    check_session(
+        "! SETUSER app on >old >new ~cart:* %R~price:* &news.* +@all -@dangerous +huddle.dump
+        AUTH app wrong -> WRONGPASS
+        AUTH app shared -> WRONGPASS
+        AUTH app old -> ok
+        HELLO 3 AUTH app new -> ok
+        MGET cart:1 price:1 -> ok
+        MGET cart:1 order:1 -> NOPERM
+        HUDDLE.FETCH order:1 -> NOPERM
+        SET price:1 0 -> NOPERM
+        WATCH order:1 -> NOPERM
+        UNWATCH -> ok
+        RENAME order:1 cart:1 -> NOPERM
+        ZUNIONSTORE cart:1 2 cart:2 order:1 -> NOPERM
+        EVAL return 1 order:1 -> NOPERM
+        FLUSHALL -> NOPERM
+        HUDDLE.DUMP 0 1 1 -> NOPERM
+        HUDDLE.ADMIN PAUSE -> NOPERM
+        CLIENT SETNAME a -> ok
+        CLIENT KILL ID 1 -> NOPERM
+        CONFIG SET maxmemory 1 -> NOPERM
+        ACL WHOAMI -> ok
+        ACL SETUSER app +@all -> NOPERM
+        PUBLISH news.tea a -> ok
+        SUBSCRIBE news.tea orders -> NOPERM
+        PSUBSCRIBE news.* -> ok
+        PSUBSCRIBE news.t* -> NOPERM",
+    );
+}
+
+#[test]
+fn a_transaction_does_not_run_without_its_watch_or_one_of_its_commands() {
+    check_session(
+        "! SETUSER app on nopass ~a +@all
+        AUTH app any -> ok
+        WATCH b -> NOPERM
+        MULTI -> ok
+        SET a 1 -> ok
+        EXEC -> EXECABORT
+        MULTI -> ok
+        SET a 1 -> ok
+        ! SETUSER app -set
+        EXEC -> EXECABORT",
+    );
+}
+
+#[test]
+fn changes_reach_a_client_that_has_logged_in() {
+    check_session(
+        "! SETUSER app on >word ~* +@read
+        AUTH app word -> ok
+        SET a 1 -> NOPERM
+        ! SETUSER app +set off
+        SET a 1 -> ok
+        AUTH app word -> WRONGPASS
+        ! DELUSER app
+        ! SETUSER app on >other ~* +@all
+        GET a -> NOAUTH",
+    );
+}
+
+#[test]
+fn the_default_user_can_be_restricted_but_an_operator_cannot() {
+    check_session(
+        "AUTH default any -> WRONGPASS
+        AUTH shared -> ok
+        ! SETUSER default -flushall
+        FLUSHALL -> NOPERM
+        GET a -> ok
+        RESET -> ok
+        GET a -> NOAUTH
+        AUTH default any -> WRONGPASS
+        ! SETUSER default >second
+        AUTH second -> ok
+        MONITOR -> NOPERM
+        ! SETUSER default off
+        AUTH shared -> WRONGPASS
+        AUTH root -> ok
+        ! SETUSER default -@all
+        FLUSHALL -> ok",
+    );
+}
+
+#[test]
+fn any_rules_are_refused_or_kept_as_they_are() {
+    let example =
+        b"on >a <a nopass ~k:* %R~[a-c]? &c* +@all -@admin +config|get -set resetkeys allkeys";
+    huddle_fuzz::fuzz("rules", &[example], |text| {
+        let Ok(rules) = Rules::default().with(text.split(|&byte| byte == b' ')) else {
+            return false;
+        };
+        assert_eq!(Rules::of(&rules.to_string()).to_string(), rules.to_string());
+        true
+    });
+}

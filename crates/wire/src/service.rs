@@ -1,0 +1,152 @@
+//! What clients of the Redis protocol set for a whole cluster: eviction, events and users. The map holds it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::keyspace::Database;
+
+/// The most that all users' names and rules may take. Guessed: every router is sent them with each map.
+const USERS_BYTES_MAX: usize = 64 << 10;
+
+/// All of it. By default nothing is evicted, no event is published, and there are no users.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    /// None if nothing is ever evicted.
+    pub policy: Option<Policy>,
+    /// Unless it is zero, each cell also evicts what it holds beyond an even share of this.
+    pub memory_bytes: u64,
+    /// A bit for each database that is a cache. If there is any, only caches lose keys.
+    pub caches: u16,
+    /// What is published when a key is removed.
+    pub events: Events,
+    /// By name.
+    pub users: BTreeMap<String, User>,
+}
+
+/// Which items are evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// Which go first.
+    pub first: Victim,
+    /// Whether a cache's keys go even if they have no expiry.
+    pub takes_lasting_keys: bool,
+}
+
+/// Which item is evicted first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Victim {
+    /// The one that has gone longest without a read or a write.
+    LeastRecent,
+    /// The one that expires first.
+    Soonest,
+    /// Any.
+    Random,
+}
+
+/// Which events are published, and where.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Events {
+    /// On a channel for each key.
+    pub by_key: bool,
+    /// On a channel for each kind of event.
+    pub by_kind: bool,
+    /// For keys that expire.
+    pub expired: bool,
+    /// For keys that are evicted.
+    pub evicted: bool,
+}
+
+/// One user. Only gateways understand its rules.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// Tells it from an earlier user of the same name.
+    pub serial: u64,
+    /// As `ACL LIST` shows them, with only the hashes of passwords.
+    pub rules: String,
+}
+
+/// One change to a [`Service`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each sets the field of its name")]
+pub enum Change {
+    Policy(Option<Policy>),
+    MemoryBytes(u64),
+    Caches(u16),
+    Events(Events),
+    /// Sets a user's rules, or deletes it, if they are still the `old` ones.
+    User {
+        name: String,
+        old: Option<String>,
+        new: Option<String>,
+    },
+}
+
+impl Service {
+    /// Why a change is refused if its user's rules aren't the ones that it was made from.
+    pub const CONFLICT: &str = "the user was changed meanwhile";
+
+    /// What it is after all of these changes. New users get `serial`.
+    pub fn changed(&self, changes: &[Change], serial: u64) -> Result<Self, String> {
+        let mut service = self.clone();
+        for change in changes.iter().cloned() {
+            match change {
+                Change::Policy(policy) => service.policy = policy,
+                Change::MemoryBytes(bytes) => service.memory_bytes = bytes,
+                Change::Caches(caches) => service.caches = caches,
+                Change::Events(events) => service.events = events,
+                Change::User { name, old, new } => {
+                    let (own, rules) =
+                        service.users.remove(&name).map(|it| (it.serial, it.rules)).unzip();
+                    if rules != old {
+                        return Err(Self::CONFLICT.into());
+                    }
+                    service.users.extend(
+                        new.map(|rules| (name, User { serial: own.unwrap_or(serial), rules })),
+                    );
+                }
+            }
+        }
+        if service.users.iter().map(|(name, it)| name.len() + it.rules.len()).sum::<usize>()
+            > USERS_BYTES_MAX
+        {
+            Err(format!("all users' rules may take at most {USERS_BYTES_MAX} bytes"))
+        } else if service.caches == 0 && service.policy.is_some_and(|it| it.takes_lasting_keys) {
+            Err("keys without an expiry are evicted only from caches: set cache-databases too"
+                .into())
+        } else {
+            Ok(service)
+        }
+    }
+
+    /// Whether it is as this change leaves it.
+    pub fn has(&self, change: &Change) -> bool {
+        match change {
+            Change::User { name, new, .. } => {
+                self.users.get(name).map(|it| &it.rules) == new.as_ref()
+            }
+            _ => self.changed(std::slice::from_ref(change), 0).is_ok_and(|after| after == *self),
+        }
+    }
+
+    /// Whether a key of this database may be evicted.
+    pub fn may_evict(&self, database: Database, has_expiry: bool) -> bool {
+        let is_cache = self.caches >> database.number() & 1 == 1;
+        self.policy.is_some_and(|policy| match has_expiry {
+            true => is_cache || self.caches == 0,
+            false => is_cache && policy.takes_lasting_keys,
+        })
+    }
+
+    /// Whether operators should be warned of a cell. One that evicts is meant to stay fuller. Guessed.
+    pub fn is_nearly_full(&self, bytes: u64, capacity_bytes: u64) -> bool {
+        bytes > capacity_bytes - capacity_bytes / if self.policy.is_some() { 20 } else { 5 }
+    }
+
+    /// A cell evicts while it holds more than this, if it is one of so many. The last tenth of its capacity
+    /// takes the writes that come meanwhile.
+    pub fn eviction_bytes(&self, capacity_bytes: u64, cells: usize) -> u64 {
+        let share = (self.memory_bytes > 0).then(|| self.memory_bytes / cells.max(1) as u64);
+        share.unwrap_or(u64::MAX).min(capacity_bytes - capacity_bytes / 10)
+    }
+}
