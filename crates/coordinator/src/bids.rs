@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_base::Time;
-use huddle_placement::{Bid, COPY_PRICE_DEFAULT, Market, Supply};
+use huddle_placement::{Bid, Market, Supply};
 use huddle_wire::coordination::{Directive, Drain, Report};
 use huddle_wire::peer::{CellMessage, Output, PeerMessage};
 use huddle_wire::policy::{ClusterPrices, SeatId, ShelfReport};
@@ -98,7 +98,7 @@ impl Bids {
             free_permits: free,
             returned_permits: permits.returned_total(),
             move_price: self.accounting.move_price(settings),
-            copy_price: COPY_PRICE_DEFAULT,
+            copy_price: huddle_wire::bundles::COPY_PRICE,
             has_panels: map.panels_for_session() > 0,
             settings,
         };

@@ -11,8 +11,8 @@ use huddle_base::SeededMap;
 use huddle_wire::{CellId, KeyHash};
 
 use crate::first_keys::rank_of;
+use crate::loudness::{Loudness, Workload};
 use crate::review::Review;
-use crate::{Loudness, Workload};
 
 /// What a write to a copied item costs. Derived: three messages, all at the leader, which is a third
 /// of its cell. Measured: `journal/loud-copies.md`.
@@ -106,7 +106,7 @@ pub struct CopyChooser {
     reads_since_halving: usize,
     loudness: Loudness,
     queries: u64,
-    /// The rank of the latest query's first key, for reviews. A mirror sees no whole queries, and has none.
+    /// The rank of the latest query's first key, for reviews. None while those are deferred.
     first_rank: Option<u64>,
     /// What copies of loud items have lately saved, less the cost of writes. With many routers, a set
     /// is written between any two of one router's reads, and each item would have to learn that alone.
@@ -152,11 +152,6 @@ impl CopyChooser {
         self.loudness = loudness;
     }
 
-    /// A mirror calls this for each read that it answers, where a router counts a query.
-    pub fn count_visit(&mut self) {
-        self.queries += 1;
-    }
-
     /// Whether a visit for this one item, from each query that reads it, would crowd its owner.
     pub fn would_crowd_owner(&self, hash: KeyHash, query_items: usize) -> bool {
         crowds_owner(self.loudness.cell_time_share(hash), query_items)
@@ -174,11 +169,6 @@ impl CopyChooser {
         candidate
             .is_some_and(|it| it.is_loud(self.queries) && it.gap_queries < CROWDING_GAP_QUERIES)
             || self.loudness.cell_time_share(hash) >= CROWDING_CELL_TIME_SHARE
-    }
-
-    /// The counts behind these.
-    pub fn loudness(&self) -> &Loudness {
-        &self.loudness
     }
 
     /// What a copy would save at each read, if it should be asked for. The item is about to be read

@@ -1,6 +1,7 @@
 //! MinHash order: an order of all keys that every process shares.
 
 use huddle_wire::KeyHash;
+use huddle_wire::policy::Sketch;
 
 /// Routers hear of this many keys of a query that a bundle serves: its first in MinHash order.
 pub(crate) const FIRST_KEYS: usize = 6;
@@ -15,6 +16,28 @@ pub fn rank_of(hash: KeyHash) -> u64 {
 #[inline]
 pub(crate) fn short_rank_of(hash: KeyHash) -> u16 {
     (rank_of(hash) >> 48) as u16
+}
+
+/// The first key in each quarter of all keys (one-permutation hashing).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sketcher([u64; 4]);
+
+impl Default for Sketcher {
+    fn default() -> Self {
+        Self([u64::MAX; 4])
+    }
+}
+
+impl Sketcher {
+    #[inline]
+    pub fn offer(&mut self, rank: u64) {
+        let first = &mut self.0[rank as usize % 4];
+        *first = rank.min(*first);
+    }
+
+    pub fn sketch(&self) -> Sketch {
+        Sketch(self.0.map(|rank| if rank == u64::MAX { 0 } else { ((rank >> 2) as u8).max(1) }))
+    }
 }
 
 /// The first few of the keys offered, each as its rank and a number of the caller's.

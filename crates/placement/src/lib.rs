@@ -108,22 +108,20 @@ mod ledger;
 mod load_levels;
 mod loudness;
 mod market;
-mod mirrors;
 mod move_history;
 mod planner;
 mod price;
 mod review;
 
-pub use bundles::{COPY_PRICE_DEFAULT, COPY_WRITE_VISITS, Purchase, Shelf};
+pub use bundles::{COPY_WRITE_VISITS, Purchase, Shelf};
 pub use copies::CopyChooser;
 pub use costs::{Costs, MEASURED_PRICE_RANGE_VISITS, Sample};
 pub use first_keys::rank_of;
 pub use forecast::BINS as FORECAST_BINS;
 pub use holdings::{Held, Holdings, Kind, room_bytes};
 pub use ledger::{Explanation, Ledger, Plan};
-pub use loudness::{Loudness, Workload};
+pub use loudness::Workload;
 pub use market::{ALLOWANCE_VISITS, Bid, EXPLORATION_SHARE, Market, Round, Supply};
-pub use mirrors::{MIRROR_COPIES_MAX, MirrorChooser, MirrorUpkeep, MirrorWidth, ReadWork, Unread};
 pub use planner::{Planner, Route, SignAt};
 pub use price::{FORECAST_TRUST, MOVE_PRICE_DEFAULT_VISITS, MOVE_PRICE_RANGE_VISITS};
 

@@ -100,11 +100,6 @@ impl Loudness {
         self.count_of(hash) / f32::from(LOUD_COUNT) * CELL_TIME_SHARE
     }
 
-    /// About how many times louder the item is than the least that is copied.
-    pub fn times_loud(&self, hash: KeyHash) -> f32 {
-        self.count_of(hash) / f32::from(self.copied_count.max(LOUD_COUNT))
-    }
-
     fn count_of(&self, hash: KeyHash) -> f32 {
         let counts = places(hash).map(|at| self.counters.get(at).copied().unwrap_or(0));
         self.window_queries.map_or(0.0, |_| counts[0].min(counts[1]).into())

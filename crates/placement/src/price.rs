@@ -29,6 +29,10 @@ const RENT_MAX_PRICES: f32 = 2.0 * FORECAST_TRUST;
 /// A lower price counts as this there, or rent would be halved before it is significant. Guessed.
 const RENT_MAX_PRICE_FLOOR_VISITS: f32 = 4.0;
 
+/// The odds that a query passes a busy holder by, so that its owners see it and buy a second bundle.
+/// Measured: `journal/bundle-policy.md`.
+pub(crate) const SPILL_ODDS: f32 = 1.0 / 128.0;
+
 /// Evictions get permits first: they make room for other moves, or keep the read limit.
 pub(crate) const GAIN_OF_EVICTION: Gain = Gain(u8::MAX);
 

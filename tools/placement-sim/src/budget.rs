@@ -1,4 +1,4 @@
-//! The pool of permits, and an independent count of the moves in each sliding minute.
+//! The pool of permits, and an independent count of those spent in each sliding minute.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -44,7 +44,7 @@ impl Budget {
         self.returned += permits;
     }
 
-    /// One item moved, under a permit taken earlier.
+    /// A permit that was taken earlier has moved an item, or has been set aside for copies.
     pub fn spend(&mut self, now: Time) {
         self.spent.push_back(now + REPORT_DELAY + stretched(MINUTE));
         while self.last_minute.pop_front_if(|moved_at| now - *moved_at > MINUTE).is_some() {}
@@ -52,13 +52,13 @@ impl Budget {
         self.peak_per_minute = self.peak_per_minute.max(self.last_minute.len() as u64);
     }
 
-    /// The items moved in the 60 seconds up to `now`.
+    /// The permits spent in the 60 seconds up to `now`.
     pub fn last_minute(&self, now: Time) -> u64 {
         let earlier = self.last_minute.partition_point(|&moved_at| now - moved_at > MINUTE);
         (self.last_minute.len() - earlier) as u64
     }
 
-    /// The most items moved in any 60 seconds.
+    /// The most permits spent in any 60 seconds.
     pub fn peak_per_minute(&self) -> u64 {
         self.peak_per_minute
     }

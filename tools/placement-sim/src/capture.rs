@@ -39,6 +39,7 @@ impl Given {
         if !self.move_price {
             (config.move_price, config.is_price_assumed) = (USUAL_MOVE_PRICE, true);
         }
+        config.copies.get_or_insert(huddle_router::Options::default().copies);
         // A gateway belongs beside each application.
         if !self.routers {
             config.routers = capture.hosts.clamp(1, 4096);

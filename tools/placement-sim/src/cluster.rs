@@ -28,8 +28,6 @@ pub struct Place {
     pub home: CellId,
     /// The cell that last released it, and so still points to the owner.
     pub former: CellId,
-    /// How often it has been written, modulo 256.
-    pub writes: u8,
     transit: Transit,
 }
 
@@ -109,14 +107,7 @@ impl Cluster {
             let home = homes.of(hash.slot());
             let pointer_bytes = key.len() as u64 + RECORD_OVERHEAD_BYTES;
             cells[usize::from(home.0)].bytes += pointer_bytes + config.value_bytes;
-            places.push(Place {
-                hash,
-                owner: home,
-                home,
-                former: home,
-                writes: 0,
-                transit: Transit::Still,
-            });
+            places.push(Place { hash, owner: home, home, former: home, transit: Transit::Still });
             histories.push(History { pointer_bytes: pointer_bytes as u32, ..History::default() });
         }
         for (place, item) in places.iter().zip(0..) {
@@ -175,14 +166,23 @@ impl Cluster {
         u64::from(self.histories[item as usize].pointer_bytes) + self.value_bytes
     }
 
+    /// What each of a cell's servers may hold in copies.
+    pub fn spare_bytes(&self, cell: CellId) -> u64 {
+        self.settings.capacity_bytes - self.cells[usize::from(cell.0)].bytes
+    }
+
+    /// One of a cell's servers now holds that many bytes of copies.
+    pub fn note_copies(&mut self, cell: CellId, bytes: u64) {
+        self.peak_bytes = self.peak_bytes.max(self.cells[usize::from(cell.0)].bytes + bytes);
+    }
+
     /// One cell's items, as a ledger sees them.
     pub fn holdings(&self, cell: CellId) -> CellHoldings<'_> {
         CellHoldings { cluster: self, cell }
     }
 
     pub fn write(&mut self, item: Item) {
-        let Place { transit, writes, .. } = &mut self.places[item as usize];
-        *writes = writes.wrapping_add(1);
+        let transit = &mut self.places[item as usize].transit;
         if *transit == Transit::Staged {
             *transit = Transit::Changed;
         }
@@ -277,7 +277,7 @@ impl Cluster {
         self.cells.iter().map(|cell| cell.items).max().unwrap_or(0) as f64 / self.share_items()
     }
 
-    /// The most that any cell has held, as a part of its capacity.
+    /// The most that any server has held, as a part of its capacity.
     pub fn peak_fill(&self) -> f64 {
         self.peak_bytes as f64 / self.settings.capacity_bytes as f64
     }

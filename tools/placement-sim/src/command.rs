@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use huddle_placement::COPY_WRITE_VISITS;
 use huddle_workload::{Input, InputOptions};
 
 use crate::capture::Given;
@@ -89,10 +90,11 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
 }
 
 fn show_progress(done: f64, sample: Sample) {
-    let Sample { seconds, fanout, moves_per_query, .. } = sample;
+    let Sample { seconds, fanout, moves_per_query, copies_per_query, .. } = sample;
     let percent = done * 100.0;
     eprintln!(
-        "{percent:3.0}%  at {seconds:.0} s: fan-out {fanout:.2}, {moves_per_query:.3} moves a query"
+        "{percent:3.0}%  at {seconds:.0} s: fan-out {fanout:.2}, {moves_per_query:.3} moves and \
+         {copies_per_query:.2} copies a query"
     );
 }
 
@@ -103,6 +105,8 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
     let (peak_percent, most_moves) = (outcome.peak_fill * 100.0, outcome.most_moves_of_one_item);
     let (saved, price) = (outcome.visits_saved, config.move_price);
     let (revocations, delayed) = (outcome.revocations_per_query, outcome.writes_delayed * 100.0);
+    let (copies, copy_price) = (outcome.copies_per_query, outcome.copy_price);
+    let copy_mib = outcome.copy_bytes as f64 / f64::from(1 << 20);
     let unseen = outcome
         .fanout_unseen
         .map(|fanout| format!("\n  unseen queries  {fanout:.2} servers a query, at the end"));
@@ -112,13 +116,15 @@ fn describe(config: &Config, outcome: &Outcome) -> String {
         "Second half of the queries
   fan-out         {fanout:.2} servers a query (p99 {fanout_p99}); hashing would touch {fanout_hashed:.2}{causes}
   moves           {moves_per_query:.4} items a query
-  copies          {revocations:.4} revoked a query; {delayed:.1}% of writes wait for that
-  saved           {saved:.2} visits a query, less {price} for each move and 1 for each revocation
+  copies          {copies:.4} a query, at {copy_price} of a permit each; {copy_mib:.1} MiB at the end
+  revocations     {revocations:.4} a query; {delayed:.1}% of writes wait for one
+  saved           {saved:.2} visits a query, less {price} for each permit and {COPY_WRITE_VISITS} for each revocation
   busiest server  {busiest_server_reads:.0} items a second (mean {mean_server_reads:.0})
 Whole run
   fan-out         {fanout_whole:.2} servers a query
-  moves           {moves} items, at most {peak_moves_per_minute} in a minute and {most_moves} of one item
-  fullest cell    {peak_percent:.1}% of capacity{unseen}"
+  moves           {moves} items, at most {most_moves} of one item
+  permits         at most {peak_moves_per_minute} in a minute
+  fullest server  {peak_percent:.1}% of capacity{unseen}"
     )
 }
 

@@ -11,6 +11,9 @@ use huddle_wire::{MoveBudget, ReadLimit, Settings};
 use crate::PolicyName;
 
 const AUTO_PERCENT_OF_MEAN: u16 = 300;
+const DIRECT_ROUTERS_MAX: usize = 64;
+/// The catalogue that a gateway's default number of copies is meant for.
+const FULL_CATALOGUE_ITEMS: u64 = 2_000_000_000;
 
 /// The modelled cluster, and how the trace is played to it.
 #[derive(Clone, Debug, Parser)]
@@ -40,9 +43,20 @@ pub struct Config {
     /// and then measures its own. Unless this is given, a MONITOR capture gets a usual result, 5.
     #[arg(long, default_value_t = MOVE_PRICE_DEFAULT_VISITS, value_name = "VISITS")]
     pub move_price: f32,
-    /// Leased copies that one router may keep; 0 is off.
-    #[arg(long, default_value_t = huddle_router::Options::default().copies)]
-    pub copies: usize,
+    /// The share of a permit that one copy on a server takes.
+    #[arg(long, default_value_t = huddle_wire::bundles::COPY_PRICE, value_name = "SHARE")]
+    pub copy_price: f32,
+    // Gains nothing, so it is off. Turn it on to see what moves alone do. See journal/bundle-policy.md.
+    /// Make no copies on servers.
+    #[arg(long)]
+    pub no_bundles: bool,
+    /// Copies that one router may keep for itself; 0 is off. A trace stands for a far larger
+    /// catalogue, so the default is one for 200000 items, as a gateway's is among 2 billion.
+    /// A MONITOR capture gets a gateway's default. More than 64 routers keep none.
+    #[arg(long)]
+    pub copies: Option<usize>,
+    #[arg(long, hide = true)]
+    pub(crate) mirrors: Option<String>,
     /// Memory for co-access evidence in one cell.
     #[arg(long, default_value_t = Settings::default().evidence_bytes)]
     #[arg(value_parser = huddle_base::bytes_from::<u64, 0>)]
@@ -73,7 +87,7 @@ pub struct Config {
     pub period_seconds: u64,
     // Gains a cause for each visit; what that costs wasn't measured. Off because the verdict
     // doesn't need it. Turn it on to see why a fan-out stays high. See journal/held-out.md.
-    /// Also say why queries touch more than one cell.
+    /// Also say why queries touch more than one server.
     #[arg(long)]
     pub causes: bool,
     /// Seeds the shuffles and the choice of routers.
@@ -90,6 +104,18 @@ pub struct Config {
 impl Config {
     pub(crate) fn cells(&self) -> usize {
         self.servers as usize / 3
+    }
+
+    /// Whether routers are so many that they hear through relays, and keep no copies of their own.
+    pub(crate) fn has_crowd(&self) -> bool {
+        self.routers > DIRECT_ROUTERS_MAX
+    }
+
+    /// The copies that one router may keep, with a catalogue of that many items.
+    pub(crate) fn router_copies(&self, items: usize) -> usize {
+        let usual = huddle_router::Options::default().copies as u64;
+        let copies = self.copies.unwrap_or((usual * items as u64 / FULL_CATALOGUE_ITEMS) as usize);
+        if self.has_crowd() { 0 } else { copies }
     }
 
     /// The move budget, as a number of items.
@@ -129,6 +155,11 @@ impl Config {
         ensure!(
             self.visit_micros.iter().chain([&self.item_micros]).all(|it| (0.0..=1e6).contains(it)),
             "--visit-micros and --item-micros must be from 0 to 1000000"
+        );
+        ensure!((0.001..=1.0).contains(&self.copy_price), "--copy-price must be from 0.001 to 1");
+        ensure!(
+            self.mirrors.is_none(),
+            "remove --mirrors: servers now hold bundles, which --no-bundles leaves out"
         );
         ensure!(self.passes != Some(0), "--passes must be at least 1");
         let (least, most) = MOVE_PRICE_RANGE_VISITS;

@@ -1,7 +1,7 @@
 //! Gives each modelled server one core and a queue, so that the automatic read limit works as in a
 //! real cluster, and a replay shows how long queries would wait.
 //!
-//! A query waits for the slowest of its servers. It leaves out the network, disks, and the work that
+//! Each round of a query waits for the slowest of its servers. It leaves out the network, disks, and the work that
 //! a leader does for routers. So it ranks policies, and its waits are lower than real ones.
 
 use std::time::Duration;
@@ -9,10 +9,10 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use huddle_base::Time;
 use huddle_wire::CellId;
+use huddle_wire::policy::SeatId;
 
 use crate::Config;
-use crate::mirrors::MirrorVisit;
-use crate::policies::Query;
+use crate::policies::Round;
 
 /// What a server uses while it has no work. Guessed.
 const IDLE_UTILIZATION: f64 = 0.1;
@@ -65,6 +65,8 @@ pub struct Cores {
     ticked_at: Time,
     /// The mean server's, as of then.
     pub utilization: f32,
+    /// What the current query has waited so far.
+    query_micros: f64,
     waits_micros: Histogram<u64>,
 }
 
@@ -81,25 +83,28 @@ impl Cores {
             moving_micros: vec![0.0; config.cells()],
             stepped_at: Time::ZERO,
             ticked_at: Time::ZERO,
+            query_micros: 0.0,
             waits_micros: Histogram::new(2).expect("the precision is valid"),
         })
     }
 
-    /// Each visit goes to the replica with the shortest queue, unless it needs the leader.
-    pub fn query(&mut self, now: Time, query: &Query<'_>, mirror_visit: Option<&MirrorVisit>) {
+    pub fn round(&mut self, now: Time, round: &Round) {
         self.step_moves(now);
-        let mut slowest_micros = mirror_visit.map_or(0.0, |visit| {
-            let micros = self.visit_micros + self.item_micros * visit.hits.len() as f64;
-            self.cells[visit.cell][visit.seat].work(now, micros)
+        let waits = round.visits().map(|(seat, visit)| {
+            let micros = self.visit_micros + self.item_micros * visit.items() as f64;
+            self.cells.as_flattened_mut()[usize::from(seat.0)].work(now, micros)
         });
-        for (cell, visit) in query.visits() {
-            let servers = &mut self.cells[usize::from(cell.0)];
-            let choices = servers.iter_mut().take(if visit.wants_leader { 1 } else { 3 });
-            let server = choices.min_by(|a, b| a.free_at_micros.total_cmp(&b.free_at_micros));
-            let micros = self.visit_micros + self.item_micros * visit.served as f64;
-            slowest_micros = slowest_micros.max(server.map_or(0.0, |it| it.work(now, micros)));
-        }
-        self.waits_micros.record(slowest_micros as u64).expect("the histogram grows");
+        self.query_micros += waits.fold(0.0, f64::max);
+    }
+
+    pub fn end_query(&mut self) {
+        let micros = std::mem::take(&mut self.query_micros);
+        self.waits_micros.record(micros as u64).expect("the histogram grows");
+    }
+
+    /// When a server's queue will be empty.
+    pub fn free_at_micros(&self, seat: SeatId) -> u64 {
+        self.cells.as_flattened()[usize::from(seat.0)].free_at_micros as u64
     }
 
     pub fn written(&mut self, now: Time, owner: CellId, revocations: u64) {

@@ -1,14 +1,15 @@
 //! `huddle simulate`: replays a trace through the placement policy, on a modelled cluster.
 //!
-//! The planners, ledgers, market, copy choosers and hint tables are the production ones. What is
+//! The planner, ledgers, shelves, market, copy choosers and hint tables are the production ones. What is
 //! modelled is the rest: moves take time and can be declined, permits come in rounds, each router
-//! hears of a move late and pays for the redirects meanwhile, and writes revoke copies. The model
+//! hears of moves and bundles late and pays for the redirects meanwhile, and writes revoke copies. The model
 //! enforces capacity and the budget by itself, whatever a policy asks for.
 //!
 //! It leaves out faults and the size of values: all are alike. Servers have a CPU and a queue only
 //! if that is asked for. A run is deterministic.
 
 mod budget;
+mod bundles;
 mod capture;
 mod causes;
 mod cluster;
@@ -16,8 +17,8 @@ mod command;
 mod config;
 mod cpu;
 mod limits;
-mod mirrors;
 mod outcome;
+mod own_copies;
 mod policies;
 mod replay;
 mod report;

@@ -135,10 +135,13 @@ fn replay_side_by_side<'a>(
 
 fn blame_traffic(Causes { scattered, new, shared, waiting, redirects }: Causes) -> String {
     let causes = [
-        (scattered, "queries whose keys aren't read together often enough to pay for moving them"),
+        (
+            scattered,
+            "queries whose keys aren't read together often enough to pay for gathering them",
+        ),
         (new, "keys that were never read before"),
         (shared, "keys that are also read in other company"),
-        (waiting + redirects, "keys that have yet to pay for their move"),
+        (waiting + redirects, "keys that have yet to pay for their move or copy"),
     ];
     let all: f64 = causes.iter().map(|cause| cause.0).sum();
     let (visits, cause) =

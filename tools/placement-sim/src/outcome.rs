@@ -2,9 +2,11 @@
 
 use hdrhistogram::Histogram;
 use huddle_base::Time;
+use huddle_placement::COPY_WRITE_VISITS;
 use huddle_workload::Item;
 use serde::Serialize;
 
+use crate::bundles::BundleCounts;
 use crate::cluster::Cluster;
 use crate::routers::Routers;
 use crate::{Causes, Config, PolicyName};
@@ -25,24 +27,36 @@ pub struct Outcome {
     pub fanout_p99: u64,
     /// What the mean would have been with every item at home and no copies.
     pub fanout_hashed: f64,
-    /// What the queries that were left out would touch at the end, without copies.
+    /// What the queries that were left out would touch at the end, without routers' own copies.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fanout_unseen: Option<f64>,
     /// How long queries waited for their slowest server, over the second half, if CPU was modelled.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wait_p99_ms: Option<f64>,
-    /// Visits that a query saves against hashing, over the second half, less the price of its moves
-    /// and one visit for each copy revoked.
+    /// Visits that a query saves against hashing, over the second half, less the price of its moves,
+    /// copies and revocations.
     pub visits_saved: f64,
     /// Items moved for each query, over the second half.
     pub moves_per_query: f64,
     /// Moves for each query, over the second half. A move is a batch of items, with a fixed cost.
     pub batches_per_query: f64,
-    /// Copies revoked for each query, over the second half.
+    /// Copies made on servers for each query, over the second half. New values after writes don't count.
+    pub copies_per_query: f64,
+    /// The share of a permit that each took.
+    pub copy_price: f32,
+    /// The bytes of all servers' copies, at the end.
+    pub copy_bytes: u64,
+    /// Keys that holders announced to routers or withdrew, for each query, over the second half.
+    pub signs_per_query: f64,
+    /// Round trips for each query, over the second half, without those for redirects.
+    pub rounds_per_query: f64,
+    /// The copies that each router could keep for itself.
+    pub router_copies: usize,
+    /// Copies revoked at servers and routers for each query, over the second half.
     pub revocations_per_query: f64,
     /// The share of the second half's writes that waited for copies to be revoked.
     pub writes_delayed: f64,
-    /// Why queries touched more than one cell in the second half, if that was asked for.
+    /// Why queries touched more than one server in the second half, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub causes: Option<Causes>,
     /// Items a second served by the busiest server, over the second half.
@@ -53,9 +67,9 @@ pub struct Outcome {
     pub fanout_whole: f64,
     /// Items moved in all.
     pub moves: u64,
-    /// The most items moved in any 60 seconds.
+    /// The most permits spent in any 60 seconds, on moves and copies together.
     pub peak_moves_per_minute: u64,
-    /// The most that any cell held; 1.0 is its capacity.
+    /// The most that any server held, with its copies; 1.0 is its capacity.
     pub peak_fill: f64,
     /// The most items that any cell owned at the end; 1.0 is an even share.
     pub most_shares: f64,
@@ -79,8 +93,10 @@ pub struct Sample {
     pub fanout_hashed: f64,
     /// Items moved for each query.
     pub moves_per_query: f64,
-    /// Items moved in the 60 seconds up to its end.
-    pub moves_last_minute: u64,
+    /// Copies made on servers for each query.
+    pub copies_per_query: f64,
+    /// Permits spent in the 60 seconds up to its end.
+    pub permits_last_minute: u64,
     /// Items a second served by the busiest server.
     pub busiest_server_reads: f64,
     /// Items a second served by the mean server.
@@ -97,9 +113,12 @@ struct Totals {
     moves: u64,
     batches: u64,
     revocations: u64,
+    rounds: u64,
+    bundles: BundleCounts,
+    copy_bytes: u64,
     writes: u64,
     writes_delayed: u64,
-    moves_last_minute: u64,
+    permits_last_minute: u64,
     served: Vec<u64>,
 }
 
@@ -114,8 +133,9 @@ impl Totals {
             seconds: self.at.micros as f64 / 1e6,
             fanout: (self.visits - start.visits) as f64 / queries,
             fanout_hashed: (self.visits_hashed - start.visits_hashed) as f64 / queries,
-            moves_last_minute: self.moves_last_minute,
+            permits_last_minute: self.permits_last_minute,
             moves_per_query: (self.moves - start.moves) as f64 / queries,
+            copies_per_query: (self.bundles.copies - start.bundles.copies) as f64 / queries,
             busiest_server_reads: reads_per_second(served.clone().max().unwrap_or(0)),
             mean_server_reads: reads_per_second(served.sum()) / self.served.len() as f64,
         }
@@ -188,11 +208,14 @@ impl Tally {
         let stretch_ends = queries == self.queries_in_all
             || queries - self.at_sample.queries >= self.queries_in_all.div_ceil(SAMPLES);
         if queries == half || stretch_ends {
-            (self.current.moves, self.current.served) =
-                (cluster.moves(), routers.served().to_vec());
+            (self.current.moves, self.current.served) = (cluster.moves(), routers.served.clone());
             self.current.revocations = routers.revocations;
+            self.current.rounds = routers.rounds;
+            if let Some(bundles) = &routers.bundles {
+                (self.current.bundles, self.current.copy_bytes) = (bundles.counts, bundles.bytes());
+            }
             self.current.batches = cluster.batches();
-            self.current.moves_last_minute = cluster.budget.last_minute(self.now());
+            self.current.permits_last_minute = cluster.budget.last_minute(self.now());
         }
         if queries == half {
             self.at_half = self.current.clone();
@@ -206,13 +229,14 @@ impl Tally {
     }
 
     pub fn finish(self, config: &Config, cluster: &Cluster, causes: Option<Causes>) -> Outcome {
-        let batches = self.current.batches - self.at_half.batches;
         let (end, half) = (&self.current, &self.at_half);
-        let revocations_per_query =
-            (end.revocations - half.revocations) as f64 / (end.queries - half.queries) as f64;
+        let per_query = |count: u64| count as f64 / (end.queries - half.queries) as f64;
+        let revocations_per_query = per_query(end.revocations - half.revocations);
         let writes_delayed = (end.writes_delayed - half.writes_delayed) as f64
             / (end.writes - half.writes).max(1) as f64;
         let second_half = self.current.since(&self.at_half);
+        let permits_per_query = second_half.moves_per_query
+            + f64::from(config.copy_price) * second_half.copies_per_query;
         Outcome {
             policy: config.policy,
             queries: self.current.queries,
@@ -221,16 +245,21 @@ impl Tally {
             fanout_hashed: second_half.fanout_hashed,
             visits_saved: second_half.fanout_hashed
                 - second_half.fanout
-                - f64::from(config.move_price) * second_half.moves_per_query
-                - revocations_per_query,
+                - f64::from(config.move_price) * permits_per_query
+                - f64::from(COPY_WRITE_VISITS) * revocations_per_query,
             revocations_per_query,
             fanout_unseen: None,
             wait_p99_ms: None,
             slack: cluster.slack,
             writes_delayed,
             moves_per_query: second_half.moves_per_query,
-            batches_per_query: batches as f64
-                / (self.current.queries - self.at_half.queries) as f64,
+            batches_per_query: per_query(end.batches - half.batches),
+            copies_per_query: second_half.copies_per_query,
+            copy_price: config.copy_price,
+            copy_bytes: end.copy_bytes,
+            signs_per_query: per_query(end.bundles.signs - half.bundles.signs),
+            rounds_per_query: per_query(end.rounds - half.rounds),
+            router_copies: config.router_copies(cluster.item_count()),
             causes,
             busiest_server_reads: second_half.busiest_server_reads,
             mean_server_reads: second_half.mean_server_reads,

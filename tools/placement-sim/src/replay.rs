@@ -1,6 +1,5 @@
 //! The loop: operations in order, and between them the ticks in which policies act.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -14,7 +13,7 @@ use crate::causes::Blame;
 use crate::cluster::Cluster;
 use crate::cpu::Cores;
 use crate::outcome::Tally;
-use crate::policies::Policy;
+use crate::policies::{Hashing, Policy};
 use crate::routers::Routers;
 use crate::{Config, Outcome, Sample};
 
@@ -60,7 +59,7 @@ pub fn replay(
                     let place = cluster.place(item);
                     cluster.write(item);
                     let revoked = routers.revocations;
-                    routers.revoke(place, true);
+                    routers.revoke(now, item, place.hash, true);
                     tally.count_write(routers.revocations > revoked);
                     if let Some(cores) = &mut routers.cores {
                         cores.written(now, place.owner, routers.revocations - revoked);
@@ -71,8 +70,8 @@ pub fn replay(
         }
     }
     let causes = world.routers.blame.as_mut().map(Blame::take);
-    let fanout_unseen = mean_fanout(queries(trace, &unseen), &world.cluster);
     let wait_p99_ms = world.routers.cores.as_mut().map(Cores::take_wait_p99_millis);
+    let fanout_unseen = world.mean_fanout(tally.now(), queries(trace, &unseen));
     Ok(Outcome { fanout_unseen, wait_p99_ms, ..tally.finish(config, &world.cluster, causes) })
 }
 
@@ -82,14 +81,6 @@ fn queries<'a>(trace: &'a Trace, indexes: &'a [usize]) -> impl Iterator<Item = &
         Operation::Query(items) => Some(items),
         Operation::Write(_) => None,
     })
-}
-
-/// The cells that own a query's items, on average; none if there are no queries.
-fn mean_fanout<'a>(queries: impl Iterator<Item = &'a [Item]>, cluster: &Cluster) -> Option<f64> {
-    let owners =
-        |items: &[Item]| BTreeSet::from_iter(items.iter().map(|&item| cluster.place(item).owner));
-    let fanouts: Vec<usize> = queries.map(|items| owners(items).len()).collect();
-    (!fanouts.is_empty()).then(|| fanouts.iter().sum::<usize>() as f64 / fanouts.len() as f64)
 }
 
 struct World {
@@ -120,6 +111,24 @@ impl World {
                 self.policy.utilized(cores.tick(now));
             }
             self.policy.tick(now, &mut self.cluster);
+            if let Some(bundles) = &mut self.routers.bundles {
+                bundles.tick(now, &mut self.cluster, self.policy.as_mut());
+            }
         }
+        if let Some(bundles) = &mut self.routers.bundles {
+            bundles.deliver(until, &mut self.cluster);
+        }
+    }
+
+    /// What these queries would touch now, if nobody learned from them; none if there are none.
+    fn mean_fanout<'a>(
+        &mut self,
+        now: Time,
+        queries: impl Iterator<Item = &'a [Item]>,
+    ) -> Option<f64> {
+        self.routers.stop_learning();
+        let fanout = |items| self.routers.query(now, 0, items, &self.cluster, &mut Hashing);
+        let fanouts: Vec<usize> = queries.map(fanout).collect();
+        (!fanouts.is_empty()).then(|| fanouts.iter().sum::<usize>() as f64 / fanouts.len() as f64)
     }
 }

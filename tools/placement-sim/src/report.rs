@@ -37,7 +37,7 @@ pub fn page(
     ];
     let moves = vec![
         line("budget", RED, &|_| config.move_budget_items() as f64),
-        line("moved", BLUE, &|sample| sample.moves_last_minute as f64),
+        line("spent on moves and copies", BLUE, &|sample| sample.permits_last_minute as f64),
     ];
     let mut load = vec![
         line("mean server", GREY, &|sample| sample.mean_server_reads),
@@ -53,10 +53,11 @@ pub fn page(
     let seconds: Vec<_> = outcome.timeline.iter().map(|sample| sample.seconds).collect();
     let plots = [
         plot("Servers touched by a query", &seconds, &fanout)?,
-        plot("Items moved in the last minute", &seconds, &moves)?,
+        plot("Permits in the last minute", &seconds, &moves)?,
         plot("Items served a second", &seconds, &load)?,
     ];
-    let Config { servers, rate, copies, slack, .. } = config;
+    let Config { servers, rate, slack, .. } = config;
+    let copies = outcome.router_copies;
     let (trace, policy) = (escape(trace), serde_json::to_string(&config.policy)?);
     Ok(format!(
         "<!doctype html><html lang=en><meta charset=utf-8><title>Huddle: {trace}</title>

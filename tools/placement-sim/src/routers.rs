@@ -1,37 +1,34 @@
 //! The modelled routers: their hints and copies, and the servers that each query reaches.
 //!
-//! A query goes where the hints say. Wrong hints cost redirects, as they do live. It asks one
-//! replica of each cell: the least loaded, or the leader if it wants a copy there.
+//! A query first probes the holders that the production planner names. In its last round it asks the
+//! planner's cover, and the owners that its hints name. Wrong hints cost redirects, as they do live. Of an
+//! owner it asks one replica: the least loaded, or the leader if it wants a copy for itself.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::{CopyChooser, Unread};
+use huddle_placement::{Planner, Route, SignAt, Workload};
 use huddle_router::{Hints, Options};
+use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
+use crate::bundles::Bundles;
 use crate::causes::Blame;
 use crate::cluster::{Cluster, Move, Place};
 use crate::cpu::Cores;
-use crate::mirrors::{MirrorVisit, Mirrors};
-use crate::policies::{Policy, Query, Visit};
+use crate::own_copies::OwnCopies;
+use crate::policies::Policy;
+use crate::policies::Round;
 use crate::{Config, PolicyName};
 
 /// From a Release until routers have it from the target's move feed.
 const FEED_DELAY: Duration = Duration::from_millis(100);
 /// A modelled server has no CPU to measure, so routers take the mean one to be this busy. Derived: one
 /// at the default read limit, three times the mean, is then nearly full.
-pub const UTILIZATION: f32 = 0.25;
-
-struct Router {
-    /// What redirects have taught it, and the feeds haven't yet.
-    learned: FxHashMap<KeyHash, CellId>,
-    chooser: CopyChooser,
-    copies: FxHashSet<KeyHash>,
-}
+const UTILIZATION: f32 = 0.25;
 
 /// Every router, and the load that they put on servers.
 pub struct Routers {
@@ -39,62 +36,70 @@ pub struct Routers {
     pub blame: Option<Blame>,
     /// Likewise.
     pub cores: Option<Cores>,
-    /// Copies revoked by writes and moves, ever.
+    /// None if servers hold no copies.
+    pub bundles: Option<Bundles>,
+    /// Copies revoked by writes and moves, at routers and at servers, ever.
     pub revocations: u64,
-    routers: Vec<Router>,
-    keeps_copies: bool,
+    /// Rounds of requests, ever.
+    pub rounds: u64,
+    /// Items served by each seat, ever. A cell's first seat leads it.
+    pub served: Vec<u64>,
+    /// By router. Empty if they keep none.
+    copies: Vec<OwnCopies>,
     finds_loud_items: bool,
-    mirrors: Option<Mirrors>,
-    /// All routers hear the same feeds, so one table stands for all of theirs.
+    /// All routers hear the same feeds and prices, so one table and one planner stand for all of theirs.
     hints: Hints,
+    planner: Planner,
     feed: VecDeque<(Time, Place)>,
-    /// Items served by each server, ever. A cell's first server leads it.
-    served: Vec<[u64; 3]>,
-    /// The current query, and its visit to each cell.
-    places: Vec<Place>,
-    /// The positions of its items that no copy has answered, and whether the router wants one.
-    unread: Vec<(u32, bool)>,
-    items: Vec<Item>,
-    asked: Vec<(KeyHash, CellId)>,
-    touched: Vec<CellId>,
-    visits: Vec<Visit>,
+    /// What redirects have taught single routers, and the feeds haven't yet.
+    learned: FxHashMap<KeyHash, FxHashMap<usize, CellId>>,
+    /// Whether holders are shown the reads.
+    is_learning: bool,
+    /// The current query: what it has yet to read, the servers that it has asked, and who served each item.
+    unread: Vec<(Item, Place)>,
+    keys: Vec<(KeyHash, CellId)>,
+    signs: Vec<SignAt>,
+    asked: Vec<SeatId>,
+    servings: Vec<(Item, SeatId)>,
+    round: Round,
 }
 
 impl Routers {
     pub fn new(config: &Config, cluster: &Cluster) -> Self {
-        let router = |_| Router {
-            learned: FxHashMap::default(),
-            chooser: CopyChooser::new(config.copies),
-            copies: FxHashSet::default(),
-        };
+        let is_adaptive = config.policy == PolicyName::Adaptive;
+        let copies_max = config.router_copies(cluster.item_count());
+        let keepers = if copies_max > 0 { config.routers } else { 0 };
         Self {
             blame: config.causes.then(|| Blame::new(cluster)),
-            routers: (0..config.routers).map(router).collect(),
             cores: Cores::new(config),
+            bundles: (is_adaptive && !config.no_bundles).then(|| Bundles::new(config, cluster)),
             revocations: 0,
-            keeps_copies: config.copies > 0,
+            rounds: 0,
+            served: vec![0; 3 * config.cells()],
+            copies: (0..keepers).map(|_| OwnCopies::new(copies_max)).collect(),
             // A capture is played at its own pace, which seldom keeps the modelled servers busy.
-            finds_loud_items: config.policy == PolicyName::Adaptive
-                && config.query_micros.is_none(),
-            mirrors: Mirrors::new(config),
-            unread: Vec::new(),
+            finds_loud_items: is_adaptive && config.query_micros.is_none(),
             hints: Hints::new(Options::default().hint_bytes_max),
+            planner: Planner::new(config.cells()),
             feed: VecDeque::new(),
-            places: Vec::new(),
-            served: vec![[0; 3]; config.cells()],
-            items: Vec::new(),
+            learned: FxHashMap::default(),
+            is_learning: true,
+            unread: Vec::new(),
+            keys: Vec::new(),
+            signs: Vec::new(),
             asked: Vec::new(),
-            touched: Vec::new(),
-            visits: vec![Visit::default(); config.cells()],
+            servings: Vec::new(),
+            round: Round::new(config.cells()),
         }
     }
 
-    /// Items served by each server, ever.
-    pub fn served(&self) -> &[u64] {
-        self.served.as_flattened()
+    /// From now on, queries teach holders nothing, and routers have no copies of their own.
+    pub fn stop_learning(&mut self) {
+        self.is_learning = false;
+        self.copies.clear();
     }
 
-    /// Runs one query through one router, and returns its fan-out.
+    /// Runs one query through one router, and returns its fan-out: every server that was asked.
     pub fn query(
         &mut self,
         now: Time,
@@ -104,167 +109,170 @@ impl Routers {
         policy: &mut dyn Policy,
     ) -> usize {
         // Looking everything up first lets the cache misses overlap.
-        self.places.clear();
-        self.places.extend(items.iter().map(|&item| cluster.place(item)));
-        self.hints.prefetch(self.places.iter().map(|place| place.hash));
+        self.unread.clear();
+        self.unread.extend(items.iter().map(|&item| (item, cluster.place(item))));
+        self.hints.prefetch(self.unread.iter().map(|(_, place)| place.hash));
+        let leaders = self.read_own_copies(router, policy);
+        policy.prices().inspect(|prices| self.planner.set_prices(prices));
+
+        let mut route = Route::new(self.rounds);
+        loop {
+            self.look_up(router);
+            let queue =
+                |seat| self.cores.as_ref().map_or(0, |it| it.free_at_micros(seat).max(now.micros));
+            let Some(seat) = self.planner.probe(&mut route, &self.keys, &self.signs, queue) else {
+                break;
+            };
+            self.ask_holder(seat, 0..self.keys.len() as u32);
+            self.end_round(now, Some(&route), policy);
+        }
+        let mut is_covered = vec![false; self.keys.len()];
+        for (seat, positions) in self.planner.cover(&mut route, &self.keys, &self.signs) {
+            positions.iter().for_each(|&position| is_covered[position as usize] = true);
+            self.ask_holder(seat, positions.into_iter());
+        }
+        for position in (0..is_covered.len()).filter(|&position| !is_covered[position]) {
+            self.ask_owner(router, position, &leaders, policy);
+        }
+        self.end_round(now, Some(&route), policy);
+        // A sign may have outlived its copy.
+        self.look_up(router);
+        (0..self.keys.len()).for_each(|position| self.ask_owner(router, position, &[], policy));
+        self.end_round(now, None, policy);
+
+        self.asked.sort_unstable();
+        self.asked.dedup();
+        if let Some(blame) = &mut self.blame {
+            blame.count(&self.servings, &self.asked);
+        }
+        self.cores.as_mut().map(Cores::end_query);
+        self.servings.clear();
+        self.asked.drain(..).len()
+    }
+
+    /// Serves what it can from the router's copies. Returns the cells at which it takes new ones.
+    fn read_own_copies(&mut self, router: usize, policy: &mut dyn Policy) -> Vec<CellId> {
+        let Some(copies) = self.copies.get_mut(router) else { return Vec::new() };
         if self.finds_loud_items {
             let utilization = self.cores.as_ref().map_or(UTILIZATION, |cores| cores.utilization);
-            let workload = huddle_placement::Workload {
-                cells: self.served.len(),
-                utilization,
-                defers_reviews: false,
-            };
-            let hashes = self.places.iter().map(|place| place.hash);
-            self.routers[router].chooser.count_query(workload, hashes);
+            let workload =
+                Workload { cells: self.served.len() / 3, utilization, defers_reviews: false };
+            copies.count_query(workload, self.unread.iter().map(|(_, place)| place.hash));
         }
-        self.unread.clear();
-        for position in 0..items.len() {
-            self.read_copy(router, position, policy);
-        }
-        let mirror_visit = self.read_mirror(router, policy);
-        for index in 0..self.unread.len() {
-            let position = self.unread[index].0 as usize;
-            let (item, place) = (items[position], self.places[position]);
-            self.items.push(item);
-            self.read(router, place);
-            self.take_advice(router, item, place, policy);
-        }
-        let (asked, touched, visits) = (&self.asked, &self.touched, &self.visits);
-        let query = Query { router, items: &self.items, asked, touched, visits };
-        policy.query(now, &query);
-        if let Some(cores) = &mut self.cores {
-            cores.query(now, &query, mirror_visit.as_ref());
-        }
-        if let Some(blame) = &mut self.blame {
-            blame.count(&self.items, touched, cluster);
-        }
-
-        let fanout = self.touched.len() + usize::from(mirror_visit.is_some());
-        if let Some(mirrors) = &mut self.mirrors {
-            mirrors.record(router, mirror_visit.as_ref(), (fanout, items.len()));
-        }
-        for cell in self.touched.drain(..) {
-            let visit = &mut self.visits[usize::from(cell.0)];
-            let servers = &mut self.served[usize::from(cell.0)];
-            let choices = if visit.wants_leader { 1 } else { servers.len() };
-            if let Some(server) = servers[..choices].iter_mut().min() {
-                *server += visit.served;
+        let mut leaders = Vec::new();
+        self.unread.retain(|&(_, place)| {
+            let is_hit = copies.hit(place.hash);
+            if !is_hit && copies.take(place) {
+                leaders.push(place.owner);
+                policy.copied(place);
             }
-            visit.clear();
-        }
-        self.items.clear();
-        self.asked.clear();
-        fanout
+            !is_hit
+        });
+        leaders
     }
 
-    /// Serves an item from a copy if there is one. If not, it may get one for next time.
-    fn read_copy(&mut self, router: usize, position: usize, policy: &mut dyn Policy) {
-        let place = self.places[position];
-        let Router { chooser, copies, .. } = &mut self.routers[router];
-        if self.keeps_copies && copies.contains(&place.hash) {
-            if chooser.hit(place.hash).is_some() {
-                return;
-            }
-            copies.remove(&place.hash);
-        }
-        let times_loud = chooser.loudness().times_loud(place.hash);
-        let allows = |mirrors: &Mirrors| {
-            mirrors.choosers[router].allows_own_copy(place.hash, times_loud, 1.0)
+    /// Finds the hints of the unread items, and their signs.
+    fn look_up(&mut self, router: usize) {
+        let hinted = |&(_, place): &(Item, Place)| {
+            let fed = self.hints.get(place.hash).unwrap_or(place.home);
+            let learned = || self.learned.get(&place.hash)?.get(&router).copied();
+            (place.hash, if fed == place.owner { fed } else { learned().unwrap_or(fed) })
         };
-        let wants_copy = self.keeps_copies
-            && self.mirrors.as_ref().is_none_or(allows)
-            && chooser.wants(place.owner, place.hash).is_some();
-        if wants_copy {
-            copies.insert(place.hash);
-            if let Some(evicted) = chooser.granted(place.hash) {
-                copies.remove(&evicted);
-            }
-            self.visit(place.owner).wants_leader = true;
-            policy.copied(place);
+        self.keys.clear();
+        self.keys.extend(self.unread.iter().map(hinted));
+        if let Some(bundles) = &self.bundles {
+            bundles.find_signs(self.unread.iter().map(|&(item, _)| item), &mut self.signs);
         }
-        self.unread.push((position as u32, wants_copy));
     }
 
-    /// Serves what it can of the unread items at a mirror, if the router would ask one.
-    fn read_mirror(&mut self, router: usize, policy: &mut dyn Policy) -> Option<MirrorVisit> {
-        let (mirrors, places, unread) = (self.mirrors.as_mut()?, &self.places, &mut self.unread);
-        let loudness = self.routers[router].chooser.loudness();
-        let item = |&(position, _): &(u32, bool)| {
-            let Place { hash, owner, .. } = places[position as usize];
-            Unread { position, hash, cell: owner, times_loud: loudness.times_loud(hash) }
+    fn ask_holder(&mut self, seat: SeatId, positions: impl Iterator<Item = u32>) {
+        for position in positions.map(|position| position as usize) {
+            let (item, place) = self.unread[position];
+            let visit = self.round.ask(item, place.hash, seat);
+            if place.owner == seat.cell() {
+                visit.served += 1;
+                visit.observed.push(place.hash);
+            } else if self.bundles.as_ref().is_some_and(|bundles| bundles.has(seat, place.hash)) {
+                visit.lent.push(place.hash);
+            } else {
+                self.round.missed.push((item, place));
+                continue;
+            }
+            self.servings.push((item, seat));
+        }
+    }
+
+    fn ask_owner(
+        &mut self,
+        router: usize,
+        position: usize,
+        leaders: &[CellId],
+        policy: &dyn Policy,
+    ) {
+        let ((item, place), (_, hinted)) = (self.unread[position], self.keys[position]);
+        let load = |&seat: &SeatId| match &self.cores {
+            Some(cores) => cores.free_at_micros(seat),
+            None => self.served[usize::from(seat.0)],
         };
-        let items: Vec<_> = unread.iter().map(item).collect();
-        let mut chosen = mirrors.choosers[router].choose(&items);
-        chosen.retain(|&at| unread.binary_search(&(at, true)).is_err());
-        if chosen.is_empty() {
-            return None;
-        }
-        let visit = mirrors.read(router, &chosen, places, &self.served, policy);
-        unread.retain(|(at, _)| visit.hits.binary_search(at).is_err());
-        self.served[visit.cell][visit.seat] += visit.hits.len() as u64;
-        Some(visit)
-    }
-
-    /// Only a leader has a ledger to advise from.
-    fn take_advice(&mut self, router: usize, item: Item, place: Place, policy: &dyn Policy) {
-        let [leader, second, third] = self.served[usize::from(place.owner.0)];
-        let seeks = |mirrors: &mut Mirrors| mirrors.choosers[router].seeks_advice(place.hash);
-        let is_sought = self.mirrors.as_mut().is_some_and(seeks);
-        self.visits[usize::from(place.owner.0)].wants_leader |= is_sought;
-        let is_heard = is_sought
-            || (self.keeps_copies || self.mirrors.is_some()) && leader <= second.min(third);
-        if is_heard && policy.is_shared(item, place) {
-            self.routers[router].chooser.advised(place.owner, place.hash);
-            if let Some(mirrors) = &mut self.mirrors {
-                mirrors.choosers[router].advised(place.hash);
-                mirrors.choosers[router].answered(place.hash, place.writes.into());
-            }
-        }
-    }
-
-    fn read(&mut self, router: usize, place: Place) {
-        let mut hinted = self.hints.get(place.hash).unwrap_or(place.home);
-        if hinted != place.owner {
-            hinted = self.routers[router].learned.insert(place.hash, place.owner).unwrap_or(hinted);
-        }
-        self.asked.push((place.hash, hinted));
-        let visit = self.visit(place.owner);
-        visit.served += 1;
+        let replica = |cell: CellId| {
+            let seats =
+                (0..if leaders.contains(&cell) { 1 } else { 3 }).map(|it| SeatId::new(cell, it));
+            seats.min_by_key(load).expect("a cell has seats")
+        };
+        let seat = replica(place.owner);
         if hinted == place.owner {
-            return visit.observed.push(place.hash);
-        }
-        self.visit(hinted);
-        if hinted != place.former {
-            self.visit(place.home);
-        }
-    }
-
-    #[inline]
-    fn visit(&mut self, cell: CellId) -> &mut Visit {
-        let visit = &mut self.visits[usize::from(cell.0)];
-        if !std::mem::replace(&mut visit.made, true) {
-            self.touched.push(cell);
-        }
-        visit
-    }
-
-    /// A write or a Release revokes every copy of the item. After a write, those that had paid are
-    /// refilled.
-    pub fn revoke(&mut self, place: Place, is_written: bool) {
-        let hash = place.hash;
-        self.revocations +=
-            self.mirrors.as_mut().map_or(0, |mirrors| mirrors.revoke(place, is_written));
-        for router in &mut self.routers {
-            if router.copies.remove(&hash) {
-                if router.chooser.revoked(hash, 1) && is_written {
-                    router.copies.insert(hash);
-                    router
-                        .chooser
-                        .granted(hash)
-                        .inspect(|evicted| _ = router.copies.remove(evicted));
-                }
-                self.revocations += 1;
+            self.round.ask(item, place.hash, seat).observed.push(place.hash);
+        } else {
+            self.round.ask(item, place.hash, replica(hinted));
+            if hinted != place.former {
+                self.round.visit(replica(place.home));
             }
+            self.learned.entry(place.hash).or_default().insert(router, place.owner);
+        }
+        self.round.visit(seat).served += 1;
+        self.servings.push((item, seat));
+        // Only a leader has a ledger to advise from.
+        if let Some(copies) = self.copies.get_mut(router).filter(|_| seat.seat() == 0)
+            && policy.is_shared(item, place)
+        {
+            copies.advised(place);
+        }
+    }
+
+    /// Shows the round's requests to their servers. What holders lacked is then what is unread.
+    fn end_round(&mut self, now: Time, route: Option<&Route>, policy: &mut dyn Policy) {
+        self.unread.clear();
+        self.unread.append(&mut self.round.missed);
+        let summary = match route {
+            Some(route) => self.planner.summarize_round(route, &self.round.asked),
+            None => self.planner.summarize(&self.round.asked),
+        };
+        let Some(summary) = summary else { return };
+        let purchases = policy.round(now, &summary, &self.round);
+        for (seat, visit) in self.round.visits() {
+            self.asked.push(seat);
+            self.served[usize::from(seat.0)] += visit.items();
+            if let Some(bundles) = self.bundles.as_mut().filter(|_| self.is_learning) {
+                bundles.read(now, seat, &summary, visit.served as usize, &visit.lent);
+            }
+        }
+        if let Some(bundles) = &mut self.bundles {
+            purchases.into_iter().for_each(|purchase| bundles.bought(now, purchase));
+        }
+        if let Some(cores) = &mut self.cores {
+            cores.round(now, &self.round);
+        }
+        self.rounds += 1;
+        self.round.clear();
+    }
+
+    /// A write or a Release revokes every copy of the item.
+    pub fn revoke(&mut self, now: Time, item: Item, hash: KeyHash, is_written: bool) {
+        if let Some(bundles) = &mut self.bundles {
+            self.revocations += bundles.revoke(now, item, hash, is_written);
+        }
+        for copies in &mut self.copies {
+            self.revocations += u64::from(copies.revoke(hash, is_written));
         }
     }
 
@@ -274,7 +282,7 @@ impl Routers {
         }
         for &(item, _) in &released.items {
             let place = cluster.place(item);
-            self.revoke(place, false);
+            self.revoke(now, item, place.hash, false);
             self.feed.push_back((now + FEED_DELAY, place));
         }
     }
@@ -287,9 +295,7 @@ impl Routers {
             } else {
                 self.hints.insert(place.hash, place.owner);
             }
-            for router in &mut self.routers {
-                router.learned.remove(&place.hash);
-            }
+            self.learned.remove(&place.hash);
         }
     }
 }

@@ -1,8 +1,11 @@
 //! Bundles that ledgers buy by themselves. The shop checks every answer.
 
-use huddle_wire::Settings;
+use std::collections::BTreeSet;
+
+use huddle_router::Want;
 use huddle_wire::bundles::BundleCounts;
 use huddle_wire::usage::CpuTime;
+use huddle_wire::{CellId, Settings};
 
 use crate::bundles::{LARGE, SET, counts, open};
 use crate::seconds;
@@ -11,13 +14,15 @@ use crate::shop::{Shop, hashed};
 /// Nothing is loud in a cluster that has little to do. Servers keep this load until they get another.
 fn open_half_busy(settings: Settings) -> Shop {
     let mut shop = open(LARGE, settings);
-    for _ in 0..4 {
-        shop.run(seconds(1));
-        let now = shop.now;
-        let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
-        (0..LARGE).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
-    }
+    (0..4).for_each(|_| spend_a_second_half_busy(&mut shop));
     shop
+}
+
+fn spend_a_second_half_busy(shop: &mut Shop) {
+    shop.run(seconds(1));
+    let now = shop.now;
+    let cpu = CpuTime { busy_micros: now.micros / 2, ..CpuTime::default() };
+    (0..LARGE).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
 }
 
 /// Reads the set without a break, and returns the mean fan-out.
@@ -27,6 +32,28 @@ fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
 
 fn total(shop: &Shop, count: fn(BundleCounts) -> u64) -> u64 {
     (0..LARGE).map(|server| count(counts(shop, server))).sum()
+}
+
+#[test]
+fn a_scattered_set_that_turns_loud_is_read_in_one_visit() {
+    let mut shop = open_half_busy(Settings::default());
+    assert_eq!(shop.read(SET), 8);
+    read_loudly(&mut shop, 300);
+    assert!(read_loudly(&mut shop, 100) < 1.1);
+    assert!(total(&shop, |it| it.hits) > 0);
+}
+
+#[test]
+fn a_gathered_set_that_turns_loud_is_served_by_more_than_its_own_cell() {
+    let mut shop = open_half_busy(Settings::default());
+    shop.gather(SET, CellId(0));
+    // Routers hear of the load through the market.
+    for _ in 0..6 {
+        read_loudly(&mut shop, 300);
+        spend_a_second_half_busy(&mut shop);
+    }
+    let asked: BTreeSet<_> = (0..200).flat_map(|_| shop.query(SET, Want::Values).servers).collect();
+    assert!(asked.len() > 4, "only {asked:?} were asked");
 }
 
 #[test]

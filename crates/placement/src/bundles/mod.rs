@@ -3,7 +3,7 @@
 //! A move is dear, and an item has only one owner. So a set that soon ends, or that shares items with
 //! others, is gathered as a *bundle*: read-only copies on one server, its *holder*.
 //!
-//! - A router names the query's anchor server (`planner/route.rs`).
+//! - A router names the query's anchor server (`planner/targets.rs`).
 //! - Each owner's [`Buyer`] counts an item's rent toward that server (`rents`). It buys a copy once the
 //!   `forecast` of further reads pays for it and for its writes, out of a `purse` of permits.
 //! - The holder's [`Shelf`] tells routers of a few keys, keeps a copy through writes while its reads pay
@@ -22,8 +22,6 @@ pub use self::buyer::Purchase;
 pub(crate) use self::buyer::{Buyer, Verdict};
 pub use self::shelf::Shelf;
 
-/// The share of a permit that one copy takes, unless the market is told another.
-pub const COPY_PRICE_DEFAULT: f32 = huddle_wire::bundles::COPY_PRICE;
 /// What a write costs for each copy of its item: a revocation, and the new value. Derived: one
 /// message each way, as in a visit, and 2 KB.
 pub const COPY_WRITE_VISITS: f32 = 1.15;

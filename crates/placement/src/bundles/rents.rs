@@ -2,28 +2,91 @@
 //! rough counts of its writes and of the servers that have wanted it.
 
 use huddle_wire::KeyHash;
-use huddle_wire::policy::SeatId;
+use huddle_wire::policy::{SeatId, Sketch};
 
 /// Derived: a bucket fills one cache line.
 const WAYS: usize = 4;
 /// The counts get one part in this many of the memory. Guessed.
 const COUNTS_PART: usize = 4;
 /// An item is shared once this many servers have lately wanted it.
-const SHARED_SERVERS: u8 = 6;
+const SHARED_SERVERS: u8 = 8;
 
-/// One item's rent toward one server.
+/// So many of those counts are halved for each that is raised.
+const FADED_PER_COUNT: usize = 4;
+/// What a read pays is averaged over at most about this many. Derived: more would be lost in rounding.
+const PART_WINDOW_READS: u16 = 16;
+/// Guessed: after so many failures, a copy is tried again once in thousands of reads.
+const FAILURES_MAX: u8 = 6;
+
+/// What an item's rent is paid toward.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Toward {
+    /// A copy on this server.
+    Seat(SeatId),
+    /// A copy wherever this scattered set will gather. Its readings often name different anchors.
+    Set(Sketch),
+}
+
+/// One item's rent toward one copy.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Rent {
     /// Zero in a vacant place.
     tag: u16,
+    sketch: Sketch,
     pub reads: u16,
     /// When it was opened, or bought. It wraps.
     pub since_millis: u32,
-    pub visits: f32,
+    /// The mean for one read, in 255ths of a visit.
+    pub part: u8,
     pub class: u8,
     /// The item's count of writes when it was opened.
     pub writes_before: u8,
-    pub is_bought: bool,
+    /// Twice the copies that it has bought in vain, and one more if another is on its way.
+    purchases: u8,
+}
+
+impl Rent {
+    /// Counts a read that pays this many visits.
+    #[inline]
+    pub fn pay(&mut self, visits: f32) {
+        self.reads = self.reads.saturating_add(1);
+        let mean = self.visits_per_read();
+        let mean = mean + (visits - mean) / f32::from(self.reads.min(PART_WINDOW_READS));
+        self.part = ((mean * 255.0 + 0.5) as u8).max(1);
+    }
+
+    #[inline]
+    pub fn visits_per_read(&self) -> f32 {
+        f32::from(self.part) / 255.0
+    }
+
+    #[inline]
+    pub fn age_millis(&self, millis: u32) -> u32 {
+        millis.wrapping_sub(self.since_millis)
+    }
+
+    pub fn buy(&mut self, millis: u32) {
+        (self.purchases, self.since_millis) = (self.purchases | 1, millis);
+    }
+
+    #[inline]
+    pub fn is_bought(&self) -> bool {
+        self.purchases & 1 == 1
+    }
+
+    /// How many copies it has bought that didn't take its reads away.
+    #[inline]
+    pub fn failures(&self) -> u8 {
+        self.purchases / 2
+    }
+
+    /// Starts counting from nothing.
+    #[inline]
+    pub fn restart(&mut self, millis: u32, class: u8, counts: Counts) {
+        self.purchases = self.purchases.next_multiple_of(2).min(2 * FAILURES_MAX);
+        (self.reads, self.since_millis) = (0, millis);
+        (self.class, self.writes_before) = (class, counts.writes);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,48 +139,61 @@ impl Rents {
         self.counts[self.count_index(hash)]
     }
 
+    pub fn take_for_shared(&mut self, hash: KeyHash) {
+        let index = self.count_index(hash);
+        self.counts[index].servers = self.counts[index].servers.max(SHARED_SERVERS);
+    }
+
     pub fn written(&mut self, hash: KeyHash) {
         let index = self.count_index(hash);
         self.counts[index].writes = self.counts[index].writes.wrapping_add(1);
     }
 
     #[inline]
-    fn place(&self, hash: KeyHash, seat: SeatId) -> (usize, u16) {
-        let mixed = crate::mix(hash.0.wrapping_add(seat.0.into()));
+    fn place(&self, hash: KeyHash, toward: Toward) -> (usize, u16) {
+        let salt = if let Toward::Seat(seat) = toward { u64::from(seat.0) + 1 } else { 0 };
+        let mixed = crate::mix(hash.0.wrapping_add(salt));
         ((((mixed >> 32) * self.buckets.len() as u64) >> 32) as usize, (mixed as u16).max(1))
     }
 
     /// Loads what these items will need, so that the cache misses overlap.
     #[inline]
-    pub fn prefetch(&self, items: &[KeyHash], seat: SeatId) {
+    pub fn prefetch(&self, items: &[KeyHash], toward: Toward) {
         let load = |&hash: &KeyHash| {
-            self.buckets[self.place(hash, seat).0].0[0].class ^ self.counts(hash).writes
+            self.buckets[self.place(hash, toward).0].0[0].class ^ self.counts(hash).writes
         };
         std::hint::black_box(items.iter().map(load).fold(0, |sum, it| sum ^ it));
     }
 
-    /// The item's rent toward the seat. A new one has no reads, and takes the place of the one that has
-    /// paid least for its time, which counts as at least `grace_millis`.
+    /// The item's rent. A new one has no reads, and takes the place of the one that has
+    /// paid least for its time, which counts as at least `grace_millis`. It counts toward the item's being
+    /// shared if it `is_company`.
     #[inline]
     pub fn open(
         &mut self,
         hash: KeyHash,
-        seat: SeatId,
-        millis: u32,
-        grace_millis: f32,
+        toward: Toward,
+        is_company: bool,
+        (millis, grace_millis): (u32, f32),
     ) -> &mut Rent {
-        let (bucket, tag) = self.place(hash, seat);
+        let (bucket, tag) = self.place(hash, toward);
         let rents = &self.buckets[bucket].0;
-        if let Some(way) = rents.iter().position(|rent| rent.tag == tag) {
+        let sketch = if let Toward::Set(sketch) = toward { sketch } else { Sketch([1; 4]) };
+        if let Some(way) = rents.iter().position(|it| it.tag == tag && it.sketch.resembles(sketch))
+        {
+            self.buckets[bucket].0[way].sketch = sketch;
             return &mut self.buckets[bucket].0[way];
         }
         let worth = rents.map(|rent| {
-            rent.visits / (millis.wrapping_sub(rent.since_millis) as f32 + grace_millis)
+            f32::from(rent.reads) * f32::from(rent.part)
+                / (rent.age_millis(millis) as f32 + grace_millis)
         });
         let way = (0..WAYS).min_by(|&a, &b| worth[a].total_cmp(&worth[b])).unwrap_or(0);
-        self.count_server(hash);
+        if is_company {
+            self.count_server(hash);
+        }
         let rent = &mut self.buckets[bucket].0[way];
-        *rent = Rent { tag, ..Rent::default() };
+        *rent = Rent { tag, sketch, ..Rent::default() };
         rent
     }
 
@@ -126,7 +202,7 @@ impl Rents {
     fn count_server(&mut self, hash: KeyHash) {
         let index = self.count_index(hash);
         self.counts[index].servers = self.counts[index].servers.saturating_add(1);
-        for _ in 0..4 {
+        for _ in 0..FADED_PER_COUNT {
             self.fading = if self.fading + 1 < self.counts.len() { self.fading + 1 } else { 0 };
             self.counts[self.fading].servers /= 2;
         }

@@ -21,9 +21,9 @@ use crate::first_keys::{FIRST_KEYS, FirstKeys, rank_of};
 use crate::millis;
 
 /// A new copy has credit for this many writes, and none has for more than the next number.
-const CREDIT_WRITES: (f32, f32) = (2.0, 4.0);
+const CREDIT_WRITES: (f32, f32) = (2.0, 8.0);
 /// The copy that gives way is the worst of this many, drawn at random.
-const VICTIM_DRAWS: usize = 8;
+const VICTIM_DRAWS: usize = 16;
 /// A newcomer must be worth this many times as much.
 const STICKINESS: f32 = 1.5;
 /// A copy's gap is averaged over at most about this many reads.
@@ -32,6 +32,13 @@ const GAP_WINDOW_READS: u16 = 16;
 const FULL_PART: f32 = 0.95;
 /// That price is averaged over about this many reports. Guessed.
 const PRICE_WINDOW_REPORTS: f32 = 4.0;
+/// A key stands for its bundle until this many more probes that it drew have found under half of their
+/// query than have found more. From then on it is announced as a shared item.
+const MISLED_MAX: u8 = 4;
+/// Silence counts in full against a set, which may have ended, and this much against a shared item.
+const SHARED_SILENCE_WEIGHT: f32 = 0.1;
+/// A newcomer has been paid for, so it is refused only for a copy that is worth this many times as much.
+const REFUSAL_FACTOR: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 struct Kept {
@@ -42,6 +49,7 @@ struct Kept {
     reads: u16,
     class: u8,
     rent: u8,
+    misled: u8,
     is_shared: bool,
     is_announced: bool,
 }
@@ -50,7 +58,7 @@ impl Kept {
     /// In visits a second.
     fn worth(&self, millis: u32) -> f32 {
         let idle_millis = millis.wrapping_sub(self.read_at_millis) as f32;
-        let weight = if self.is_shared { 0.1 } else { 1.0 };
+        let weight = if self.is_shared { SHARED_SILENCE_WEIGHT } else { 1.0 };
         f32::from(self.rent) / 255.0 * 1000.0 / (self.gap_millis + weight * idle_millis + 1.0)
     }
 
@@ -124,6 +132,7 @@ impl Shelf {
             reads,
             class,
             rent,
+            misled: 0,
             is_shared,
             is_announced: false,
         });
@@ -133,7 +142,7 @@ impl Shelf {
             return false;
         }
         if is_announced {
-            (kept.is_announced, kept.is_shared) = (true, is_shared);
+            (kept.is_announced, kept.is_shared, kept.misled) = (true, is_shared, 0);
             self.news.push(kept.sign(hash));
         }
         self.bytes += u64::from(kept.bytes);
@@ -149,7 +158,9 @@ impl Shelf {
         let worth_of_byte = newcomer.worth(millis) / newcomer.bytes.max(1) as f32;
         while self.bytes > others_max {
             match self.victim(millis) {
-                Some((victim, worth)) if worth <= 4.0 * worth_of_byte => self.evict(victim),
+                Some((victim, worth)) if worth <= REFUSAL_FACTOR * worth_of_byte => {
+                    self.evict(victim)
+                }
                 _ => return false,
             }
         }
@@ -184,8 +195,9 @@ impl Shelf {
         if lent.is_empty() {
             return;
         }
-        // A copy that is read alone saves nothing.
-        let earned = 1.0 - 1.0 / served as f32;
+        // A copy that is read alone saves no visit, but a probe for it relieves a busy owner.
+        let earned = if probe.is_some() { 1.0 } else { 1.0 - 1.0 / served as f32 };
+        let has_query = probe.is_some_and(|it| 2 * served >= it.items.into());
         let mut first_keys = FirstKeys::default();
         for &hash in lent {
             let Some((index, _, kept)) = self.copies.get_full_mut(&hash) else { continue };
@@ -193,14 +205,24 @@ impl Shelf {
             let window = kept.reads.clamp(1, GAP_WINDOW_READS);
             kept.gap_millis += (gap_millis - kept.gap_millis) / f32::from(window);
             (kept.read_at_millis, kept.reads) = (millis, kept.reads.saturating_add(1));
+            // Lost alone, it would cost a whole visit; lost with its set, only its rent.
+            let earned = earned * (f32::from(kept.rent) / 255.0).sqrt();
             kept.credit_visits =
                 (kept.credit_visits + earned).min(CREDIT_WRITES.1 * COPY_WRITE_VISITS);
             self.tally.count(kept.class, kept.reads);
-            if !kept.is_shared {
+            if kept.is_shared || probe.is_none() {
+                continue;
+            }
+            if has_query {
+                kept.misled = kept.misled.saturating_sub(1);
                 first_keys.offer(rank_of(hash), index);
+            } else if kept.is_announced {
+                kept.misled += 1;
+                kept.is_shared = kept.misled >= MISLED_MAX;
+                self.news.extend(kept.is_shared.then(|| kept.sign(hash)));
             }
         }
-        if probe.is_some() && lent.len() > FIRST_KEYS {
+        if lent.len() > FIRST_KEYS {
             first_keys.iter().for_each(|(_, index)| self.announce(index));
         }
     }

@@ -22,9 +22,9 @@ const RECENT_SECONDS: f32 = 5.0;
 const VISIT_SIZE_WINDOW_VISITS: f32 = 16.0;
 
 /// A server's CPU for each kind of work. Measured on one machine: `journal/move-price.md`.
-pub(crate) const VISIT_MICROS: f32 = 15.0;
-pub(crate) const ITEM_MICROS: f32 = 1.0;
-pub(crate) const BYTE_MICROS: f32 = 0.0005;
+const VISIT_MICROS: f32 = 15.0;
+const ITEM_MICROS: f32 = 1.0;
+const BYTE_MICROS: f32 = 0.0005;
 /// For all three replicas. Guessed.
 const WRITE_MICROS: f32 = 100.0;
 

@@ -46,7 +46,6 @@ use self::entry::Stage;
 use self::evict::Evictions;
 use self::holdout::Holdout;
 use self::load::Load;
-pub(crate) use self::load::{BYTE_MICROS, ITEM_MICROS, VISIT_MICROS};
 use self::read_rate::ReadRate;
 use self::recency_filter::RecencyFilter;
 use self::rng::Rng;
@@ -243,6 +242,9 @@ impl Ledger {
         self.recency.touch(hash);
         let history = MoveHistory::of(tag);
         self.cooldowns.begin(now, hash, history.recent_moves);
+        if history.motive == Motive::Unanchored && history.is_read() {
+            self.buyer.take_for_shared(hash);
+        }
         if let Motive::Watched { kind, read_step } = history.motive {
             let reads = forecast::start_of(read_step);
             let rate = ReadRate::restored(millis(now), history.reads_per_second, reads);

@@ -82,6 +82,7 @@ impl Ledger {
                     continue;
                 }
                 Some(index) => index,
+                None if verdict == Some(Verdict::FirstSight) => continue,
                 None if admission_draw < factor * admission_odds => {
                     self.table.insert(hash, visit.millis)
                 }

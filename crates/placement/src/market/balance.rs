@@ -61,14 +61,20 @@ fn load_of(bid: &Bid<'_>) -> LoadReport {
 }
 
 impl Balance {
-    /// Writes each cell's limit, load and congestion into the prices.
+    /// Writes each cell's limit, load and congestion into the prices. A cell's load is that of its own
+    /// items. But the mean and the capacity rest on all that it has `served`, copies too.
     pub fn describe(
         &mut self,
         seconds: f32,
         settings: &Settings,
         bids: &[Bid<'_>],
+        served: &[f32],
         cells: &mut [CellPrices],
     ) {
+        let load_of = |bid: &Bid<'_>| {
+            let (load, served) = (load_of(bid), served.get(usize::from(bid.cell.0)));
+            LoadReport { recent: served.map_or(load.recent, |it| it.max(load.recent)), ..load }
+        };
         let open = bids.iter().filter(|bid| bid.open).map(load_of);
         let count = open.clone().count().max(1) as f32;
         let mean = |of: fn(LoadReport) -> f32| open.clone().map(of).sum::<f32>() / count;
@@ -149,7 +155,7 @@ mod tests {
         let demand = &Demand { load, ..Demand::default() };
         let bid = Bid { cell: CellId(0), open: true, demand, permits_needed: 0, fresh: true };
         let mut cells = [CellPrices::default()];
-        Balance::default().describe(1.0, &Settings::default(), &[bid], &mut cells);
+        Balance::default().describe(1.0, &Settings::default(), &[bid], &[], &mut cells);
         cells[0].load_limit
     }
 

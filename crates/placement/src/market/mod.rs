@@ -133,14 +133,17 @@ impl Market {
         self.survival.advance(seconds);
         self.noise.advance(seconds, move_price);
         let mut cells = describe_room(bids);
-        self.balance.describe(seconds, supply.settings, bids, &mut cells);
+        let served = self.seats.advance(seconds, supply.settings.read_limit);
+        self.balance.describe(seconds, supply.settings, bids, &served, &mut cells);
         self.space_prices.resize(cells.len(), 0.0);
         space::adjust(seconds, move_price, bids, &mut self.space_prices, &mut cells);
+        let utilization = bids.iter().map(|bid| bid.demand.load.utilization).sum::<f32>()
+            / bids.len().max(1) as f32;
         let bundles = BundlePrices {
             copy_price: supply.copy_price,
             copies_sets: supply.has_panels,
             forecast: self.copies.forecast(),
-            seats: self.seats.advance(seconds, supply.settings.read_limit, &cells),
+            seats: self.seats.prices(supply.settings.read_limit, utilization, &cells),
         };
         let prices = ClusterPrices {
             seconds: (now.micros / 1_000_000) as u32,

@@ -14,8 +14,10 @@ const WINDOW_ITEMS: f32 = 4000.0;
 const WINDOW_SECONDS: (f32, f32) = (1.5, 120.0);
 /// A holder seeks second holders from this part of a read limit, which leaves time to find them.
 const PART_OF_LIMIT: f32 = 2.0 / 3.0;
-/// Under the automatic limit it never does so below this many times the mean load. Guessed.
-const TIMES_MEAN_MIN: f32 = 1.6;
+/// It never does so below this many times the mean load: the second number, or less if that
+/// would pass the next utilization. Guessed.
+const TIMES_MEAN_MIN: (f32, f32) = (1.25, 1.6);
+const UTILIZATION_MAX: f32 = 0.7;
 /// A server that hasn't reported for this long gets no copies. Guessed.
 const SILENCE_SECONDS: f32 = 4.0;
 
@@ -24,12 +26,14 @@ struct Seat {
     /// Sums that fade.
     visits: f32,
     items: f32,
+    /// In item reads a second.
+    load: f32,
     space_price: f32,
     silent_seconds: f32,
 }
 
 const UNHEARD: Seat =
-    Seat { visits: 0.0, items: 0.0, space_price: 0.0, silent_seconds: SILENCE_SECONDS };
+    Seat { visits: 0.0, items: 0.0, load: 0.0, space_price: 0.0, silent_seconds: SILENCE_SECONDS };
 
 #[derive(Debug, Default)]
 pub(super) struct Seats {
@@ -47,47 +51,51 @@ impl Seats {
         (seat.space_price, seat.silent_seconds) = (report.space_price, 0.0);
     }
 
-    /// Lets so many seconds pass. There are no prices until some server has reported.
-    pub fn advance(
-        &mut self,
-        seconds: f32,
-        limit: ReadLimit,
-        cells: &[CellPrices],
-    ) -> Vec<SeatPrices> {
-        if self.seats.is_empty() {
-            return Vec::new();
-        }
-        self.seats.resize(3 * cells.len(), UNHEARD);
+    /// Lets so many seconds pass, and returns the load of each cell's three servers together.
+    pub fn advance(&mut self, seconds: f32, limit: ReadLimit) -> Vec<f32> {
         self.seconds += seconds;
-        let span = self.seconds.max(1.0);
         let visit_items = if limit == ReadLimit::Auto { VISIT_ITEMS } else { 0.0 };
-        let load_of = |seat: &Seat| (seat.items + visit_items * seat.visits) / span;
-        let heard = self.seats.iter().filter(|seat| seat.silent_seconds < SILENCE_SECONDS);
-        let mean = heard.clone().map(load_of).sum::<f32>() / heard.count().max(1) as f32;
-
-        let describe = |(index, seat): (usize, &Seat)| {
-            let cell = &cells[index / 3];
-            let most = PART_OF_LIMIT * cell.load_limit / SERVERS_PER_CELL;
-            let most = match limit {
-                _ if most <= 0.0 => f32::INFINITY,
-                ReadLimit::Auto => most.max(TIMES_MEAN_MIN * mean),
-                _ => most.max(1.3 * mean),
-            };
-            SeatPrices {
-                open: cell.open && seat.silent_seconds < SILENCE_SECONDS,
-                load_percent: (100.0 * load_of(seat) / most) as u8,
-                space_price: Gain::of(seat.space_price * SPACE_PRICE_SECONDS),
-            }
-        };
-        let prices = self.seats.iter().enumerate().map(describe).collect();
-
-        let window = (WINDOW_ITEMS / mean.max(1.0)).clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1);
-        let kept = decay(seconds, window);
-        self.seconds *= kept;
+        let window = WINDOW_ITEMS / self.mean_load().max(1.0);
+        let kept = decay(seconds, window.clamp(WINDOW_SECONDS.0, WINDOW_SECONDS.1));
         for seat in &mut self.seats {
+            seat.load = (seat.items + visit_items * seat.visits) / self.seconds.max(1.0);
             (seat.visits, seat.items) = (seat.visits * kept, seat.items * kept);
             seat.silent_seconds += seconds;
         }
-        prices
+        self.seconds *= kept;
+        self.seats.chunks(3).map(|cell| cell.iter().map(|seat| seat.load).sum()).collect()
+    }
+
+    fn mean_load(&self) -> f32 {
+        let heard = self.seats.iter().filter(|seat| seat.silent_seconds < SILENCE_SECONDS);
+        heard.clone().map(|seat| seat.load).sum::<f32>() / heard.count().max(1) as f32
+    }
+
+    /// There are none until some server has reported. `utilization` is the mean cell's.
+    pub fn prices(
+        &self,
+        limit: ReadLimit,
+        utilization: f32,
+        cells: &[CellPrices],
+    ) -> Vec<SeatPrices> {
+        let mean = self.mean_load();
+        let least =
+            mean * (UTILIZATION_MAX / utilization).clamp(TIMES_MEAN_MIN.0, TIMES_MEAN_MIN.1);
+        let describe = |(seat, cell): (&Seat, &CellPrices)| {
+            let most = PART_OF_LIMIT * cell.load_limit / SERVERS_PER_CELL;
+            let most = match limit {
+                _ if most <= 0.0 => f32::INFINITY,
+                ReadLimit::PercentOfMean(percent) => {
+                    PART_OF_LIMIT * f32::from(percent) / 100.0 * mean
+                }
+                _ => most,
+            };
+            SeatPrices {
+                open: cell.open && seat.silent_seconds < SILENCE_SECONDS,
+                load_percent: (100.0 * seat.load / most.max(least)) as u8,
+                space_price: Gain::of(seat.space_price * SPACE_PRICE_SECONDS),
+            }
+        };
+        self.seats.iter().zip(cells.iter().flat_map(|cell| [cell; 3])).map(describe).collect()
     }
 }

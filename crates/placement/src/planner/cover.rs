@@ -6,14 +6,15 @@
 use huddle_wire::policy::SeatId;
 use huddle_wire::{CellId, KeyHash};
 
-use super::Planner;
-use super::route::{Route, SignAt};
+use super::route::{MERGE_VISITS, Route, SignAt};
+use super::{Planner, grown};
 
 /// A set of a query's keys that have signs. Any further ones are read at their owners.
 type Keys = u128;
 /// The copies of a server above this load aren't read.
 const OVERLOADED_PERCENT: u8 = 130;
 
+const MOST: usize = 3;
 /// Kept between queries only for its memory.
 #[derive(Debug, Default)]
 pub(super) struct Scratch {
@@ -49,9 +50,18 @@ impl Planner {
         };
         scratch.index(keys, signs.iter().filter(is_usable));
         scratch.pick(keys, |seat| f32::from(load(seat)) + 50.0 * route.draw(seat.0.into()));
-        let cover = scratch.assign(keys, route);
+        let mut cover = scratch.assign(keys, route);
         keys.iter().for_each(|&(_, cell)| scratch.owned[usize::from(cell.0)] = (0, 0));
         self.scratch = scratch;
+        // A server that has most of the query gets the rest only if their owners see them read.
+        if let [(_, first), rest @ ..] = &route.holders[..]
+            && 4 * first >= MOST * route.size
+            && route.draw(u64::MAX) * (rest.iter().map(|it| it.1).sum::<usize>() as f32)
+                < MERGE_VISITS
+        {
+            route.holders.truncate(route.probes.max(1));
+            cover.truncate(route.holders.len() - route.probes);
+        }
         cover
     }
 }
@@ -104,7 +114,7 @@ impl Scratch {
                 let is_taken = |it: &(SeatId, Keys)| it.0.cell() == seat.cell();
                 let is_free = self.is_forced(seat.cell()) && !self.picks.iter().any(is_taken);
                 let count = (offer & left).count_ones();
-                let saved = if is_free { count * 2 } else { count.saturating_sub(1) };
+                let saved = if is_free { 2 * count } else { count.saturating_sub(1) };
                 if saved > 0 && best.is_none_or(|it| saved >= it.2) {
                     let burden = burden(seat);
                     if best.is_none_or(|it| saved > it.2 || burden < it.3) {
@@ -141,12 +151,4 @@ impl Scratch {
         route.holders.extend(cover.iter().map(|(seat, positions)| (*seat, positions.len())));
         cover
     }
-}
-
-fn grown<T: Clone + Default>(list: &mut Vec<T>, index: u16) -> &mut T {
-    let index = usize::from(index);
-    if index >= list.len() {
-        list.resize(index + 1, T::default());
-    }
-    &mut list[index]
 }

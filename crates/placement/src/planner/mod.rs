@@ -10,6 +10,7 @@
 
 mod cover;
 mod route;
+mod targets;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -54,6 +55,7 @@ pub struct Planner {
     touched: Vec<(CellId, u16)>,
     /// Kept between queries only for their memory.
     signed_seats: Vec<SeatId>,
+    sign_counts: Vec<usize>,
     scratch: cover::Scratch,
 }
 
@@ -229,4 +231,12 @@ fn fullest(cells: impl Iterator<Item = (CellId, usize)>) -> Option<CellId> {
 /// A query reads only part of its set, so the set needs room for about half as many items again.
 fn has_ample_room(cell: &CellPrices, query_items: usize) -> bool {
     usize::from(cell.room_items) >= query_items * 3 / 2
+}
+
+fn grown<T: Clone + Default>(list: &mut Vec<T>, index: u16) -> &mut T {
+    let index = usize::from(index);
+    if index >= list.len() {
+        list.resize(index + 1, T::default());
+    }
+    &mut list[index]
 }

@@ -115,7 +115,10 @@ fn copies_of_sets_that_have_ended_make_way_for_a_new_loud_one_at_once() {
         let items: Vec<_> = (0..100).map(|item| KeyHash(set * 100 + item)).collect();
         let (mut kept, mut misses) = (std::collections::BTreeSet::new(), 0);
         for _ in 0..150 {
-            chooser.count_visit();
+            chooser.count_query(
+                Workload { cells: 4, utilization: 0.0, defers_reviews: true },
+                items.iter().copied(),
+            );
             for &item in &items {
                 if kept.contains(&item) {
                     chooser.hit(item);

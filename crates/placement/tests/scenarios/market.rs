@@ -19,7 +19,7 @@ fn supply(free_permits: u64, settings: &Settings) -> Supply<'_> {
         free_permits,
         returned_permits: 0,
         move_price: MOVE_PRICE_DEFAULT_VISITS,
-        copy_price: huddle_placement::COPY_PRICE_DEFAULT,
+        copy_price: huddle_wire::bundles::COPY_PRICE,
         has_panels: true,
         settings,
     }

@@ -157,7 +157,7 @@ impl Toy {
         let bid = |(cell, demand)| Bid { cell, open: true, demand, permits_needed: 0, fresh: true };
         let bids: Vec<_> = (0..).map(CellId).zip(&demands).map(bid).collect();
         let supply = Supply {
-            copy_price: huddle_placement::COPY_PRICE_DEFAULT,
+            copy_price: huddle_wire::bundles::COPY_PRICE,
             has_panels: true,
             free_permits: 60_000,
             returned_permits: self.returned_permits,

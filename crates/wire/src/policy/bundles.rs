@@ -54,6 +54,21 @@ pub struct Targets {
     pub others: [Option<(SeatId, u8)>; 3],
     /// Keys up to this place in MinHash order are among its first, by which routers find a bundle.
     pub first_rank_max: u16,
+    /// Tells its set from others while it is scattered.
+    pub sketch: Sketch,
+}
+
+/// One byte of the first key in each quarter of all keys. Two readings of a set nearly always agree on
+/// some quarter, and unrelated queries do so one time in 64. Zero stands for no key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch(pub [u8; 4]);
+
+impl Sketch {
+    /// Whether the two queries are probably of one set.
+    #[inline]
+    pub fn resembles(self, other: Self) -> bool {
+        self.0.iter().zip(other.0).any(|(&ours, theirs)| ours == theirs && ours != 0)
+    }
 }
 
 /// How far a query has gathered at its anchor.

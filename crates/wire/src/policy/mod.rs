@@ -5,7 +5,8 @@ mod bundles;
 use serde::{Deserialize, Serialize};
 
 pub use self::bundles::{
-    BundlePrices, Bundling, Reached, SeatId, SeatPrices, ShelfReport, Standing, Targets, Terms,
+    BundlePrices, Bundling, Reached, SeatId, SeatPrices, ShelfReport, Sketch, Standing, Targets,
+    Terms,
 };
 use crate::CellId;
 

@@ -1,17 +1,19 @@
-//! Huddle's own policy: the production planners, ledgers and market, talking at the live pace.
+//! Huddle's own policy: the production ledgers and market, talking at the live pace.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_placement::{Bid, Ledger, Market, Plan, Planner, Supply};
-use huddle_wire::policy::{ClusterPrices, Demand};
+use huddle_placement::{Bid, Ledger, Market, Plan, Purchase, Supply};
+use huddle_wire::panels::{PANEL_CELLS, PANELS_MIN};
+use huddle_wire::policy::{ClusterPrices, Demand, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 
-use super::{Policy, Query};
+use super::Policy;
 use crate::Config;
 use crate::cluster::{Cluster, Ended, Move, Place};
+use crate::policies::Round;
 
 /// How often a cell reports unprompted, and a router fetches the prices.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,13 +33,15 @@ struct Leader {
 }
 
 pub struct Adaptive {
-    planners: Vec<Planner>,
+    copy_price: f32,
     leaders: Vec<Leader>,
     market: Market,
     /// By cell. Empty unless CPU is modelled.
     utilizations: Vec<f32>,
     prices: Arc<ClusterPrices>,
     round_at: Time,
+    /// The prices that routers have, and since when.
+    fetched: Arc<ClusterPrices>,
     fetched_at: Time,
 }
 
@@ -54,7 +58,8 @@ impl Adaptive {
             fresh: false,
         };
         Self {
-            planners: (0..config.routers).map(|_| Planner::new(config.cells())).collect(),
+            copy_price: config.copy_price,
+            fetched: Arc::default(),
             leaders: cluster.cell_ids().map(leader).collect(),
             market: Market::default(),
             utilizations: Vec::new(),
@@ -76,6 +81,9 @@ impl Adaptive {
         if now - leader.granted_at >= PERMIT_IDLE {
             return cluster.budget.give_back(std::mem::take(&mut leader.permits).into());
         }
+        let prepaid = leader.ledger.prepay(leader.permits);
+        leader.permits -= prepaid;
+        (0..prepaid).for_each(|_| cluster.budget.spend(now));
         for plan in leader.ledger.plan(now, leader.permits, &cluster.holdings(cell)) {
             let declined = self.offer(now, cell, &plan, cluster);
             let leader = self.leader(cell);
@@ -131,11 +139,11 @@ impl Adaptive {
         });
         let bids: Vec<_> = bids.collect();
         let supply = Supply {
-            copy_price: huddle_placement::COPY_PRICE_DEFAULT,
-            has_panels: true,
             free_permits: cluster.budget.free(now),
             returned_permits: cluster.budget.returned,
             move_price: cluster.move_price,
+            copy_price: self.copy_price,
+            has_panels: bids.len() >= usize::from(PANEL_CELLS) * PANELS_MIN,
             settings: &cluster.settings,
         };
         let round = self.market.round(now, supply, &bids);
@@ -151,15 +159,23 @@ impl Adaptive {
 }
 
 impl Policy for Adaptive {
-    fn query(&mut self, now: Time, query: &Query<'_>) {
-        let summary = self.planners[query.router].summarize(query.asked);
-        for (cell, visit) in query.visits() {
-            let ledger = &mut self.leader(cell).ledger;
+    fn round(&mut self, now: Time, summary: &Summary, round: &Round) -> Vec<Purchase> {
+        let mut purchases = Vec::new();
+        for (seat, visit) in round.visits() {
+            let ledger = &mut self.leader(seat.cell()).ledger;
             ledger.served(visit.served);
-            if let Some(summary) = &summary {
-                ledger.observe(now, summary, &visit.observed);
-            }
+            ledger.observe(now, summary, &visit.observed);
+            purchases.extend(ledger.purchases());
         }
+        purchases
+    }
+
+    fn prices(&self) -> Option<&Arc<ClusterPrices>> {
+        Some(&self.fetched)
+    }
+
+    fn shelf_reported(&mut self, seat: SeatId, report: &ShelfReport) {
+        self.market.record_shelf(seat, report);
     }
 
     fn written(&mut self, _now: Time, owner: CellId, hash: KeyHash) {
@@ -189,7 +205,7 @@ impl Policy for Adaptive {
         }
         if now - self.fetched_at >= REPORT_INTERVAL {
             self.fetched_at = now;
-            self.planners.iter_mut().for_each(|planner| planner.set_prices(&self.prices));
+            self.fetched = self.prices.clone();
         }
     }
 

@@ -2,16 +2,22 @@
 
 mod adaptive;
 mod rivals;
+mod round;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use huddle_base::Time;
+use huddle_placement::Purchase;
+use huddle_wire::policy::{ClusterPrices, SeatId, ShelfReport, Summary};
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 use serde::Serialize;
 
-use self::rivals::{Hashing, Periodic, Rival, SkiRental};
+pub use self::rivals::Hashing;
+use self::rivals::{Periodic, Rival, SkiRental};
+pub use self::round::Round;
 use crate::Config;
 use crate::cluster::{Cluster, Ended, Place};
 
@@ -47,8 +53,18 @@ impl PolicyName {
 
 /// Watches the traffic and begins moves. The cluster enforces capacity and the budget.
 pub trait Policy {
-    /// A query was answered.
-    fn query(&mut self, _now: Time, _query: &Query<'_>) {}
+    /// One round of a query was answered. Returns the copies that this has bought.
+    fn round(&mut self, _now: Time, _summary: &Summary, _round: &Round) -> Vec<Purchase> {
+        Vec::new()
+    }
+
+    /// What routers have last heard from the market, if there is one.
+    fn prices(&self) -> Option<&Arc<ClusterPrices>> {
+        None
+    }
+
+    /// A server has reported on its bundles.
+    fn shelf_reported(&mut self, _seat: SeatId, _report: &ShelfReport) {}
 
     /// An item was written at its owner.
     fn written(&mut self, _now: Time, _owner: CellId, _hash: KeyHash) {}
@@ -67,46 +83,4 @@ pub trait Policy {
 
     /// One of its moves ended.
     fn ended(&mut self, _now: Time, _ended: &Ended, _cluster: &mut Cluster) {}
-}
-
-/// One query, without the items that came from copies.
-#[derive(Clone, Copy, Debug)]
-pub struct Query<'a> {
-    /// The router that ran it.
-    pub router: usize,
-    /// Its items.
-    pub items: &'a [Item],
-    /// Each item's hash, and the cell that the router asked first.
-    pub asked: &'a [(KeyHash, CellId)],
-    /// The cells that it reached.
-    pub touched: &'a [CellId],
-    /// Its visit to every cell, by id.
-    pub visits: &'a [Visit],
-}
-
-impl Query<'_> {
-    /// The visits that it made.
-    pub fn visits(&self) -> impl Iterator<Item = (CellId, &Visit)> {
-        self.touched.iter().map(|&cell| (cell, &self.visits[usize::from(cell.0)]))
-    }
-}
-
-/// One query's dealings with one cell.
-#[derive(Clone, Debug, Default)]
-pub struct Visit {
-    /// Whether there were any.
-    pub made: bool,
-    /// Whether the query asked for a copy, which only the leader grants.
-    pub wants_leader: bool,
-    /// How many items the cell served.
-    pub served: u64,
-    /// Those that it served at the first asking. Only that request carries a summary.
-    pub observed: Vec<KeyHash>,
-}
-
-impl Visit {
-    pub fn clear(&mut self) {
-        (self.made, self.wants_leader, self.served) = (false, false, 0);
-        self.observed.clear();
-    }
 }

@@ -164,9 +164,13 @@ fn sets_gather_while_every_server_is_busy() {
     // Hashing would need more CPU than the servers have. In 0.3 the fan-outs were 2.5 and 1.7.
     let busy = "--servers 24 --rate 4000 --visit-micros 500 --item-micros 20 --slack 5 \
                 --move-budget auto --evidence-bytes 2097152";
-    let run = run("drift", busy);
-    let has_recovered = run.outcome.fanout_whole <= 2.0 && run.outcome.wait_p99_ms < Some(20.0);
-    run.check(has_recovered, "gathering was slow").touches_at_most(1.55);
+    // A bundle is on one server, so its readers can't choose the shortest of three queues.
+    for (option, wait_ms, fanout) in [("--no-bundles", 20.0, 1.55), ("", 40.0, 1.15)] {
+        let run = run("drift", &format!("{busy} {option}"));
+        let has_recovered =
+            run.outcome.fanout_whole <= 2.0 && run.outcome.wait_p99_ms < Some(wait_ms);
+        run.check(has_recovered, "gathering was slow").touches_at_most(fanout);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Replays are deterministic. The bounds leave some room above what the policy reaches, so that they
 //! catch a policy that has broken, not one that has been retuned.
 
+mod bundles;
 mod hard;
 mod reference;
 mod rivals;

@@ -15,6 +15,7 @@ use huddle_wire::{CellId, KeyHash, Placement};
 use rand::Rng;
 
 use super::Query;
+use crate::cluster::Cluster;
 use crate::operation::key_search::{Reason, Stage};
 use crate::operation::sampling::{Clues, Sampling};
 use crate::shared::Shared;
@@ -144,23 +145,27 @@ impl Query {
         }
         let mut signs = renumbered(signs, &positions);
         let Shared { planner, holders, cluster, .. } = shared;
-        let mut choose = |signs: &[SignAt]| {
+        let mut choose = |signs: &[SignAt], cluster: &mut Cluster| {
             let (mut route, everything) =
                 (route.clone(), |seat| (seat, (0..keys.len() as u32).collect()));
             let visits = match step {
                 Step::Probe => {
-                    Vec::from_iter(planner.probe(&mut route, &keys, signs).map(everything))
+                    let queue = |seat: SeatId| {
+                        let id = cluster.seats(seat.cell()).map(|seats| seats[seat.seat()]);
+                        id.map_or(0, |id| cluster.server(id).reads_awaited.into())
+                    };
+                    Vec::from_iter(planner.probe(&mut route, &keys, signs, queue).map(everything))
                 }
                 Step::Cover => planner.cover(&mut route, &keys, signs),
             };
             (visits, route)
         };
         // Nearly always all are fit, and a look at each of a best-seller's holders would be dear.
-        let mut chosen = choose(&signs);
+        let mut chosen = choose(&signs, cluster);
         if chosen.0.iter().any(|&(seat, _)| holders.fitness(now, seat, cluster).is_none()) {
             probe::hit("router: a holder was passed over");
             signs.retain(|sign| holders.may_be_fit(now, sign.seat, cluster));
-            chosen = choose(&signs);
+            chosen = choose(&signs, cluster);
         }
         let mut visits;
         (visits, *route) = chosen;

@@ -1,6 +1,7 @@
 //! The policies that Huddle's own is measured against. None of them runs in a live cluster.
 //!
-//! They keep the same capacity and budget, and get the same copies. In all else they are favoured:
+//! They keep the same capacity and budget, and their routers get the same copies. They have no
+//! bundles. In all else they are favoured:
 //! each decides in one place, knows every item's rate of reads and every cell's load at once, and
 //! gets permits without waiting for a round. All keep the read limit the same way, which is
 //! simpler than Huddle's.
@@ -12,15 +13,18 @@ mod shape;
 mod ski_rental;
 
 use huddle_base::Time;
+use huddle_placement::Purchase;
 use huddle_wire::CellId;
+use huddle_wire::policy::Summary;
 use huddle_workload::Item;
 
 use self::mover::Mover;
 pub use self::periodic::Periodic;
 use self::shape::Shape;
 pub use self::ski_rental::SkiRental;
-use super::{Policy, Query};
+use super::Policy;
 use crate::cluster::{Cluster, Place};
+use crate::policies::Round;
 
 /// Every item stays at home.
 pub struct Hashing;
@@ -55,10 +59,11 @@ impl<R: Rule> Rival<R> {
 }
 
 impl<R: Rule> Policy for Rival<R> {
-    fn query(&mut self, now: Time, query: &Query<'_>) {
-        self.shape.fill(query);
+    fn round(&mut self, now: Time, _summary: &Summary, round: &Round) -> Vec<Purchase> {
+        self.shape.fill(round);
         self.mover.observe(now, &self.shape);
         self.rule.query(now, &self.shape, &mut self.mover);
+        Vec::new()
     }
 
     fn is_shared(&self, item: Item, _place: Place) -> bool {

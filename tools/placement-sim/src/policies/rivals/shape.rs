@@ -3,7 +3,7 @@
 use huddle_wire::{CellId, KeyHash};
 use huddle_workload::Item;
 
-use crate::policies::Query;
+use crate::policies::Round;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Read {
@@ -31,11 +31,11 @@ impl Shape {
         Self { reads: Vec::new(), counts: vec![0; cells], clear: Vec::new() }
     }
 
-    pub fn fill(&mut self, query: &Query<'_>) {
+    pub fn fill(&mut self, query: &Round) {
         for read in self.reads.drain(..) {
             self.counts[usize::from(read.cell.0)] = 0;
         }
-        for (&item, &(hash, cell)) in query.items.iter().zip(query.asked) {
+        for (&item, &(hash, cell)) in query.items.iter().zip(&query.asked) {
             self.reads.push(Read { item, hash, cell });
             self.counts[usize::from(cell.0)] += 1;
         }
@@ -44,7 +44,8 @@ impl Shape {
         let least = (chance + 3.0 * chance.sqrt() + 2.0).min((chance + size) / 2.0);
         let count = |cell: &CellId| self.counts[usize::from(cell.0)];
         self.clear.clear();
-        self.clear.extend(query.touched.iter().filter(|cell| count(cell) as f32 > least));
+        let cells = query.visits().map(|(seat, _)| seat.cell());
+        self.clear.extend(cells.filter(|cell| count(cell) as f32 > least));
         self.clear.sort_unstable_by_key(|cell| std::cmp::Reverse((count(cell), *cell)));
     }
 
