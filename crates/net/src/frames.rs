@@ -1,13 +1,12 @@
 //! The two halves of a connection. Every operation here may be cancelled and tried again.
 
-use std::cell::Cell;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::os::fd::RawFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use huddle_wire::codec::{LENGTH_BYTES, Malformed, Message};
 use huddle_wire::limits::FRAME_BYTES_MAX;
 use huddle_wire::peer::Precedence;
@@ -15,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::outbox::{LAST_PIECE, Outbox, PIECE, PROMPT_BYTES_MAX};
+use crate::spare_buffers::ReadBuffer;
 use crate::{Error, LossProbe, tcp_state};
 
 /// The least room offered to one read. Guessed.
@@ -25,20 +25,11 @@ const READ_AHEAD_BYTES_MAX: usize = 512 << 10;
 
 /// The most pieces handed to one write. Derived: the limit of Linux and macOS.
 const WRITE_PIECES_MAX: usize = 1024;
-
-/// Buffers of at least this size are reused apart from smaller ones, so that a small frame doesn't
-/// keep a large buffer alive. Guessed.
-const LARGE_BYTES_MIN: usize = 32 << 10;
+/// Guessed: a few runs of values. Clearing room for the most would take a third of the fastest cache.
+const WRITE_PIECES_USUAL: usize = 64;
 
 /// TLS adds less than one part in this many to long writes. Derived: 29 bytes for each 16 KiB.
 const TLS_OVERHEAD_DIVISOR: usize = 256;
-
-thread_local! {
-    /// The large buffer that this thread used last. It is still in the cache, unlike a new one.
-    static LARGE_SPARE: Cell<BytesMut> = Cell::default();
-    /// The same for small frames, which would otherwise each cost an allocation of 4 KB.
-    static SMALL_SPARE: Cell<BytesMut> = Cell::default();
-}
 
 /// An open connection. Its halves may go to different tasks; it closes when both are dropped.
 pub struct Connection {
@@ -56,7 +47,7 @@ impl Connection {
     ) -> Self {
         let reader = FrameReader {
             stream: Box::new(reader),
-            buffer: BytesMut::new(),
+            buffer: ReadBuffer::default(),
             pieces: Vec::new(),
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
@@ -79,7 +70,7 @@ impl Connection {
 /// it holds none while the connection is idle.
 pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
-    buffer: BytesMut,
+    buffer: ReadBuffer,
     /// What has come of a frame that is sent in pieces.
     pieces: Vec<u8>,
     /// A decaying maximum of recent reads, so that the next frame usually takes one system call.
@@ -101,7 +92,7 @@ impl FrameReader {
 
     /// Bytes of memory set aside for frames that haven't been handed over.
     pub fn held_bytes(&self) -> usize {
-        self.buffer.capacity() + self.pieces.len()
+        self.buffer.bytes.capacity() + self.pieces.len()
     }
 
     /// How much has come of a frame that is sent in pieces.
@@ -111,7 +102,7 @@ impl FrameReader {
 
     /// Whether a whole frame or piece has been read from the stream, and waits to be handed over.
     pub fn has_frame(&self) -> bool {
-        self.declared_bytes().is_some_and(|length| self.buffer.len() >= LENGTH_BYTES + length)
+        self.declared_bytes().is_some_and(|length| self.buffer.bytes.len() >= LENGTH_BYTES + length)
     }
 
     /// Refuses frames longer than this from now on.
@@ -126,15 +117,15 @@ impl FrameReader {
                 return Poll::Ready(Ok(frame));
             }
             self.make_room();
-            let read = pin!(self.stream.read_buf(&mut self.buffer)).poll(context)?;
+            let read = pin!(self.stream.read_buf(&mut self.buffer.bytes)).poll(context)?;
             match read {
                 Poll::Ready(0) => return Poll::Ready(Err(Error::Closed)),
                 Poll::Ready(_) => {
-                    self.usual_bytes = self.buffer.len().max(self.usual_bytes / 16 * 15);
+                    self.usual_bytes = self.buffer.bytes.len().max(self.usual_bytes / 16 * 15);
                 }
                 Poll::Pending => {
-                    if self.buffer.is_empty() {
-                        self.release_buffer();
+                    if self.buffer.bytes.is_empty() {
+                        std::mem::take(&mut self.buffer).release();
                     }
                     return Poll::Pending;
                 }
@@ -143,7 +134,7 @@ impl FrameReader {
     }
 
     fn header(&self) -> Option<u32> {
-        self.buffer.first_chunk().copied().map(u32::from_le_bytes)
+        self.buffer.bytes.first_chunk().copied().map(u32::from_le_bytes)
     }
 
     fn declared_bytes(&self) -> Option<usize> {
@@ -158,15 +149,15 @@ impl FrameReader {
             if frame_bytes > self.frame_bytes_max {
                 return Err(Error::TooLong(frame_bytes));
             }
-            if self.buffer.len() < LENGTH_BYTES + length {
+            if self.buffer.bytes.len() < LENGTH_BYTES + length {
                 break;
             }
-            self.buffer.advance(LENGTH_BYTES);
+            self.buffer.bytes.advance(LENGTH_BYTES);
             if !is_piece {
-                return Ok(Some(self.buffer.split_to(length).freeze()));
+                return Ok(Some(self.buffer.bytes.split_to(length).freeze()));
             }
-            self.pieces.extend_from_slice(&self.buffer[..length]);
-            self.buffer.advance(length);
+            self.pieces.extend_from_slice(&self.buffer.bytes[..length]);
+            self.buffer.bytes.advance(length);
             if header & LAST_PIECE != 0 {
                 return Ok(Some(std::mem::take(&mut self.pieces).into_boxed_slice().into()));
             }
@@ -179,37 +170,15 @@ impl FrameReader {
     }
 
     fn make_room(&mut self) {
-        let held = self.buffer.len();
-        let room = self.buffer.capacity() - held;
+        let held = self.buffer.bytes.len();
+        let room = self.buffer.bytes.capacity() - held;
         let missing = self.declared_bytes().map(|length| LENGTH_BYTES + length - held);
         if room >= missing.unwrap_or(usize::MAX).min(READ_BYTES_MIN) {
             return;
         }
         let wanted = missing.unwrap_or(self.usual_bytes + self.usual_bytes / 2);
         let wanted = wanted.min(READ_AHEAD_BYTES_MAX.max(held)) + READ_BYTES_MIN;
-        // A spare is reused only if its frames have all been dropped.
-        if held == 0 && wanted >= LARGE_BYTES_MIN {
-            self.buffer = LARGE_SPARE.take();
-        } else if held == 0 && !self.buffer.try_reclaim(wanted) {
-            self.buffer = SMALL_SPARE.take();
-        }
-        if held >= READ_AHEAD_BYTES_MAX {
-            // Doubling would fill the excess with later frames, and this one's values would keep it
-            // all.
-            let mut exact = BytesMut::with_capacity(held + wanted);
-            exact.extend_from_slice(&self.buffer);
-            self.buffer = exact;
-        }
-        self.buffer.reserve(wanted);
-    }
-
-    fn release_buffer(&mut self) {
-        let buffer = std::mem::take(&mut self.buffer);
-        if (LARGE_BYTES_MIN..=READ_AHEAD_BYTES_MAX).contains(&self.usual_bytes) {
-            LARGE_SPARE.set(buffer);
-        } else if buffer.capacity() < LARGE_BYTES_MIN {
-            SMALL_SPARE.set(buffer);
-        }
+        self.buffer.make_room(wanted);
     }
 }
 
@@ -223,7 +192,12 @@ pub fn poll_write_pieces(
     if pending.chunk().len() == pending.remaining() {
         return stream.poll_write(context, pending.chunk());
     }
-    let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_MAX];
+    let mut pieces = [IoSlice::new(&[]); WRITE_PIECES_USUAL];
+    let count = pending.chunks_vectored(&mut pieces);
+    if count < WRITE_PIECES_USUAL {
+        return stream.poll_write_vectored(context, &pieces[..count]);
+    }
+    let mut pieces = vec![IoSlice::new(&[]); WRITE_PIECES_MAX];
     let count = pending.chunks_vectored(&mut pieces);
     stream.poll_write_vectored(context, &pieces[..count])
 }

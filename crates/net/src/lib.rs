@@ -31,6 +31,7 @@ pub mod pem;
 mod reloading;
 mod security;
 mod sockets;
+mod spare_buffers;
 mod strangers;
 mod tcp_state;
 
