@@ -23,6 +23,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Fewer scattered values than this are ignored. Guessed.
 pub(super) const SCATTERED_MIN: usize = 4;
+/// A read of fewer values than this gains little from a pack, unless they come from the disk. So only
+/// one such read in so many is noted. Guessed: each costs a dozen misses of the processor's cache.
+const SMALL_READ_VALUES: usize = 16;
+const SMALL_READS_PER_NOTE: u64 = 16;
 /// The k of the sketch. Guessed.
 const SAMPLE_KEYS: usize = 8;
 /// Rewriting a value is taken to cost as much as reading it this often while it is scattered.
@@ -68,6 +72,7 @@ pub(super) struct Grouping {
     sets: Mutex<Sets>,
     /// What the groups that wait for a commit add up to.
     waiting_bytes: AtomicUsize,
+    small_reads: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -98,6 +103,13 @@ struct Account {
 impl Grouping {
     /// Takes note of one read. It never waits: a read is skipped if another thread holds the lock.
     pub fn note(&self, scattered: &[ScatteredValue], source: Source) {
+        if scattered.len() < SMALL_READ_VALUES && source != Source::Disk {
+            // Hashed, so that no set is left out whose reads come in step with others'.
+            let lot = xxh3_64(&self.small_reads.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+            if !lot.is_multiple_of(SMALL_READS_PER_NOTE) {
+                return;
+            }
+        }
         let sample = lowest_hashes(scattered);
         let Ok(mut sets) = self.sets.try_lock() else { return };
         let Some(set) = sets.recognise(&sample) else { return };

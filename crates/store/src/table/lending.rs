@@ -5,6 +5,7 @@
 //! copied in turn to one small buffer, each while later ones are being fetched.
 //! It is the copies that are checked, since the file may go bad at any time.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -63,9 +64,9 @@ struct Wanted {
 }
 
 /// A batch whose keys have been looked for.
-struct Located {
+struct Located<'a> {
     /// So far, only the values that are in memory.
-    values: Vec<Option<Bytes>>,
+    values: Vec<Option<Cow<'a, Bytes>>>,
     changed: Vec<Wanted>,
     /// Small values that are deferred.
     at_hand: Vec<Wanted>,
@@ -93,7 +94,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         let result = self.locate(keys, bytes_max).and_then(|located| {
             // One line of each is enough to have its page's address translated, which takes longest.
             for Wanted { frame, .. } in &located.stored {
-                self.view.pages.read(*frame)?.first().inspect(|byte| prefetch(byte));
+                self.view.pages.read(*frame)?.first().inspect(|&byte| prefetch(byte));
             }
             self.note_scattered(keys, &located, Source::Cache);
             show_checked(self.view, keys, located, bytes_max, take)
@@ -129,7 +130,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
     }
 
     /// Stops after the value with which `bytes_max` is reached.
-    fn locate(&self, keys: &[&[u8]], bytes_max: usize) -> Result<Located, DiskError> {
+    fn locate(&self, keys: &[&[u8]], bytes_max: usize) -> Result<Located<'a>, DiskError> {
         let key_hashes: Vec<_> = keys.iter().map(|key| xxh3_64(key)).collect();
         let cached_locations = self.view.cached_locations(&key_hashes);
         let (mut values, mut stored) =
@@ -141,9 +142,10 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
                 break;
             }
             let change = (self.changes)(key, key_hash);
-            values.push(change.flatten().cloned());
+            values.push(change.flatten().map(Cow::Borrowed));
             let in_memory = Wanted { frame: Span::default(), checksum: 0, key_hash, position };
             if let Some(value) = change {
+                value.and_then(|it| it.first()).inspect(|&byte| prefetch(byte));
                 bytes += value.map_or(0, Bytes::len);
                 changed.extend(value.map(|_| in_memory));
                 continue;
@@ -156,7 +158,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
                         place
                     }
                     Some(Location::AtHand(value)) => {
-                        bytes += values[position].insert(value).len();
+                        bytes += values[position].insert(Cow::Owned(value)).len();
                         at_hand.push(in_memory);
                         continue;
                     }
@@ -190,7 +192,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
             return;
         }
         let scattered = scattered.map(|&Wanted { frame, key_hash, position, .. }| {
-            let value_bytes = values[position].as_ref().map_or(frame.bytes(), Bytes::len);
+            let value_bytes = values[position].as_ref().map_or(frame.bytes(), |it| it.len());
             ScatteredValue { key: keys[position], key_hash, value_bytes }
         });
         let source = if changed.len() * 2 > count { Source::RecentChanges } else { source };
@@ -207,13 +209,16 @@ fn show_checked(
     take: Taker<'_>,
 ) -> Result<(), DiskError> {
     let lengths =
-        values.iter().flatten().map(Bytes::len).chain(stored.iter().map(|it| it.frame.bytes()));
+        values.iter().flatten().map(|it| it.len()).chain(stored.iter().map(|it| it.frame.bytes()));
     let short_bytes = lengths.filter(|&length| length < OWN_BYTES_MIN).sum();
     let start_of = |bytes: &[u8]| bytes.len().min(FETCH_AHEAD_BYTES);
     let (mut wanted, mut later) = (stored.iter().peekable(), stored.iter());
     let (mut copy, mut fetched_bytes, mut shown_bytes) = (Vec::new(), 0, 0);
     for (position, in_memory) in values.into_iter().enumerate() {
-        let mut value = in_memory.map(Shown::Own);
+        let mut value = in_memory.map(|value| match value {
+            Cow::Borrowed(short) if short.len() < OWN_BYTES_MIN => Shown::Brief(short),
+            value => Shown::Own(value.into_owned()),
+        });
         if let Some(wanted) = wanted.next_if(|it| it.position == position) {
             let frame = view.pages.read(wanted.frame)?;
             while fetched_bytes < start_of(frame) + FETCH_AHEAD_BYTES

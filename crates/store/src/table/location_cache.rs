@@ -11,20 +11,16 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
-use huddle_base::SeededMap;
-
-use super::pages::Span;
+use super::place_table::PlaceTable;
 use super::view::Place;
 
-/// Each shard is small enough to grow or be thinned between two reads. Guessed.
+/// Each shard is small enough to grow between two reads. Guessed.
 const SHARDS: usize = 64;
-/// Derived: it fills a map of 32,768 slots. All shards hold 1.8 million places in 52 MB, which is
-/// four times the items in sets on a server of the shop in docs/sizing.md.
-const SHARD_PLACES_MAX: usize = 28_000;
-/// Guessed: 7 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
-const LEAF_PLACES_MAX: usize = 200_000;
-/// A span is kept in one word: its start, and then this many bits for its length.
-const LENGTH_BITS: u32 = 18;
+/// Derived: all shards hold about 1.8 million places in 50 MB, which is four times the items in
+/// sets on a server of the shop in docs/sizing.md.
+const SHARD_SLOTS_MAX: usize = 1 << 15;
+/// Guessed: 6 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
+const LEAF_SLOTS_MAX: usize = 1 << 18;
 const NO_COMMIT: u64 = u64::MAX;
 
 /// Shared by all that read or write one file.
@@ -38,51 +34,40 @@ pub(super) struct LocationCache {
 pub(super) struct Places {
     commit: u64,
     /// By key hash: the frames that stay where they are until their own pair changes.
-    in_packs: [SeededMap<u64, CachedPlace>; SHARDS],
+    in_packs: [PlaceTable<SHARD_SLOTS_MAX>; SHARDS],
     /// Those that any commit may move.
-    in_leaves: SeededMap<u64, CachedPlace>,
-}
-
-#[derive(Clone, Copy)]
-struct CachedPlace {
-    span: u64,
-    checksum: u64,
+    in_leaves: PlaceTable<LEAF_SLOTS_MAX>,
 }
 
 impl Places {
+    pub fn get_all(&self, key_hashes: &[u64]) -> Vec<Option<Place>> {
+        for &key_hash in key_hashes {
+            self.in_packs[key_hash as usize % SHARDS].prefetch(key_hash);
+            self.in_leaves.prefetch(key_hash);
+        }
+        key_hashes.iter().map(|&key_hash| self.get(key_hash)).collect()
+    }
+
     #[inline]
-    pub fn get(&self, key_hash: u64) -> Option<Place> {
-        let in_pack = self.in_packs[key_hash as usize % SHARDS].get(&key_hash);
-        let CachedPlace { span, checksum } = *in_pack.or_else(|| self.in_leaves.get(&key_hash))?;
-        let frame = Span::at(span >> LENGTH_BITS, span as usize % (1 << LENGTH_BITS));
+    fn get(&self, key_hash: u64) -> Option<Place> {
+        let in_pack = self.in_packs[key_hash as usize % SHARDS].get(key_hash);
+        let (frame, checksum) = in_pack.or_else(|| self.in_leaves.get(key_hash))?;
         Some(Place { frame, checksum, stays: in_pack.is_some() })
     }
 
     fn insert(&mut self, key_hash: u64, Place { frame, checksum, stays }: Place) {
-        if frame.bytes() >= 1 << LENGTH_BITS {
-            return;
+        match stays {
+            true => self.in_packs[key_hash as usize % SHARDS].insert(key_hash, frame, checksum),
+            false => self.in_leaves.insert(key_hash, frame, checksum),
         }
-        let (places, places_max) = match stays {
-            true => (&mut self.in_packs[key_hash as usize % SHARDS], SHARD_PLACES_MAX),
-            false => (&mut self.in_leaves, LEAF_PLACES_MAX),
-        };
-        if places.len() >= places_max {
-            // A random half is evicted. A value that is read often is cached again after one
-            // search.
-            let is_kept = |hash: u64| hash.wrapping_mul(key_hash | 1) >> 63 == 0;
-            let kept: Vec<_> = places.drain().filter(|&(hash, _)| is_kept(hash)).collect();
-            places.extend(kept.into_iter().take(places_max * 3 / 4));
-        }
-        let span = frame.start << LENGTH_BITS | frame.bytes() as u64;
-        places.insert(key_hash, CachedPlace { span, checksum });
     }
 }
 
 impl LocationCache {
     /// An empty location cache of this commit.
     pub fn new(commit: u64) -> Self {
-        let in_packs = std::array::from_fn(|_| SeededMap::default());
-        let places = Places { commit, in_packs, in_leaves: SeededMap::default() };
+        let in_packs = std::array::from_fn(|_| PlaceTable::default());
+        let places = Places { commit, in_packs, in_leaves: PlaceTable::default() };
         Self { commit: commit.into(), places: RwLock::new(places) }
     }
 
@@ -110,8 +95,8 @@ impl LocationCache {
     pub fn advance<Key>(&self, commit: u64, changed: &mut Vec<(u64, Key)>) {
         self.commit.store(NO_COMMIT, Ordering::Relaxed);
         let Ok(mut places) = self.places.write() else { return };
-        changed.retain(|(hash, _)| places.in_packs[*hash as usize % SHARDS].remove(hash).is_some());
-        places.in_leaves.clear();
+        changed.retain(|(hash, _)| places.in_packs[*hash as usize % SHARDS].remove(*hash));
+        places.in_leaves = PlaceTable::default();
         places.commit = commit;
         drop(places);
         self.commit.store(commit, Ordering::Relaxed);
@@ -121,6 +106,7 @@ impl LocationCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::table::pages::Span;
 
     fn place(number: u64, stays: bool) -> (u64, Place) {
         let key_hash = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
@@ -138,16 +124,5 @@ mod tests {
         assert!(location_cache.of_commit(7).is_none());
         let places = location_cache.of_commit(8).unwrap();
         assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1), None, None]);
-    }
-
-    #[test]
-    fn a_scan_of_a_huge_table_leaves_the_index_within_its_bounds() {
-        let location_cache = LocationCache::new(1);
-        (0..3_000_000)
-            .for_each(|number| location_cache.insert(1, &[place(number, number % 8 != 0)]));
-
-        let places = location_cache.of_commit(1).unwrap();
-        assert!(places.in_packs.iter().all(|shard| shard.capacity() < 32_768));
-        assert!(places.in_leaves.len() <= LEAF_PLACES_MAX);
     }
 }

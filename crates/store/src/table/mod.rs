@@ -12,7 +12,7 @@
 //! | `sweep`, `deferred`, `replay` | put off changes to the tree, so that many share each rewrite of a leaf |
 //! | `pages`, `tree`, `view` | read one commit through a memory map: bytes, nodes, checked pairs |
 //! | `page_checksums` | what each page of that commit's tree must hold |
-//! | `lending`, `location_cache` | read a batch into one buffer, mostly without the tree |
+//! | `lending`, `location_cache`, `place_table` | read a batch into one buffer, mostly without the tree |
 //! | `grouping` | learn from those batches which values to pack together |
 //! | `residency` | tell whether a batch would wait for the disk |
 //! | `frozen` | the table at one instant, for other threads |
@@ -36,6 +36,7 @@ mod location_cache;
 mod packs;
 mod page_checksums;
 mod pages;
+mod place_table;
 mod replay;
 mod residency;
 mod snapshot;

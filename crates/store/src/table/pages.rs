@@ -139,12 +139,12 @@ pub(super) fn prefetch_all(bytes: &[u8]) {
 
 #[cfg(target_arch = "x86_64")]
 #[inline]
-pub(super) fn prefetch(byte: &u8) {
+pub(super) fn prefetch(value: &impl Into<u64>) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has the instruction, and it changes nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
 #[inline]
-pub(super) fn prefetch(_: &u8) {}
+pub(super) fn prefetch(_: &impl Into<u64>) {}

@@ -2,12 +2,14 @@
 //!
 //! Touching a page of the memory map that isn't in the kernel's cache stops the thread. `mincore`
 //! says so beforehand, but costs a system call. So while all is cached, only one key in 32 is
-//! checked. One miss makes every key be checked, until many in a row have been found cached.
+//! checked, and after a long run without a miss, only one every few milliseconds. A thread that waits for
+//! the disk soon reaches the next. One miss makes every key be checked, until many in a row have been found cached.
 //!
 //! So a thread may still wait: for a few dozen reads when the cache first goes cold, and for a page
 //! that is evicted between the check and the read.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +22,10 @@ use crate::{DiskError, HEADS_ONLY};
 
 /// Guessed: it adds about a tenth of a system call to a key.
 const SAMPLE_INTERVAL_KEYS: u64 = 32;
+/// Once so many keys have been read since all were checked, samples are this far apart. Guessed: a
+/// small part of a lease.
+const WARM_KEYS_MIN: u64 = 1 << 16;
+const WARM_SAMPLE_INTERVAL_MILLIS: u64 = 20;
 /// Guessed: the values of one pack make a sample of two.
 const WRITER_SAMPLE_INTERVAL_KEYS: usize = 16;
 /// How many keys the writer fetches at once. Guessed: they fill a disk's queue, and stay in a small cache.
@@ -33,20 +39,36 @@ const GAP_BYTES_MAX: u64 = 32 << 10;
 const FETCH_PASSES_MAX: usize = 12;
 
 /// Decides which keys to check.
-#[derive(Default)]
 pub(super) struct Residency {
     keys_read: AtomicU64,
     checks_all_until: AtomicU64,
+    opened_at: Instant,
+    /// The interval since then in which the last sample was taken.
+    sampled_in: AtomicU64,
+}
+
+impl Default for Residency {
+    fn default() -> Self {
+        let (keys_read, checks_all_until, sampled_in) = Default::default();
+        Self { keys_read, checks_all_until, opened_at: Instant::now(), sampled_in }
+    }
 }
 
 impl Residency {
     /// How many to check of a batch of `count` keys, which are about to be read.
     pub fn keys_to_check(&self, count: usize) -> usize {
         let before = self.keys_read.fetch_add(count as u64, Ordering::Relaxed);
-        if before < self.checks_all_until.load(Ordering::Relaxed) {
+        let Some(warm_keys) = before.checked_sub(self.checks_all_until.load(Ordering::Relaxed))
+        else {
             return count;
-        }
-        usize::from(before % SAMPLE_INTERVAL_KEYS + count as u64 >= SAMPLE_INTERVAL_KEYS)
+        };
+        let is_due = before % SAMPLE_INTERVAL_KEYS + count as u64 >= SAMPLE_INTERVAL_KEYS;
+        usize::from(is_due && (warm_keys < WARM_KEYS_MIN || self.begins_interval()))
+    }
+
+    fn begins_interval(&self) -> bool {
+        let interval = self.opened_at.elapsed().as_millis() as u64 / WARM_SAMPLE_INTERVAL_MILLIS;
+        self.sampled_in.swap(interval, Ordering::Relaxed) != interval
     }
 
     /// Whether reading these keys would wait for the disk.

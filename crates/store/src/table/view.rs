@@ -109,7 +109,7 @@ impl View {
     /// The place that the location cache has under each hash. It may be that of another key.
     pub fn cached_locations(&self, key_hashes: &[u64]) -> Vec<Option<Place>> {
         match self.location_cache.of_commit(self.pages.meta.transaction) {
-            Some(places) => key_hashes.iter().map(|&key_hash| places.get(key_hash)).collect(),
+            Some(places) => places.get_all(key_hashes),
             None => vec![None; key_hashes.len()],
         }
     }
