@@ -135,13 +135,14 @@ pub(super) fn look_up(
     let (mut records, remembered, mut age) = (records.into_iter(), changes.read(), Age::default());
     let state_time = time_of_state(time.now, remembered.expired_through);
     let (mut from, mut until) = (time.arrived, UnixMillis::NEVER);
+    let mut recent = Vec::with_capacity(keys.len());
     let mut note_date = |item, changed: u64| {
         if time.held_for != Some(changed) {
             from = state_time;
         }
-        let is_recent = changed > age.joint && changed + RECENT_ENTRIES > applied;
-        let joint = if is_recent { remembered.joint.date_of(item, changed) } else { changed };
-        age = age.and(Age { changed, joint });
+        let is_recent = changed + RECENT_ENTRIES > applied;
+        recent.extend(is_recent.then_some((changed, item)));
+        age = age.and(Age { changed, joint: if is_recent { 0 } else { changed } });
     };
     let (mut served, mut due) = (Vec::with_capacity(keys.len()), Vec::new());
     let (reply_bytes_max, mut reply_bytes, mut work_bytes) = (reply_bytes_max(read), 0, 0);
@@ -219,6 +220,7 @@ pub(super) fn look_up(
         answer
     });
     let answers = answers.collect();
+    age.joint = age.joint.max(remembered.joint.latest_date_of(recent));
     if query_time > Some(time.now.plus(CLOCK_SKEW_MILLIS_MAX))
         || planted::is_on(Bug::ExpireInMidQuery)
     {

@@ -53,9 +53,9 @@ use crate::proposal::Requester;
 use crate::signs::GatheredSets;
 use crate::state::ItemKey;
 
-/// The cell is advanced at least once in this many reads. Derived: well below the number at which
+/// A leader is advanced at least once in this many reads. Derived: half of the number at which
 /// `backpressure` takes the leader to be congested.
-const READS_PER_ADVANCE_MAX: usize = 8;
+const READS_PER_ADVANCE_MAX: usize = 32;
 
 /// What a read is told of the keys that unapplied entries touch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,7 +139,7 @@ impl Cell {
     pub fn have_reads_left_work(&self) -> bool {
         let has_bids =
             |leader: &Leader| leader.ledger.wants_permits() || leader.ledger.has_purchases();
-        self.requests >= READS_PER_ADVANCE_MAX
+        self.leader.is_some() && self.requests >= READS_PER_ADVANCE_MAX
             || self.context.has_proposed()
             || !self.unchecked.is_empty()
             || !self.waiting_reads.is_empty()

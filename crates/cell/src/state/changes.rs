@@ -6,6 +6,7 @@
 //! Invariant: the date that it gives for a key is never before that key's last such change. A later
 //! one only makes a query ask again.
 
+use std::collections::BinaryHeap;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use huddle_base::planted::{self, Bug};
@@ -102,11 +103,30 @@ impl Remembered {
         let own = self.newer.get(&item).or_else(|| self.older.get(&item)).copied();
         self.floor.map_or(latest, |floor| floor.max(own.unwrap_or(0)).min(latest))
     }
+
+    /// The latest of several such dates. Each look-up misses the processor's cache, so it takes the keys
+    /// that changed last first, and stops when no other could have a later date.
+    pub fn latest_date_of(&self, changes: Vec<(u64, KeyHash)>) -> u64 {
+        let (mut changes, mut date) = (BinaryHeap::from(changes), 0);
+        while let Some((latest, item)) = changes.pop().filter(|&(latest, _)| latest > date) {
+            date = date.max(self.date_of(item, latest));
+        }
+        date
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_joint_write_counts_though_other_keys_were_written_alone_since() {
+        let changes = Changes::default();
+        changes.begin_entry(2);
+        [3, 5].into_iter().for_each(|index| changes.note_joint(index, KeyHash(index)));
+        let read = [(3, 3), (9, 9), (6, 5), (8, 8)].map(|(latest, key)| (latest, KeyHash(key)));
+        assert_eq!(changes.read().joint.latest_date_of(read.into()), 5);
+    }
 
     #[test]
     fn no_date_is_too_early_and_only_old_ones_are_inexact() {
