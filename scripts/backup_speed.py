@@ -102,7 +102,7 @@ def main() -> None:
             measure("backup", [options.program, "backup", "--to", path, "--gateway", ",".join(gateways)], pids)
         with cluster(options) as (gateways, pids):
             measure("restore", [options.program, "restore", "--from", path, "--gateway", ",".join(gateways)], pids)
-            assert call(gateways[0], "DBSIZE") == options.items
+            assert int(call(gateways[0], "DBSIZE")) == options.items
         print(f"the file has {os.path.getsize(path) / 1e6:.0f} MB; the disk takes {disk_rate(folder):.0f} MB/s")
 
 
