@@ -12,17 +12,19 @@ from support import PROGRAM, TlsClusterTest, run
 
 MIB = 1 << 20
 READER = "ACL SETUSER reader on >p@ss ~* +@read +select +multi +exec".split()
+READS = {"string": ["GET"], "hash": ["HGETALL"], "set": ["SMEMBERS"], "list": ["LRANGE", 0, -1],
+         "zset": ["ZRANGE", 0, -1, "WITHSCORES"]}
 
 
 def everything(connect):
-    """Every string, hash and set, with its expiry."""
+    """Every key of a type that Huddle has, with its expiry."""
     found = {}
     for database in range(16):
         client = connect(db=database)
-        for kind, read in ("string", "GET"), ("hash", "HGETALL"), ("set", "SMEMBERS"):
+        for kind, (read, *words) in READS.items():
             keys, pipeline = list(client.scan_iter(count=1000, _type=kind)), client.pipeline(transaction=False)
             for key in keys:
-                pipeline.execute_command(read, key).pexpiretime(key)
+                pipeline.execute_command(read, key, *words).pexpiretime(key)
             replies = iter(pipeline.execute())
             found.update({(database, key): (next(replies), next(replies)) for key in keys})
     return found
@@ -82,27 +84,28 @@ class DataInAndOut(TlsClusterTest):
         client.mset({f"item:{number}": number for number in range(20_000)})
         client.mset({f"large:{number}": os.urandom(MIB) for number in range(12)})
         client.set("longest", os.urandom(16 * MIB))
-        client.hset("largest hash", "f", b"v" * (MIB - 5))
+        client.hset("largest hash", "f", b"v" * (16 * MIB - 100))
         client.hset("wide", mapping=dict.fromkeys(range(100_000), 1))
         client.sadd("many", *range(100_000))
+        client.rpush("list", 2, b"", 1, 2), client.zadd("zset", {"a": 1.5, "b": "-inf", "": 7})
         expected = everything(source)
-        client.sadd("too many", *range(200_000))
-        client.rpush("list", 1), client.zadd("zset", {"a": 1}), client.xadd("stream", {"a": 1})
+        client.eval("for n = 0, 2^20 do redis.call('RPUSH', KEYS[1], 1) end", 1, "too many")
+        client.xadd("stream", {"a": 1})
         client.mset({b"k" * 481: 1, "too long": b"v" * (16 * MIB + 1)})
-        client.hset("just too large", "f", b"v" * (MIB - 4))
-        client.hset("far too large", "f", b"v" * 80 * MIB)
-        client.hset("too wide", mapping=dict.fromkeys(range(270_000), 1))
+        client.hset("just too large", "f", b"v" * (16 * MIB - 4))
+        client.hset("far too large", "f", b"v" * 257 * MIB)
+        client.hset("too wide", mapping=dict.fromkeys(range(17_000), b"v" * 1000))
         source(db=17).set("beyond", 1)
         client.config_resetstat()
 
-        self.assertIn("10 keys were skipped", self.failure("import", "--from", f"redis://{address}"))
+        self.assertIn("8 keys were skipped", self.failure("import", "--from", f"redis://{address}"))
         client.config_resetstat()
         report = self.report("import", "--from", f"redis://{address}", "--allow-skipped", "--replace")
-        reasons = {f"type_{name}": 1 for name in ["list", "zset", "stream"]}
+        reasons = {"type_stream": 1}
         reasons |= {"key_too_long": 1, "value_too_long": 5, "database_above_15": 1}
         self.assertEqual((report["written"], report["skipped"], report["skipped_by_reason"]),
-                         (len(expected), 10, reasons))
-        self.assertLess(client.info()["total_net_output_bytes"], 56 * MIB, "the huge hash was never read")
+                         (len(expected), 8, reasons))
+        self.assertLess(client.info()["total_net_output_bytes"], 120 * MIB, "the huge hash was never read")
         self.assertTrue(everything(self.huddle) == expected)
 
         self.assertEqual(self.report("backup", "--to", self.scratch / "shop")["items"], len(expected))

@@ -18,6 +18,8 @@ READS = {
     b"string": lambda client, key: client.get(key),
     b"hash": lambda client, key: client.hgetall(key),
     b"set": lambda client, key: client.smembers(key),
+    b"list": lambda client, key: client.lrange(key, 0, -1),
+    b"zset": lambda client, key: client.zrange(key, 0, -1, withscores=True),
 }
 
 
@@ -41,6 +43,7 @@ def a_write(rng):
     return rng.choice([
         ["SET", key, number], ["INCR", key], ["APPEND", key, 1], ["DEL", key], ["UNLINK", key],
         ["HINCRBY", key, number, 1], ["HDEL", key, number], ["SADD", key, number], ["SPOP", key],
+        ["LPUSH", key, number], ["RPOP", key], ["ZINCRBY", key, 0.1, number], ["ZREM", key, number],
         ["EXPIRE", key, 9000 + number], ["PERSIST", key], ["PEXPIRE", key, 1 + number],
         ["RENAME", key, f"{{{key}}}"], ["EVAL", "redis.call('SET', KEYS[1], math.random(9))", 1, key],
     ])  # fmt: skip
@@ -230,6 +233,7 @@ class FollowRedis7(BesideRedis):
         huddle, single, nodes = self.connect(), self.start(), self.start_cluster(replicas=0)
         huddle.mset(ITEMS | {b"\xff\0": b""}), huddle.expire("key:5", 9000)
         huddle.hset("cart", mapping=dict.fromkeys(range(25_000), "")), huddle.sadd("{cart}tags", *range(300))
+        huddle.rpush("queue", *range(25_000)), huddle.zadd("prices", {"tea": 0.1 + 0.2, "air": "-inf", "ink": 1e300})
         for targets in [single], nodes:
             self.assertEqual(self.tool("export", targets[0])["written"], huddle.dbsize())
             self.assert_alike(*targets)

@@ -128,8 +128,7 @@ def imports(run, has_mover=True):
     catalogue, url = Catalogue(run, 3000, size=3000), f"redis://127.0.0.1:{REDIS_PORT}"
     run.start_load("--clients", "3", "--write-once", "0.01", census=False)
     unfit = [
-        ["RPUSH", "list", "a"],
-        ["ZADD", "z", "1", "a"],
+        ["XADD", "stream", "*", "a", "1"],
         ["SET", "k" * 481, "v"],
         ["SET", "big", "v" * (2**24 + 1)],
     ]

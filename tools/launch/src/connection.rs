@@ -1,13 +1,15 @@
 //! A blocking connection that speaks the Redis protocol, to a gateway or to Redis. It never retries.
 
 use std::borrow::Borrow;
-use std::io::{Read, Write};
+use std::io::{BufReader, Read, Write};
 
 use anyhow::{Context, bail};
 use redis::{Cmd, FromRedisValue, Parser, Value};
 
 /// The most that the replies to one request may take. Guessed: many times what is ever asked for.
 const REPLIES_BYTES_MAX: u64 = 256 << 20;
+/// The parser would ask the socket for 8 KiB at a time. Guessed.
+const READ_BYTES: usize = 128 << 10;
 
 /// A connection, with or without TLS.
 pub trait Stream: Read + Write + Send {}
@@ -15,14 +17,14 @@ impl<T: Read + Write + Send> Stream for T {}
 
 /// A stream, with what has been read of its replies.
 pub struct Connection {
-    stream: Box<dyn Stream>,
+    stream: BufReader<Box<dyn Stream>>,
     parser: Parser,
 }
 
 impl Connection {
     /// Nothing must have been sent on `stream`.
     pub fn new(stream: Box<dyn Stream>) -> Self {
-        Self { stream, parser: Parser::new() }
+        Self { stream: BufReader::with_capacity(READ_BYTES, stream), parser: Parser::new() }
     }
 
     /// Sends commands together. An error reply is one of the values. After `Err` the connection is
@@ -37,7 +39,8 @@ impl Connection {
             command.borrow().write_packed_command(&mut request);
             count += 1;
         }
-        self.stream.write_all(&request).and_then(|()| self.stream.flush()).context("can't send")?;
+        let stream = self.stream.get_mut();
+        stream.write_all(&request).and_then(|()| stream.flush()).context("can't send")?;
         let mut replies = (&mut self.stream).take(REPLIES_BYTES_MAX);
         (0..count).map(|_| self.parser.parse_value(&mut replies).context("no reply")).collect()
     }

@@ -1,17 +1,25 @@
 //! A frame of entries. Each is compressed by itself, and says where in the cluster it ended, so that
 //! a backup can go on from any whole frame.
 
+use std::cell::RefCell;
 use std::io;
 
 use anyhow::Context;
 use bytes::{Buf, BufMut, Bytes};
 use huddle_wire::dump::{Entry, entries};
+use zstd::bulk::Compressor;
 
 use super::{COMPRESSED_FRAME, PAYLOAD_BYTES_MAX, PLAIN_FRAME};
 use crate::snapshot::Bookmark;
 
 /// Zstandard's fastest ordinary level. Guessed: a backup waits for CPU sooner than for room.
 const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Its tables are as large as a page, so it is kept.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the level is valid"));
+}
 
 pub struct Page {
     pub(super) kind: u8,
@@ -25,7 +33,7 @@ pub struct Page {
 impl Page {
     /// Compresses `count` encoded entries.
     pub fn new(encoded: &[u8], count: usize, bookmark: &Bookmark) -> io::Result<Self> {
-        let compressed = zstd::bulk::compress(encoded, COMPRESSION_LEVEL)?;
+        let compressed = COMPRESSOR.with_borrow_mut(|it| it.compress(encoded))?;
         let after = bookmark.after.as_deref().unwrap_or_default();
         let mut payload = Vec::with_capacity(17 + compressed.len() + after.len());
         payload.put_u32_le(encoded.len() as u32);
