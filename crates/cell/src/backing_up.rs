@@ -16,7 +16,9 @@ use huddle_wire::keyspace::{Cursor, is_within_limit};
 use crate::context::Context;
 use crate::fetching::Awaited;
 use crate::proposal::Requester;
-use crate::state::{BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, Record};
+use crate::state::{
+    BackupCommand, BackupStage, Command, Cut, ItemKey, PagePlan, PageReader, Record,
+};
 
 /// Any more are told to ask again. Derived: a backup's most connections, and a few others.
 const WAITING_MAX: usize = 80;
@@ -233,7 +235,9 @@ fn plan_page(
 
 fn read_page(context: &Context, PagePlan { items, last }: PagePlan) -> BackupReply {
     let read = |(section, key): (_, Bytes)| {
-        let record = ItemKey::new(&key).within(section, |name| context.replica.table().get(name));
+        let (table, item) = (context.replica.table(), ItemKey::new(&key));
+        let record = item.within(section, |name| table.get(name));
+        let record = record.map(|record| PageReader::new(table, item).whole_record(record));
         let value = record.and_then(|record| Record::into_value(record).ok()?);
         (key, value.expect("the plan has just found it"))
     };

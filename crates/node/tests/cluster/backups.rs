@@ -157,6 +157,17 @@ fn one_that_nobody_reads_keeps_others_and_a_drain_waiting_only_for_a_while() {
 }
 
 #[test]
+fn it_has_large_collections_whole_whether_or_not_they_have_changed_since() {
+    let mut shop = Shop::open(9, 9);
+    let (lists, element) = (["still", "changed"].map(Bytes::from), "x".repeat(1000));
+    shop.commit(on_all("rpush", &lists, &[element.as_str(); 100])).unwrap();
+    begin(&mut shop);
+    shop.commit(on_all("rpop", &lists[1..], &[])).unwrap();
+    let all = read(&mut shop, |_| {});
+    assert_eq!(lists.map(|list| all[&list].matches(&element).count()), [100, 100]);
+}
+
+#[test]
 fn one_that_may_be_resumed_outlasts_a_long_silence_unless_something_waits_for_it() {
     let mut shop = Shop::open(9, 9);
     begin(&mut shop);
