@@ -254,6 +254,8 @@ pub struct Counters {
     pub fanout: u64,
     /// The sum of what they would have cost under hashing.
     pub hashed_fanout: u64,
+    /// The sum of their round trips: requests that had to follow one another.
+    pub round_trips: u64,
     /// Changes ended.
     pub changes: u64,
     /// Changes that ended as unknown.

@@ -14,11 +14,12 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 21] = [
+const ROUTER_COUNTERS: [RouterMetric; 22] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),
     ("hashed_fanout", "Servers that hashing would have cost", |all| all.hashed_fanout),
+    ("round_trips", "Queries' requests that had to follow one another", |all| all.round_trips),
     ("writes", "Keys set or deleted, failed ones included", |all| all.changes),
     ("writes_unknown", "Writes whose outcome is unknown", |all| all.changes_unknown),
     ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),

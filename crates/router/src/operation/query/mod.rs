@@ -254,7 +254,8 @@ impl Query {
         let servers = self.search.take_servers();
         let (fanout, hashed_fanout) = (servers.len() as u32, self.hashed_fanout);
         shared.value_bytes -= self.value_bytes;
-        let counters = &mut shared.counters;
+        let (waits, counters) = (self.waits.end(now, &shared.cluster), &mut shared.counters);
+        counters.round_trips += u64::from(waits.rounds);
         counters.queries += 1;
         counters.queries_failed += u64::from(self.unanswered > 0);
         counters.keys_read += self.keys.len() as u64;
@@ -270,7 +271,7 @@ impl Query {
             too_large: self.too_large,
             value_bytes: self.value_bytes,
             held_at_start: self.rounds.held_at_start(),
-            waits: self.waits.end(now, &shared.cluster),
+            waits,
         };
         Output::Answered(self.search.ticket, answered)
     }
