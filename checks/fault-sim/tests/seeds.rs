@@ -84,7 +84,9 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "router: refused a query that had waited",
         "sim: a surge was survived",
         "holder: its session had been fenced",
-        "router: a full hint table was refreshed",
+        "router: gave up a hint for every item",
+        "router: followed the signs of a gathered set",
+        "router: had missed some signs",
         "holder: a copy was granted again by its version",
     ];
     for probe in crashes.iter().map(String::as_str).chain(others) {

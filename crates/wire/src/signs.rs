@@ -9,8 +9,6 @@ use crate::{ConnectionId, KeyHash, ServerId};
 
 /// Fewer keys than this aren't worth signs, nor a search for their cell. Guessed.
 pub const SET_KEYS_MIN: usize = 6;
-/// With fewer cells, that search could cost more round trips than it saves servers. Guessed.
-pub const SEARCHED_CELLS_MIN: usize = 5;
 
 /// What a server says of one key. It replaces whatever that server said of it before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,11 +23,10 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, WallClock};
 use huddle_copies::Bundles;
 use huddle_store::Fetch;
-use huddle_wire::KeyHash;
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, ReplyBody};
 use huddle_wire::policy::Summary;
-use huddle_wire::signs::SEARCHED_CELLS_MIN;
 use huddle_wire::word::Word;
+use huddle_wire::{KeyHash, Placement};
 
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub use self::checks::Arrival;
@@ -118,7 +117,7 @@ impl Traffic {
     ) {
         let is_scattered = summary.is_some_and(|it| served.len() * SET_PARTS_MAX < it.items.into());
         if !is_scattered
-            && context.map.cells.len() >= SEARCHED_CELLS_MIN
+            && context.map.settings.placement == Placement::Adaptive
             && let Some(seat) =
                 context.replica.seats().servers.iter().position(|&it| it == context.config.me)
         {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use huddle_base::{Time, probe};
 use huddle_wire::control::Control;
 use huddle_wire::copies::ToGrantor;
-use huddle_wire::signs::{SEARCHED_CELLS_MIN, SignRequest};
+use huddle_wire::signs::SignRequest;
 use huddle_wire::{CellId, Map, Placement, ServerId};
 
 use crate::Output;
@@ -66,8 +66,7 @@ impl Background {
 
     /// Says whether an item without a hint may well be away from home.
     fn judge_hints(&mut self, shared: &Shared) {
-        let may_search = shared.cluster.map().settings.placement == Placement::Adaptive
-            && self.live_cells >= SEARCHED_CELLS_MIN;
+        let may_search = shared.cluster.map().settings.placement == Placement::Adaptive;
         let has_overflowed = shared.common.hints.read().has_overflowed();
         if has_overflowed {
             self.fetch.retain(|_| false);

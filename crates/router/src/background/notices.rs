@@ -31,7 +31,7 @@ impl Background {
             for news in parts.iter() {
                 self.subscriptions.handle_relayed(news.cell, news.through);
                 self.take_sign_news(&news.signs, shared);
-                take_arrivals(
+                self.take_arrivals(
                     Entry { cell: news.cell, index: news.through },
                     &news.arrived,
                     shared,
@@ -72,7 +72,7 @@ impl Background {
                 if self.subscriptions.handle_feed(now, cell, after, through) {
                     self.begin_fetch(cell, shared);
                 }
-                take_arrivals(Entry { cell, index: through }, &arrived, shared);
+                self.take_arrivals(Entry { cell, index: through }, &arrived, shared);
                 self.decline_arrivals(from, !arrived.is_empty(), shared);
                 self.take_sign_news(&signs, shared);
                 self.leave_feed_to_relay(now, cell, shared);
@@ -94,6 +94,22 @@ impl Background {
             }
             // The rest answer questions that a router doesn't ask.
             _ => {}
+        }
+    }
+
+    fn take_arrivals(&self, through: Entry, arrived: &[KeyHash], shared: &mut Shared) {
+        let cell = through.cell;
+        shared.common.progress.note(through);
+        shared.counters.feed_items += arrived.len() as u64;
+        // It wouldn't hear of their next moves.
+        if self.goes_by_signs {
+            return;
+        }
+        for hashes in arrived.chunks(HINTS_PER_LOCK) {
+            shared.common.hints.read().prefetch(hashes.iter().copied());
+            let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
+            shared.sightings.extend(hashes.iter().map(sighting));
+            shared.learn_places();
         }
     }
 
@@ -129,18 +145,6 @@ fn handle_grantor(now: Time, from: ServerId, message: ToHolder, shared: &mut Sha
     for answer in shared.common.copies().handle_message(now, message) {
         let answer = about_copies(answer, &shared.cluster);
         shared.cluster.outputs.push_back(Output::Control(from, answer));
-    }
-}
-
-fn take_arrivals(through: Entry, arrived: &[KeyHash], shared: &mut Shared) {
-    let cell = through.cell;
-    shared.common.progress.note(through);
-    shared.counters.feed_items += arrived.len() as u64;
-    for hashes in arrived.chunks(HINTS_PER_LOCK) {
-        shared.common.hints.read().prefetch(hashes.iter().copied());
-        let sighting = |&hash| Sighting { hash, cell, hint_was_wrong: false };
-        shared.sightings.extend(hashes.iter().map(sighting));
-        shared.learn_places();
     }
 }
 

@@ -37,8 +37,8 @@ pub(super) struct Clues {
     pub owned: Vec<(u32, CellId)>,
     /// Those that many sets share, in order. They are no likelier to be with this one.
     pub shared: Vec<u32>,
-    /// Whether a holder has had its set already.
-    pub are_leftovers: bool,
+    /// Whether a sample could pay, if there is no sign.
+    pub may_sample: bool,
 }
 
 #[derive(Debug, Default)]
@@ -46,8 +46,8 @@ pub(super) struct Sampling {
     /// The keys of the sample that is under way.
     sample: Vec<usize>,
     pub samples: u8,
-    /// Further cells that are yet to be asked for all the guessed keys.
-    other_guesses: Vec<CellId>,
+    /// The cells that signs have named, until they are asked.
+    signed_cells: Vec<CellId>,
     step_ends_at: Time,
 }
 
@@ -56,9 +56,10 @@ impl Sampling {
     pub fn begin(now: Time, per_key: &mut [KeySearch], mut clues: Clues) -> Option<Self> {
         clues.owned.retain(|&(position, _)| per_key[position as usize].stage == Stage::NOW);
         let mut sampling = Self { step_ends_at: now + STEP_TIMEOUT, ..Self::default() };
-        let mut cells =
-            commonest(clues.owned.iter().map(|it| it.1)).map(|it| it.0).take(GUESSES_MAX);
-        let guess = cells.next();
+        sampling
+            .signed_cells
+            .extend(commonest(clues.owned.iter().map(|it| it.1)).map(|it| it.0).take(GUESSES_MAX));
+        let guess = sampling.signed_cells.first().copied();
         let is_astray = |it: &&KeySearch| {
             it.reason == Reason::Hint && guess.is_some_and(|cell| cell != it.cell)
         };
@@ -78,8 +79,7 @@ impl Sampling {
             probe::hit("router: followed the signs of a gathered set");
             clues.owned.iter().for_each(|&(at, cell)| per_key[at as usize].guess(cell));
             unlocated(per_key).for_each(|key_search| key_search.guess(cell));
-            sampling.other_guesses = cells.collect();
-        } else if clues.are_leftovers || !sampling.take_sample(per_key) {
+        } else if !clues.may_sample || !sampling.take_sample(per_key) {
             unlocated(per_key).for_each(|key_search| key_search.stage = Stage::NOW);
             return None;
         }
@@ -115,12 +115,18 @@ impl Sampling {
         }
     }
 
-    /// Adds the other guesses to the keys that are `ready`, which are sorted.
+    /// Adds to the keys that are `ready`, which are sorted. Each cell that signs have named is also asked for the
+    /// keys that go elsewhere on a guess or a hint, since that costs little, and they may be wrong.
     pub fn add_guesses(&mut self, per_key: &[KeySearch], ready: &mut Vec<(CellId, u32)>) {
-        for cell in std::mem::take(&mut self.other_guesses) {
-            let guessed =
-                (0..).zip(per_key).filter(|(_, it)| it.reason == Reason::Guess && it.cell != cell);
-            ready.extend(guessed.map(|(position, _)| (cell, position)));
+        let count = ready.len();
+        for cell in std::mem::take(&mut self.signed_cells) {
+            let is_unsure = |it: &KeySearch| {
+                matches!(it.reason, Reason::Guess | Reason::Hint) && it.stage == Stage::NOW
+            };
+            let others = (0..).zip(per_key).filter(|(_, it)| it.cell != cell && is_unsure(it));
+            ready.extend(others.map(|(position, _)| (cell, position)));
+        }
+        if ready.len() > count {
             ready.sort_unstable();
         }
     }

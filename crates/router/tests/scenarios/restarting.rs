@@ -90,6 +90,16 @@ fn signs_outrank_the_hints_from_before_a_set_gathered() {
 }
 
 #[test]
+fn one_old_hint_in_a_set_costs_one_visit_once_and_no_time() {
+    let (mut cluster, sets) = old_cluster();
+    let newcomer = &scattered(0)[30..31];
+    cost(&mut cluster, newcomer);
+    cluster.put(newcomer, Some(CellId(0)));
+    let set = [&sets[0], newcomer].concat();
+    assert_eq!([(); 2].map(|()| cost(&mut cluster, &set)), [(2, 1), (1, 1)]);
+}
+
+#[test]
 fn a_sign_that_is_out_of_date_hides_nothing_and_misleads_once() {
     let (mut cluster, sets) = old_cluster();
     cluster.put(&sets[0], Some(CellId(30)));

@@ -21,6 +21,9 @@ use crate::operation::sampling::{Clues, Sampling};
 use crate::shared::Shared;
 use crate::{Reads, Want};
 
+/// With fewer cells, a sample could cost more round trips than it saves servers. Guessed.
+const SAMPLING_CELLS_MIN: usize = 5;
+
 /// A seat, and the positions of the keys to ask it for.
 pub(super) type Visit = (SeatId, Vec<u32>);
 
@@ -69,12 +72,14 @@ impl Plan {
         }
     }
 
-    fn clues(&self) -> Clues {
+    fn clues(&self, cells: usize) -> Clues {
         let mut shared =
             Vec::from_iter(self.signs.iter().filter(|it| !it.is_set).map(|it| it.item));
         shared.dedup();
         let owned = self.owned_signs.iter().map(|&(position, seat)| (position, seat.cell()));
-        Clues { owned: owned.collect(), shared, are_leftovers: !self.lenders.is_empty() }
+        // What a holder has left over is no set.
+        let may_sample = self.lenders.is_empty() && cells >= SAMPLING_CELLS_MIN;
+        Clues { owned: owned.collect(), shared, may_sample }
     }
 }
 
@@ -118,8 +123,11 @@ impl Query {
             if !self.choose_holders(now, Step::Probe, shared) {
                 self.plan.is_complete = true;
                 if self.plan.lacks_hints {
-                    self.sampling =
-                        Sampling::begin(now, &mut self.search.per_key, self.plan.clues());
+                    self.sampling = Sampling::begin(
+                        now,
+                        &mut self.search.per_key,
+                        self.plan.clues(shared.cluster.map().cells.len()),
+                    );
                     shared.counters.queries_sampled +=
                         self.sampling.as_ref().map_or(0, |it| u64::from(it.samples));
                 }
