@@ -43,6 +43,11 @@ impl Progress {
 }
 
 impl Heard {
+    /// Indexed by cell.
+    pub fn indexes(&self) -> &[u64] {
+        &self.0
+    }
+
     #[inline]
     pub fn includes(&self, Entry { cell, index }: Entry) -> bool {
         index <= self.0.get(usize::from(cell.0)).copied().unwrap_or(0)

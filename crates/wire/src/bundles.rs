@@ -17,10 +17,22 @@ pub const COPY_PRICE: f32 = 1.0 / COPIES_PER_PERMIT as f32;
 
 /// Lets a server answer a read's keys from its copies. Only keys without asks are lent, and none if the read has a
 /// [`since`](crate::snapshot::Repeat::since).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Borrow {
     /// Ends the session in which it last answered this router. It may not have heard so.
     pub fence: Option<Fence>,
+    /// Empty unless the query has had an answer for each key. Then it says, by cell, how far the logs had been
+    /// applied before the query began.
+    pub heard: Vec<u64>,
+}
+
+impl Borrow {
+    /// Whether the copy need only be said to be unchanged. If it is current, it has been so since before the
+    /// query began, and so is the answer that the query has.
+    #[inline]
+    pub fn has(&self, copy: Origin) -> bool {
+        self.heard.get(usize::from(copy.cell.0)).is_some_and(|&index| copy.age.changed <= index)
+    }
 }
 
 /// Which of a reply's values are copies. The reply's dates say nothing of those.

@@ -66,7 +66,7 @@ pub struct Read {
     /// None in a query's first round.
     pub repeat: Option<Box<Repeat>>,
     /// Whether the server's copies may answer.
-    pub borrow: Option<Borrow>,
+    pub borrow: Option<Box<Borrow>>,
 }
 
 impl Read {

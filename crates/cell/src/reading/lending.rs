@@ -62,7 +62,7 @@ fn borrowed(read: &Read) -> impl Iterator<Item = (usize, &[u8])> {
 
 /// Whether the read brings news that the bundles' session has ended.
 pub(super) fn ends_session(held: &Lock<Held>, read: &Read) -> bool {
-    let fence = read.borrow.and_then(|it| it.fence);
+    let fence = read.borrow.as_ref().and_then(|it| it.fence);
     fence.is_some_and(|fence| fence.covers(held.read().session().fence()))
 }
 
@@ -86,9 +86,13 @@ pub(super) fn look_up(
         match held.get(item, key) {
             Some(_) if room_bytes == 0 => break,
             Some(copy) => {
-                answers[position] =
-                    Answer::Value { value: copy.value.clone(), copy: CopyOffer::None };
-                room_bytes = room_bytes.saturating_sub(copy.value.len());
+                answers[position] = if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
+                    probe::hit("bundles: a copy was unchanged");
+                    Answer::Unchanged
+                } else {
+                    room_bytes = room_bytes.saturating_sub(copy.value.len());
+                    Answer::Value { value: copy.value.clone(), copy: CopyOffer::None }
+                };
                 if !planted::is_on(Bug::LendWithoutExpiry) {
                     lent.expires_at = lent.expires_at.min(copy.expires_at);
                 }
@@ -126,6 +130,7 @@ fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {
             .collect(),
         reply_bytes_max: room_bytes as u32,
         summary: None,
+        borrow: None,
         repeat: read.repeat.clone(),
         ..*read
     }
@@ -139,7 +144,7 @@ impl Reading<'_> {
         requester: Requester,
         read: Read,
     ) -> Option<Read> {
-        if let Some(fence) = read.borrow.and_then(|it| it.fence) {
+        if let Some(fence) = read.borrow.as_ref().and_then(|it| it.fence) {
             self.bundles.handle_fence(now, fence);
         }
         let (coming, waiting) = (self.bundles.awaited(), &mut self.borrowers.0);

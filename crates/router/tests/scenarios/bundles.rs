@@ -155,7 +155,7 @@ fn no_copy_counts_once_a_fence_is_in_one_cell_of_each_panel() {
         cluster.copy(HOLDER, &set);
         assert_eq!(fanout(&mut cluster, &set), 1);
         let RequestBody::Read(read) = &cluster.requests[0].1.body else { panic!("it is a read") };
-        assert_eq!(read.borrow.unwrap().fence, Some(fence));
+        assert_eq!(read.borrow.as_ref().unwrap().fence, Some(fence));
     }
 }
 
@@ -189,6 +189,23 @@ fn a_holder_whose_copy_is_newer_than_the_query_is_asked_again() {
     assert_eq!(fanout(&mut cluster, &set), 1);
     assert!(cluster.requests.len() > 1 && cluster.router.counters().queries_repeated == 1);
     assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 1));
+}
+
+#[test]
+fn a_copy_that_changes_between_two_rounds_is_sent_again() {
+    let (mut cluster, set) = bundled();
+    let written =
+        Vec::from_iter((0..100).filter(|&at| cluster.home(&set[at]) == CellId(8)).take(2));
+    let ticket = cluster.begin_read(&set, Want::Values);
+    for &at in &written {
+        let copy = ("new".into(), Age { changed: 9, joint: 9 });
+        cluster.holder(HOLDER).copies.insert(set[at].clone(), copy);
+        cluster.wait(millis(1));
+    }
+    let answered = cluster.end_read(ticket);
+    let value = |at: usize| if written.contains(&at) { "new".into() } else { set[at].clone() };
+    assert_eq!(answered.found, Vec::from_iter((0..100).map(value).map(Found::Value)));
+    assert_eq!(answered.fanout, 1);
 }
 
 #[test]

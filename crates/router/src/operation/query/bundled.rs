@@ -57,7 +57,9 @@ impl Query {
         let summary = self.plan.summary.clone().filter(|_| self.rounds.latest() == 0 && !is_trial);
         self.summarized_to.extend(summary.is_some().then_some(cell));
         let purpose = Purpose::Read { carries_summary: summary.is_some(), borrows: true };
-        let borrow = Some(Borrow { fence: session.and_then(|it| shared.common.fences.ending(it)) });
+        let fence = session.and_then(|it| shared.common.fences.ending(it));
+        let borrow =
+            Some(Box::new(Borrow { fence, heard: self.rounds.heard_before(&positions).into() }));
         let read = Read { summary, borrow, ..self.read_of(&positions, shared) };
         let unawaited = if is_trial { positions.clone() } else { Vec::new() };
         let part = SubRequest { cell, server, positions };
@@ -89,13 +91,16 @@ impl Query {
         loan.reserve(copies.len());
         for (at, origin) in copies {
             let Some(answer) = answers.get_mut(usize::from(at)) else { continue };
+            let position = sent.positions[usize::from(at)] as usize;
             // That leaves the key as it is.
             let value = match std::mem::replace(answer, Answer::Again) {
                 Answer::Framed { span, .. } => Found::Framed { block: self.last_block(), span },
                 Answer::Value { value, .. } => Found::Value(value),
+                Answer::Unchanged if self.rounds.is_withdrawn(position) => {
+                    self.found[position].clone()
+                }
                 _ => continue,
             };
-            let position = sent.positions[usize::from(at)] as usize;
             let key_search = &mut self.search.per_key[position];
             if key_search.stage == Stage::Sent(id) {
                 key_search.stage = Stage::AtHolder;

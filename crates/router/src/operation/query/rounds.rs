@@ -48,7 +48,8 @@ struct Known {
 pub(super) struct Rounds {
     pub is_snapshot: bool,
     at_first: Heard,
-    at_latest: Heard,
+    /// What had been heard at the start of each later round.
+    at_later: Vec<Heard>,
     /// The last request before each round but the first.
     borders: Vec<RequestId>,
     parts: Vec<Part>,
@@ -72,8 +73,8 @@ impl Rounds {
             is_snapshot,
             has_young_part,
             times: None,
-            at_first: heard.clone(),
-            at_latest: heard,
+            at_first: heard,
+            at_later: Vec::new(),
             borders,
             parts,
             per_key,
@@ -116,9 +117,15 @@ impl Rounds {
         self.has_young_part || self.times.is_some_and(Times::is_empty)
     }
 
+    /// What had been heard before the first round, if each of these keys is being asked for again.
+    pub fn heard_before(&self, positions: &[u32]) -> &[u64] {
+        let are_withdrawn = positions.iter().all(|&at| self.is_withdrawn(at as usize));
+        if are_withdrawn { self.at_first.indexes() } else { &[] }
+    }
+
     #[inline]
     pub fn has_heard(&self, entry: Entry) -> bool {
-        self.at_latest.includes(entry)
+        self.at_first.includes(entry)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -163,7 +170,7 @@ impl Rounds {
         let changed = if self.is_snapshot { origin.changed() } else { origin.joint() };
         match self.at_first.includes(changed) {
             true => 0,
-            false => self.latest() + Round::from(!self.at_latest.includes(changed)),
+            false => 1 + self.at_later.partition_point(|heard| !heard.includes(changed)) as Round,
         }
     }
 
@@ -233,7 +240,7 @@ impl Rounds {
         if planted::is_on(Bug::JudgeByLaterNews) {
             self.at_first = heard.clone();
         }
-        self.at_latest = heard;
+        self.at_later.push(heard);
         let round = self.latest();
         positions.iter().for_each(|&position| self.per_key[position].wanted_from = round);
     }

@@ -83,12 +83,16 @@ impl FakeCluster {
         read: &Read,
         answers: &mut [Answer],
     ) -> Option<Box<Lent>> {
-        let (holder, mut copies) = (read.borrow.and(self.holders.get(&server))?, Vec::new());
+        let (holder, mut copies) =
+            (read.borrow.as_ref().and(self.holders.get(&server))?, Vec::new());
         for (at, key) in read.keys.iter().enumerate() {
             let Some((value, age)) = holder.copies.get(key).cloned() else { continue };
             let cell = self.items[key].cell;
             if cell != cell_of(server) {
-                answers[at] = Answer::Value { value, copy: CopyOffer::None };
+                answers[at] = match read.borrow.as_ref()?.has(Origin { cell, age }) {
+                    true => Answer::Unchanged,
+                    false => Answer::Value { value, copy: CopyOffer::None },
+                };
                 copies.push((at as u16, Origin { cell, age }));
             }
         }
