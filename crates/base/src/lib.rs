@@ -1,10 +1,11 @@
-//! The small tools that every layer shares: time, averages, sizes, a token bucket and seeded hash tables,
+//! The small tools that every layer shares: time, averages, sizes, prefetching, a token bucket and seeded hash tables,
 //! and the probes and planted bugs with which the tests are tested.
 //!
 //! Nothing here knows of a message or does I/O.
 
 mod averages;
 pub mod planted;
+mod prefetching;
 pub mod probe;
 mod seeded;
 mod sizes;
@@ -12,6 +13,7 @@ mod time;
 mod token_bucket;
 
 pub use averages::{DecayingAverage, RunningMedian, decay};
+pub use prefetching::{prefetch, prefetch_all};
 pub use seeded::{Seeded, SeededMap, SeededSet};
 pub use sizes::{bytes_from, parse_bytes};
 pub use time::*;

@@ -41,6 +41,12 @@ impl Span {
         Self { start, end: block.len() as u32, value_bytes: value.len() as u32 }
     }
 
+    /// Where it lies once its block has been put behind so many bytes.
+    #[must_use]
+    pub fn behind(self, bytes: usize) -> Self {
+        Self { start: self.start + bytes as u32, end: self.end + bytes as u32, ..self }
+    }
+
     /// The string with its framing.
     #[inline]
     pub fn framed(self) -> Range<usize> {

@@ -11,11 +11,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
-use huddle_base::{Time, UnixMillis, probe};
-use huddle_copies::{Held, Lock};
+use huddle_base::{Time, UnixMillis, prefetch_all, probe};
+use huddle_copies::{Copy, Held, Lock};
 use huddle_wire::KeyHash;
 use huddle_wire::bundles::Lent;
 use huddle_wire::data::{Answer, CopyOffer, Read};
+use huddle_wire::framed::{Span, UNCOPIED_BYTES_MIN, framed_bytes};
 
 use super::Reading;
 use super::answers::{ReadResults, is_within_limits, reply_bytes_max};
@@ -28,6 +29,9 @@ const WAIT_MAX: Duration = Duration::from_millis(50);
 const WAITING_MAX: usize = 512;
 /// Nor does a read of more keys, which bounds the memory that they take. Derived: more than a set has.
 const WAITING_KEYS_MAX: usize = 256;
+/// While a value is copied, the one so many places later is prefetched, up to so many bytes. Guessed, as in the table.
+const FETCH_AHEAD_VALUES: usize = 2;
+const FETCH_AHEAD_BYTES_MAX: usize = 4096;
 
 /// The reads that wait for new values, oldest first.
 #[derive(Default)]
@@ -81,9 +85,13 @@ pub(super) fn look_up(
     let (session, copies) = (held.session(), Vec::with_capacity(count));
     let mut lent = Lent { session, expires_at: UnixMillis::NEVER, copies };
     let (mut room_bytes, mut may_await) = (reply_bytes_max(read), false);
-    for (position, key) in borrowed(read) {
-        let item = KeyHash::of(key);
-        match held.get(item, key) {
+    let mut wanted = Vec::with_capacity(count);
+    wanted.extend(borrowed(read).map(|(_, key)| (KeyHash::of(key), key)));
+    let found = held.get_all(&wanted);
+    let mut block = Vec::with_capacity(likely_block_bytes(&found).min(room_bytes));
+    let mut later = found.iter().flatten().skip(FETCH_AHEAD_VALUES).map(|copy| &copy.value);
+    for (((position, _), &(item, _)), copy) in borrowed(read).zip(&wanted).zip(&found) {
+        match copy {
             Some(_) if room_bytes == 0 => break,
             Some(copy) => {
                 answers[position] = if read.borrow.as_ref().is_some_and(|it| it.has(copy.origin)) {
@@ -91,7 +99,10 @@ pub(super) fn look_up(
                     Answer::Unchanged
                 } else {
                     room_bytes = room_bytes.saturating_sub(copy.value.len());
-                    Answer::Value { value: copy.value.clone(), copy: CopyOffer::None }
+                    later
+                        .next()
+                        .inspect(|it| prefetch_all(&it[..it.len().min(FETCH_AHEAD_BYTES_MAX)]));
+                    answer_from(copy, &mut block)
                 };
                 if !planted::is_on(Bug::LendWithoutExpiry) {
                     lent.expires_at = lent.expires_at.min(copy.expires_at);
@@ -112,8 +123,32 @@ pub(super) fn look_up(
     let rest = Vec::from_iter((0..asked).filter(|&at| matches!(answers[at], Answer::Again)));
     let mut results = look_up(&part_of(read, &rest, room_bytes));
     results.due.iter_mut().for_each(|at| *at = rest[*at]);
-    rest.iter().zip(results.answers).for_each(|(&at, answer)| answers[at] = answer);
-    ReadResults { answers, lent: Some(Box::new(lent)), lent_items: items, may_await, ..results }
+    for (&at, answer) in rest.iter().zip(results.answers) {
+        answers[at] = match answer {
+            Answer::Framed { span, copy } => {
+                Answer::Framed { span: span.behind(block.len()), copy }
+            }
+            other => other,
+        };
+    }
+    block.extend_from_slice(&results.framed);
+    let (framed, lent) = (block.into(), Some(Box::new(lent)));
+    ReadResults { answers, framed, lent, lent_items: items, may_await, ..results }
+}
+
+/// The cell's own values are taken to be like the copies.
+fn likely_block_bytes(found: &[Option<&Copy>]) -> usize {
+    let lengths = found.iter().flatten().map(|copy| copy.value.len());
+    let short = lengths.clone().filter(|&length| length < UNCOPIED_BYTES_MIN);
+    short.map(framed_bytes).sum::<usize>().div_ceil(lengths.count().max(1)) * found.len()
+}
+
+#[inline]
+fn answer_from(Copy { value, .. }: &Copy, block: &mut Vec<u8>) -> Answer {
+    match value.len() < UNCOPIED_BYTES_MIN {
+        true => Answer::Framed { span: Span::append(block, value), copy: CopyOffer::None },
+        false => Answer::Value { value: value.clone(), copy: CopyOffer::None },
+    }
 }
 
 fn part_of(read: &Read, positions: &[usize], room_bytes: usize) -> Read {

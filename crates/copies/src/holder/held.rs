@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
-use huddle_base::{SeededMap, Time, UnixMillis};
+use huddle_base::{SeededMap, Time, UnixMillis, prefetch};
 use huddle_wire::KeyHash;
 use huddle_wire::copies::Session;
 use huddle_wire::snapshot::Origin;
@@ -95,7 +95,22 @@ impl Held {
     /// The item's copy. It is the latest value only if the [session](Self::session) has no fence.
     #[inline]
     pub fn get(&self, hash: KeyHash, key: &[u8]) -> Option<&Copy> {
-        self.of_any_session(hash).filter(|copy| copy.key == key && self.is_current(copy))
+        self.of_any_session(hash).filter(|copy| self.may_answer(copy, key))
+    }
+
+    /// The same for many items, whose cache misses then overlap.
+    pub fn get_all(&self, items: &[(KeyHash, &[u8])]) -> Vec<Option<&Copy>> {
+        let mut copies = Vec::from_iter(items.iter().map(|&(hash, _)| self.of_any_session(hash)));
+        copies.iter().flatten().filter_map(|copy| copy.key.first()).for_each(prefetch);
+        for (copy, &(_, key)) in copies.iter_mut().zip(items) {
+            *copy = copy.filter(|copy| self.may_answer(copy, key));
+        }
+        copies
+    }
+
+    #[inline]
+    fn may_answer(&self, copy: &Copy, key: &[u8]) -> bool {
+        copy.key == key && self.is_current(copy)
     }
 
     /// The present session.

@@ -14,6 +14,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, RoTxn, WithoutTls};
+pub(super) use huddle_base::{prefetch, prefetch_all};
 use rustix::mm::{Advice, madvise};
 
 use super::format::Space;
@@ -129,22 +130,3 @@ pub(super) fn read_ahead(start: *const u8, bytes: usize) {
         madvise(start.wrapping_sub(offset).cast_mut().cast(), offset + bytes, Advice::WillNeed)
     };
 }
-
-/// Has the processor start to load some bytes.
-#[inline]
-pub(super) fn prefetch_all(bytes: &[u8]) {
-    const CACHE_LINE_BYTES: usize = 64;
-    bytes.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-}
-
-#[cfg(target_arch = "x86_64")]
-#[inline]
-pub(super) fn prefetch(value: &impl Into<u64>) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    // SAFETY: every x86-64 processor has the instruction, and it changes nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
-}
-
-#[cfg(not(target_arch = "x86_64"))]
-#[inline]
-pub(super) fn prefetch(_: &impl Into<u64>) {}
