@@ -5,6 +5,7 @@ use huddle_wire::keyspace::Database;
 use huddle_wire::limits::KEY_BYTES_MAX;
 use huddle_wire::step::{Action, Call, Step, WORD_OVERHEAD_BYTES};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 
 use crate::dump::record_call;
 use crate::error::{Error, Limit};
@@ -18,7 +19,7 @@ use crate::words::{is, unknown_subcommand};
 pub struct Command {
     row: &'static Row,
     database: Database,
-    keys: Vec<Bytes>,
+    keys: SmallVec<[Bytes; 1]>,
     words: Vec<Bytes>,
 }
 
@@ -56,7 +57,7 @@ impl Command {
         if count > COMMAND_KEYS_MAX {
             return Err(Limit::KeyCount.into());
         }
-        let mut keys = Vec::with_capacity(count);
+        let mut keys = SmallVec::with_capacity(count);
         for mut key in places.map(|place| words[place].clone()) {
             if key.len() > KEY_BYTES_MAX {
                 return Err(Limit::Key.into());
@@ -89,7 +90,7 @@ impl Command {
     }
 
     /// One step for each key, and how their replies combine. Its row must not run beside the gateway.
-    pub fn into_steps(self) -> (Vec<Step>, Combine) {
+    pub fn into_steps(mut self) -> (Vec<Step>, Combine) {
         let Run::InCells { number, fold, .. } = self.row.run else {
             assert!(!self.row.runs_beside(), "{} has no steps", self.row.name);
             let step = |key: &Bytes| Step { key: key.clone(), action: Action::Call(record_call()) };
@@ -98,6 +99,15 @@ impl Command {
                 Combine(Combining::Running(self.into())),
             );
         };
+        // Most commands have one key, and their one step takes over their words.
+        if self.row.keys == KeyPlaces::First {
+            self.words.remove(0);
+            let action = Action::Call(Call { command: number, words: self.words });
+            return (
+                vec![Step { key: self.keys.remove(0), action }],
+                Combine(Combining::Folding(fold)),
+            );
+        }
         let step = |(position, key): (usize, &Bytes)| {
             let call = Call { command: number, words: self.step_words(position).to_vec() };
             Step { key: key.clone(), action: Action::Call(call) }

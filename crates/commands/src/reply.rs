@@ -4,6 +4,7 @@
 //! bytes, gives a meaning to any bytes, and never panics.
 
 use bytes::{Buf, Bytes};
+use huddle_wire::step::WORD_OVERHEAD_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -122,11 +123,20 @@ impl Reply {
             Self::Integer(1) => Bytes::from_static(&[INTEGER, 2]),
             Self::Status(word) if word == "OK" => Bytes::from_static(&[STATUS, 2, b'O', b'K']),
             _ => {
-                let mut output = Vec::new();
+                let mut output = Vec::with_capacity(self.likely_encoded_bytes());
                 self.put(&mut output);
                 output.into()
             }
         }
+    }
+
+    fn likely_encoded_bytes(&self) -> usize {
+        WORD_OVERHEAD_BYTES
+            + match self {
+                Self::Bulk(string) => string.len(),
+                Self::Array(replies) => replies.iter().map(Self::likely_encoded_bytes).sum(),
+                _ => 0,
+            }
     }
 
     /// Reads what [`Self::encode`] made. Any other bytes give an error reply.

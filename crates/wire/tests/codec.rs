@@ -61,6 +61,7 @@ fn read_reply() -> Reply {
             exists: true,
             told: vec![Told::Reply("large".into()), Told::Reply("".into())],
         },
+        Answer::Told { exists: true, told: vec![Told::Reply("small".into())] },
         Answer::Unchanged,
         Answer::Again,
         Answer::AskLeader,

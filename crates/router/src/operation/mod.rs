@@ -40,11 +40,11 @@ pub(crate) enum Failure {
     Lost,
 }
 
-#[allow(clippy::large_enum_variant, reason = "most are queries, and a box would cost each one")]
+/// The large ones are boxed, since a B-tree moves its entries about.
 pub(crate) enum Operation {
-    Query(Query),
+    Query(Box<Query>),
     Listing(Listing),
-    Commit(Committing),
+    Commit(Box<Committing>),
     Lock(Locking),
 }
 
@@ -71,7 +71,8 @@ impl Operation {
     /// As in [`Router::make_way`](crate::Router::make_way).
     pub fn make_way(&mut self, now: Time, shared: &mut Shared) {
         self.hasten();
-        let Self::Query(Query { search, .. }) = self else { return };
+        let Self::Query(query) = self else { return };
+        let search = &mut query.search;
         for key_search in search.per_key.iter().filter(|it| it.is_under_way()) {
             shared.outages.note_holdup(now, search.began_at, key_search.cell);
         }

@@ -97,7 +97,7 @@ impl Router {
                 continue;
             };
             query.backdate(waiting.arrived_at, shared);
-            self.begin(now, ticket, Operation::Query(query));
+            self.begin(now, ticket, Operation::Query(query.into()));
             self.end_by(ticket, ends_by);
             if waiting.is_hasty {
                 self.hasten(ticket);
@@ -126,7 +126,7 @@ impl Router {
         let commit =
             Committing::new(now, Ticket(self.last_ticket.0 + 1), commit, &mut self.shared)?;
         let ticket = self.take_ticket(commit.len(), self.shared.closings.is_full())?;
-        self.begin(now, ticket, Operation::Commit(commit));
+        self.begin(now, ticket, Operation::Commit(commit.into()));
         self.end_by(ticket, ends_by);
         Ok(ticket)
     }

@@ -13,6 +13,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::de::DeserializeOwned;
 
 use super::{Malformed, Message, from_postcard, put_postcard};
+use crate::ask::Told;
 use crate::data::{Answer, CopyOffer, Read, Reply, ReplyBody, Request, RequestBody};
 use crate::framed::{self, Span, UNCOPIED_BYTES_MIN, framed_bytes};
 use crate::keys::Keys;
@@ -31,6 +32,8 @@ const NOT_A_STRING: u8 = 8;
 const TOLD: u8 = 9;
 const UNCHANGED: u8 = 10;
 const IN_DOUBT: u8 = 11;
+/// The usual case of [`TOLD`]: one reply, for a key that exists. Its length and its bytes follow.
+const TOLD_ONCE: u8 = 12;
 
 /// Far above the limit on a request's keys, so that a cell can refuse a long request with a reply,
 /// and low enough that a frame of empty keys can't make us allocate much. Guessed.
@@ -126,6 +129,7 @@ impl Message for Reply {
         let head_bytes = cursor.0.len().checked_sub(block_bytes).ok_or(Malformed)?;
         let mut head = Cursor(cursor.take(head_bytes)?);
         let (mut answers, mut unread) = (Vec::with_capacity(count), 0..block_bytes);
+        let (whole_head, mut head_copy) = (head.0, None);
         for _ in 0..count {
             match head.0 {
                 &[kind @ (VALUE | VALUE_COPY_ADVISED), ref rest @ ..] => {
@@ -135,6 +139,15 @@ impl Message for Reply {
                     let copy = if kind == VALUE { CopyOffer::None } else { CopyOffer::Advised };
                     unread.start = span.framed().end;
                     answers.push(Answer::Framed { span, copy });
+                }
+                [TOLD_ONCE, rest @ ..] => {
+                    head.0 = rest;
+                    let (length, start) = (head.length()?, head_bytes - head.0.len());
+                    head.take(length)?;
+                    // They may be kept for long, so they share a copy, and not the frame's buffer.
+                    let all = head_copy.get_or_insert_with(|| Bytes::copy_from_slice(whole_head));
+                    let told = vec![Told::Reply(all.slice(start..start + length))];
+                    answers.push(Answer::Told { exists: true, told });
                 }
                 _ => answers.push(take_other_answer(&mut head)?),
             }
@@ -202,6 +215,11 @@ fn put_answer(head: &mut BytesMut, answer: &Answer) {
         Answer::Present => head.put_u8(PRESENT),
         Answer::NotAString => head.put_u8(NOT_A_STRING),
         Answer::Told { exists, told } => {
+            if let (true, [Told::Reply(reply)]) = (exists, &told[..]) {
+                head.put_u8(TOLD_ONCE);
+                head.put_u32_le(reply.len() as u32);
+                return head.extend_from_slice(reply);
+            }
             head.put_u8(TOLD);
             put_postcard(head, &(exists, told));
         }
