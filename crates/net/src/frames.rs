@@ -13,6 +13,7 @@ use huddle_wire::peer::Precedence;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::assembly::Assembly;
 use crate::outbox::{LAST_PIECE, Outbox, PIECE, PROMPT_BYTES_MAX};
 use crate::spare_buffers::ReadBuffer;
 use crate::{Error, LossProbe, tcp_state};
@@ -48,7 +49,7 @@ impl Connection {
         let reader = FrameReader {
             stream: Box::new(reader),
             buffer: ReadBuffer::default(),
-            pieces: Vec::new(),
+            pieces: Assembly::default(),
             usual_bytes: 0,
             frame_bytes_max: FRAME_BYTES_MAX,
         };
@@ -72,7 +73,7 @@ pub struct FrameReader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     buffer: ReadBuffer,
     /// What has come of a frame that is sent in pieces.
-    pieces: Vec<u8>,
+    pieces: Assembly,
     /// A decaying maximum of recent reads, so that the next frame usually takes one system call.
     usual_bytes: usize,
     frame_bytes_max: usize,
@@ -156,11 +157,11 @@ impl FrameReader {
             if !is_piece {
                 return Ok(Some(self.buffer.bytes.split_to(length).freeze()));
             }
-            self.pieces.extend_from_slice(&self.buffer.bytes[..length]);
-            self.buffer.bytes.advance(length);
+            let piece = self.buffer.bytes.split_to(length);
             if header & LAST_PIECE != 0 {
-                return Ok(Some(std::mem::take(&mut self.pieces).into_boxed_slice().into()));
+                return Ok(Some(std::mem::take(&mut self.pieces).finish(&piece)));
             }
+            self.pieces.push(&piece);
             if length == 0 {
                 // A stream of those would never end this turn.
                 return Err(Malformed.into());

@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+mod assembly;
 pub mod clock;
 mod frames;
 #[cfg(test)]
