@@ -122,12 +122,16 @@ impl<'f> Commit<'f> {
         self.replace(key, Some(value), true)
     }
 
-    /// Returns once the changes are durable, with the entries that the tree lacks, and the keys that the
-    /// location cache must drop.
-    pub fn finish(mut self, commits: Commits) -> Result<(Deferred, HashedKeys), DiskError> {
+    /// Returns once the changes are durable, with the entries that the tree lacks, the keys whose packed
+    /// frames are outdated, and the hashes of all the keys that it has changed.
+    pub fn finish(
+        mut self,
+        commits: Commits,
+    ) -> Result<(Deferred, HashedKeys, Vec<u64>), DiskError> {
         self.clean()?;
         self.store_filling()?;
         self.delete_empty_packs()?;
+        let key_hashes = self.entries.keys().map(|name| xxh3_64(&name[1..])).collect();
         let deferred = self.fold_and_defer()?;
         let (transaction, runs_digest) =
             (self.transaction.id() as u64, self.contents.sweep.digest());
@@ -140,7 +144,7 @@ impl<'f> Commit<'f> {
         ]);
         self.store(Space::Summary, &[], &summary)?;
         self.transaction.commit()?;
-        Ok((deferred, self.outdated))
+        Ok((deferred, self.outdated, key_hashes))
     }
 
     fn fold_and_defer(&mut self) -> Result<Deferred, DiskError> {

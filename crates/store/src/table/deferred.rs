@@ -5,10 +5,10 @@
 //! that is in neither these nor the tree is absent, and a scan never has to skip anything.
 
 use bytes::Bytes;
+use huddle_base::prefetch_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::Frame;
-use super::pages::prefetch_all;
 
 /// A block is split at twice this size. Guessed: it is searched from its start, and copied at each change.
 const BLOCK_BYTES: usize = 2 << 10;

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use super::commit::{Commit, Contents, HashedKeys};
 use super::deferred::Deferred;
 use super::inspect::inspect;
-use super::location_cache::LocationCache;
+use super::location_cache::{LeafChanges, LocationCache};
 use super::page_checksums::{self, Earlier};
 use super::pages::Pages;
 use super::replay::replay;
@@ -81,7 +81,8 @@ impl TableFile {
         remove_other_table_files(&context.current, &path)?;
         let mut file = Self::map(context, manifest, found.contents)?;
         let pages = file.last_pages()?;
-        let earlier = Earlier { subtrees: found.leaves, height: 0, pages: &pages, digest };
+        let (subtrees, replaced_pages) = (found.leaves, Default::default());
+        let earlier = &mut Earlier { subtrees, height: 0, pages: &pages, digest, replaced_pages };
         let tree = file.view_of(&pages, earlier, Deferred::default())?;
         let deferred = Arc::new(replay(&runs, &tree, &mut file.contents.packs)?);
         file.view = Some(View { deferred, ..tree });
@@ -160,17 +161,20 @@ impl TableFile {
         let mut commit =
             Commit::new(transaction, self.tree, &mut self.contents, before, &self.steps)?;
         make_changes(&mut commit)?;
-        let (deferred, mut outdated) = commit.finish(commits)?;
+        let (deferred, mut outdated, key_hashes) = commit.finish(commits)?;
         let pages = self.last_pages()?;
-        let earlier = Earlier {
+        let mut earlier = Earlier {
             subtrees: before.iter().map(|view| view.root.clone()).collect(),
             height: before.map_or(0, |view| view.pages.meta.pairs.depth as usize - 1),
             pages: before.map_or(&pages, |view| &view.pages),
             digest,
+            replaced_pages: Default::default(),
         };
-        let view = self.view_of(&pages, earlier, deferred)?;
+        let view = self.view_of(&pages, &mut earlier, deferred)?;
+        let (replaced_pages, page_bytes) = (earlier.replaced_pages, pages.meta.page_bytes);
+        let leaves = LeafChanges { key_hashes, replaced_pages, page_bytes };
         self.former_deferred = self.view.replace(view).map(|view| view.deferred);
-        self.location_cache.advance(pages.meta.transaction, &mut outdated);
+        self.location_cache.advance(pages.meta.transaction, &mut outdated, &leaves);
         Ok(outdated)
     }
 
@@ -186,7 +190,7 @@ impl TableFile {
     fn view_of(
         &self,
         pages: &Arc<Pages>,
-        earlier: Earlier,
+        earlier: &mut Earlier,
         deferred: Deferred,
     ) -> Result<View, DiskError> {
         let root = page_checksums::after_commit(pages, self.contents.digest, earlier)?;

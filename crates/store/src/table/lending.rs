@@ -9,11 +9,12 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use huddle_base::{prefetch, prefetch_all};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::format::{Entry, Frame};
 use super::grouping::{Grouping, SCATTERED_MIN, ScatteredValue, Source};
-use super::pages::{Span, prefetch, prefetch_all};
+use super::pages::Span;
 use super::residency::{self, Residency};
 use super::view::{Location, Place, View};
 use crate::context::Context;

@@ -11,6 +11,8 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{RwLock, RwLockReadGuard};
 
+use rustc_hash::FxHashSet;
+
 use super::place_table::PlaceTable;
 use super::view::Place;
 
@@ -19,7 +21,7 @@ const SHARDS: usize = 64;
 /// Derived: all shards hold about 1.8 million places in 50 MB, which is four times the items in
 /// sets on a server of the shop in docs/sizing.md.
 const SHARD_SLOTS_MAX: usize = 1 << 15;
-/// Guessed: 6 MB. These are dropped at every commit, and what is read in sets gets packed anyway.
+/// Guessed: 6 MB. Every commit looks through these, and what is read in sets gets packed anyway.
 const LEAF_SLOTS_MAX: usize = 1 << 18;
 const NO_COMMIT: u64 = u64::MAX;
 
@@ -31,11 +33,20 @@ pub(super) struct LocationCache {
     places: RwLock<Places>,
 }
 
+/// What a commit has done to the pairs that lie in leaves.
+pub(super) struct LeafChanges {
+    /// The hash of each key that it has set or deleted. Its old pair may still lie in its leaf.
+    pub key_hashes: Vec<u64>,
+    /// The numbers of the pages that its tree no longer has.
+    pub replaced_pages: FxHashSet<u32>,
+    pub page_bytes: usize,
+}
+
 pub(super) struct Places {
     commit: u64,
     /// By key hash: the frames that stay where they are until their own pair changes.
     in_packs: [PlaceTable<SHARD_SLOTS_MAX>; SHARDS],
-    /// Those that any commit may move.
+    /// Those that also move when any other pair of their leaf changes.
     in_leaves: PlaceTable<LEAF_SLOTS_MAX>,
 }
 
@@ -90,13 +101,15 @@ impl LocationCache {
         }
     }
 
-    /// Moves on to `commit`. `changed` has the hash of each key changed or moved since the last.
+    /// Moves on to `commit`. `changed` has the hash of each packed key changed or moved since the last.
     /// Only those that the location cache knew are left in it.
-    pub fn advance<Key>(&self, commit: u64, changed: &mut Vec<(u64, Key)>) {
+    pub fn advance<Key>(&self, commit: u64, changed: &mut Vec<(u64, Key)>, leaves: &LeafChanges) {
         self.commit.store(NO_COMMIT, Ordering::Relaxed);
         let Ok(mut places) = self.places.write() else { return };
         changed.retain(|(hash, _)| places.in_packs[*hash as usize % SHARDS].remove(*hash));
-        places.in_leaves = PlaceTable::default();
+        leaves.key_hashes.iter().for_each(|&hash| _ = places.in_leaves.remove(hash));
+        let page_of = |start: u64| (start >> leaves.page_bytes.ilog2()) as u32;
+        places.in_leaves.remove_all(|start| leaves.replaced_pages.contains(&page_of(start)));
         places.commit = commit;
         drop(places);
         self.commit.store(commit, Ordering::Relaxed);
@@ -114,15 +127,19 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_keeps_only_the_packed_values_that_it_left_alone() {
-        let (location_cache, found) =
-            (LocationCache::new(7), [place(1, true), place(2, true), place(3, false)]);
+    fn a_commit_keeps_only_the_places_that_it_left_alone() {
+        let found =
+            [(1, true), (2, true), (3, false), (4, false), (5, false)].map(|it| place(it.0, it.1));
+        let location_cache = LocationCache::new(7);
         location_cache.insert(7, &found);
-        location_cache.advance(8, &mut vec![(found[1].0, ())]);
+        let (key_hashes, replaced_pages) = (vec![found[2].0], FxHashSet::from_iter([1, 6]));
+        let leaves = LeafChanges { key_hashes, replaced_pages, page_bytes: 64 };
+        location_cache.advance(8, &mut vec![(found[1].0, ())], &leaves);
         location_cache.insert(7, &found);
 
         assert!(location_cache.of_commit(7).is_none());
         let places = location_cache.of_commit(8).unwrap();
-        assert_eq!(found.map(|(hash, _)| places.get(hash)), [Some(found[0].1), None, None]);
+        let expected = [Some(found[0].1), None, None, None, Some(found[4].1)];
+        assert_eq!(found.map(|(hash, _)| places.get(hash)), expected);
     }
 }

@@ -14,7 +14,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use twox_hash::XxHash3_64;
 
 use super::format::Space;
@@ -92,13 +92,15 @@ pub(super) struct Earlier<'a> {
     /// The commit that they are of. It keeps LMDB from reusing them.
     pub pages: &'a Pages,
     pub digest: u64,
+    /// Those of its pages that the new tree has been found to lack.
+    pub replaced_pages: FxHashSet<u32>,
 }
 
 /// The root of a commit whose pairs have this digest.
 pub(super) fn after_commit(
     pages: &Pages,
     digest: u64,
-    mut earlier: Earlier,
+    earlier: &mut Earlier,
 ) -> Result<ExpectedPage, DiskError> {
     let (depth, root) = (pages.meta.pairs.depth as usize, pages.meta.pairs.root);
     require((1..=DEPTH_MAX).contains(&depth) && root >> 32 == 0, "a tree has a bad root")?;
@@ -152,6 +154,7 @@ impl Earlier<'_> {
     fn descend(&mut self) -> Result<(), DiskError> {
         for replaced in std::mem::take(&mut self.subtrees) {
             let page = replaced.check_file(self.pages)?;
+            self.replaced_pages.insert(replaced.number);
             if replaced.is_leaf() {
                 self.digest = self.digest.wrapping_sub(page.digest()?);
             }

@@ -14,7 +14,6 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use heed::types::Bytes as Raw;
 use heed::{Database, Env, RoTxn, WithoutTls};
-pub(super) use huddle_base::{prefetch, prefetch_all};
 use rustix::mm::{Advice, madvise};
 
 use super::format::Space;

@@ -6,7 +6,9 @@
 //! Invariant: a hash has at most one entry, which is in the *window* of slots that begins at its own. A full
 //! window evicts, so chosen keys can cause misses, but no long search.
 
-use super::pages::{Span, prefetch};
+use huddle_base::prefetch;
+
+use super::pages::Span;
 
 /// Derived: while half of the slots are free, under one place in 1,000 is evicted.
 const WINDOW_SLOTS: usize = 16;
@@ -80,6 +82,16 @@ impl<const SLOTS_MAX: usize> PlaceTable<SLOTS_MAX> {
         let removed = window.iter_mut().find(|it| it.is_of(key_hash)).map(std::mem::take);
         self.count -= usize::from(removed.is_some());
         removed.is_some()
+    }
+
+    /// Removes each place for whose start `is_gone` holds.
+    pub fn remove_all(&mut self, is_gone: impl Fn(u64) -> bool) {
+        for slot in
+            self.slots.iter_mut().filter(|it| !it.is_free() && is_gone(it.span >> LENGTH_BITS))
+        {
+            *slot = Slot::default();
+            self.count -= 1;
+        }
     }
 
     fn put(&mut self, slot: Slot) {

@@ -86,6 +86,16 @@ fn a_start_finds_the_same_changes_deferred_wherever_the_sweep_had_got_to() {
 }
 
 #[test]
+fn values_that_were_read_before_a_commit_are_read_rightly_after_it() {
+    let mut run = Run::full();
+    for changes in [1, 10, 100, 1000].repeat(5) {
+        run.check();
+        run.change(changes, KEYS);
+    }
+    run.check();
+}
+
+#[test]
 fn a_few_keys_that_change_again_and_again_do_not_grow_the_file_for_ever() {
     let mut run = Run::full();
     let [early, late] = [500, 2000].map(|commits| {
