@@ -77,6 +77,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [follower-reads-and-copies](follower-reads-and-copies.md) | How do several readers never go back in time? |
 | [agreed-time](agreed-time.md) | How is one wrong clock kept from expiring keys? |
 | [expiry](expiry.md) | How does a key expire for good, whatever the clocks do? |
+| [missing-keys](missing-keys.md) | How do keys that don't exist gather with their set? |
 | [scripts](scripts.md) | How do Lua and `WATCH` work on an item that may move, with no Lua on the servers? |
 | [scripts-on-any-keys](scripts-on-any-keys.md) | How does a script find its keys as it goes, and keep the order of times? |
 | [commands](commands.md) | How is a command defined in one place, and how do old log entries keep their effect? |

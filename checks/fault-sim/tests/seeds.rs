@@ -46,6 +46,7 @@ fn every_promise_holds_and_the_rare_paths_run() {
         "cell: served on a reader's proof",
         "cell: an offer was invited",
         "cell: an ask found no room",
+        "cell: a missing key kept its place",
         "cell: payload found no room",
         "cell: a write found no room",
         "cell: it became the home of more slots",

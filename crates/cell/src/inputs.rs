@@ -64,6 +64,9 @@ impl Cell {
                     leader.ledger.observe(now, summary, items)
                 });
             }
+            (CellMessage::Missed(keys), Some(_)) => {
+                keys.iter().for_each(|key| self.traffic.absences.name(key))
+            }
             (CellMessage::Directive(directive), Some(leader)) => leader.direct(now, directive),
             (CellMessage::DirectiveWithShare { directive, share_items }, Some(leader)) => {
                 leader.ledger.set_share(share_items);

@@ -275,6 +275,7 @@ impl Cell {
             leader.backpressure.note_served(now, self.traffic.evidence.items_served);
             leader.advance(now, &mut self.context);
         }
+        self.traffic.absences.advance(now, &mut self.context, self.leader.as_ref());
         self.context.end_round_if_due(now, false);
         // Only now, so that the cell's own entries get their share of the room that has come free.
         self.writing().propose_backlog(now);

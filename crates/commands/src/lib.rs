@@ -78,8 +78,8 @@ pub use reply::Reply;
 pub use row::{KeyPlaces, Row};
 pub use running::{growth_bytes_max, is_blind, needs_value, only_reads, page_bytes_max};
 pub use stored::{
-    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_watched_placeholder,
-    placeholder, watched_placeholder,
+    HEAD_BYTES_MAX, HEAD_BYTES_MIN, Layout, Stored, is_placeholder, is_sought_placeholder,
+    is_watched_placeholder, placeholder, sought_placeholder, watched_placeholder,
 };
 pub use table::{category_of, find, rows};
 pub use tree::{NO_PAGES, Pages};

@@ -20,6 +20,8 @@ const IS_PLACEHOLDER: u8 = 4;
 const IS_SET: u8 = 8;
 /// Only of a placeholder.
 const IS_WATCHED: u8 = 16;
+/// Only of a placeholder.
+const IS_SOUGHT: u8 = 32;
 /// The top two bits are the [`Layout`]. Unless that is plain, a list has neither a hash's flag nor a set's, and a
 /// sorted set has both.
 const LAYOUT_SHIFT: u32 = 6;
@@ -39,6 +41,18 @@ pub fn watched_placeholder(expires_at: UnixMillis) -> Vec<u8> {
     let mut bytes = placeholder(expires_at);
     bytes[0] |= IS_WATCHED;
     bytes
+}
+
+/// A placeholder for a key that keeps being read.
+pub fn sought_placeholder(expires_at: UnixMillis) -> Vec<u8> {
+    let mut bytes = placeholder(expires_at);
+    bytes[0] |= IS_SOUGHT;
+    bytes
+}
+
+/// Whether `bytes` are a placeholder for a key that keeps being read.
+pub fn is_sought_placeholder(bytes: &[u8]) -> bool {
+    is_placeholder(bytes) && bytes[0] & IS_SOUGHT != 0
 }
 
 /// Whether `bytes` are a placeholder that a watch relies on.

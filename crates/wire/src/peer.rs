@@ -158,6 +158,8 @@ pub enum CellMessage {
     /// From a follower to its leader: queries that the follower served, as the cell encodes them, and
     /// how many items it has served in all since the last such message.
     Evidence { queries: Bytes, items_served: u64 },
+    /// From a follower: keys that keep being read, though they don't exist.
+    Missed(Vec<Bytes>),
     /// From a follower to its leader: a router has had no answer from the leader for so long.
     LeaderUnreachable { silent_for: Duration },
     /// From the coordinator.

@@ -56,7 +56,7 @@ pub(super) struct ReadResults {
     pub answers: Vec<Answer>,
     /// The block that the framed ones lie in.
     pub framed: Bytes,
-    /// The hashes of the items whose value, or a part of it, is in the answers, in order.
+    /// The hashes of the items whose value, or a part of it, is in the answers, and of the placeholders, in order.
     pub served: Vec<KeyHash>,
     /// The positions of the items whose expiry has passed. Their answer is to ask the leader.
     pub due: Vec<usize>,
@@ -181,9 +181,12 @@ pub(super) fn look_up(
             Err(pointer) => not_owned(unowned(Some(pointer))),
         };
         let mut stored = match stored {
-            Ok(stored) => stored.filter(|it| !commands::is_placeholder(it)),
+            Ok(stored) => stored,
             Err(redirect) => return Answer::Redirect(redirect),
         };
+        if stored.take_if(|it| commands::is_placeholder(it)).is_some() && read.wants_values {
+            served.push(key.hash);
+        }
         let wall_time = stored.as_deref().map_or(time.now, |it| time.of(it));
         let is_due = stored.take_if(|it| Stored::parse(it).is_due(wall_time)).is_some();
         if is_due && !planted::is_on(Bug::ExpireOnOwnClock) {
@@ -239,7 +242,7 @@ pub(super) fn look_up(
 }
 
 /// The time of day as of which the table shows items as expired. One that is far ahead is of a clock that has been set back.
-fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
+pub(super) fn time_of_state(now: UnixMillis, expired_through: Option<UnixMillis>) -> UnixMillis {
     let near = expired_through.filter(|&it| it < now.plus(CLOCK_SKEW_MILLIS_MAX));
     near.map_or(now, |it| it.plus(1).max(now))
 }

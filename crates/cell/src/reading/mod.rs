@@ -9,6 +9,7 @@
 //! The cell answers reads itself, here, and so may a [`Reader`] on another thread. Both use
 //! `answers`, which changes nothing. Both may add copies of other cells' items (`lending`).
 
+mod absences;
 mod answers;
 mod checks;
 mod fence_news;
@@ -28,6 +29,7 @@ use huddle_wire::policy::Summary;
 use huddle_wire::word::Word;
 use huddle_wire::{KeyHash, Placement};
 
+use self::absences::{Absences, missed_keys};
 use self::answers::{Holdings, ReadAuthority, ReadResults, ReadTime};
 pub use self::checks::Arrival;
 pub(crate) use self::checks::{Question, Unchecked};
@@ -92,6 +94,7 @@ pub(crate) struct Traffic {
     pub meter: Meter,
     pub gathered: GatheredSets,
     pub evidence: Evidence,
+    pub absences: Absences,
     /// Routers' questions without keys that it has answered.
     pub pings: u64,
     advised: Advised,
@@ -103,6 +106,7 @@ impl Traffic {
             meter: Meter::default(),
             gathered: GatheredSets::default(),
             evidence: Evidence::default(),
+            absences: Absences::default(),
             pings: 0,
             advised: Advised::default(),
         }
@@ -345,6 +349,7 @@ impl Reading<'_> {
         );
         self.traffic.pings += u64::from(answers.is_empty());
         self.unchecked.count_answers(&answers);
+        self.traffic.absences.count_misses(now, &missed_keys(read, &answers));
         let word = self.word(read);
         self.context.reply(requester, ReplyBody::Read { answers, framed, news, dates, word, lent });
         self.bundles.count_read(now, read.summary.as_ref(), served.len(), &lent_items);

@@ -25,10 +25,12 @@ use huddle_base::{SeededSet, Time, WallClock, probe};
 use huddle_copies::{Held, Lock};
 use huddle_store::{Fetch, FrozenTable};
 use huddle_wire::data::{Answer, CopyOffer, Read, ReadMode, Refusal, Reply, ReplyBody, Request};
+use huddle_wire::keys::Keys;
 use huddle_wire::policy::Summary;
 use huddle_wire::word::Word;
 use huddle_wire::{CellId, KeyHash, MoveId, RequestId, ServerId};
 
+use super::absences::missed_keys;
 use super::answers::{self, Holdings, ReadAuthority, ReadResults, ReadTime};
 use super::checks::{Arrival, Arrivals, Question};
 use super::fence_news::LoggedFences;
@@ -89,6 +91,7 @@ pub struct Served {
     summary: Option<Summary>,
     items: Vec<KeyHash>,
     lent_items: Vec<KeyHash>,
+    missed: Keys,
     /// Items of other reads, which count as load but aren't shown to the ledger.
     more_items: u64,
     /// These include those other reads.
@@ -146,8 +149,10 @@ impl Cell {
 
     /// Takes note of a read that a reader has answered.
     pub fn handle_served(&mut self, now: Time, served: Served) {
-        let Served { summary, items, lent_items, more_items, visits, pings, value_bytes } = served;
+        let Served { summary, items, missed, lent_items, more_items, visits, pings, value_bytes } =
+            served;
         self.traffic.pings += pings;
+        self.traffic.absences.count_misses(now, &missed);
         self.waiting_reads.count_vouched(visits);
         self.bundles.count_read(now, summary.as_ref(), items.len(), &lent_items);
         let items_served = (items.len() + lent_items.len()) as u64 + more_items;
@@ -259,6 +264,7 @@ impl Reader {
         let served = Served {
             summary,
             items: served,
+            missed: missed_keys(read, &answers),
             lent_items,
             more_items: 0,
             visits: 1,

@@ -48,7 +48,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use backup::{Backup, BackupCommand, BackupStage, Cut, PagePlan};
 pub(crate) use changes::Changes;
 pub(crate) use command::{Applied, Capacity, Command, NO_VERSION, Step, Touched};
-pub(crate) use commits::{CommitCommand, Locks, Setting, Sharing, distinct_keys, expiry_behind};
+pub(crate) use commits::{
+    CommitCommand, Locks, SOUGHT_MILLIS, Setting, Sharing, distinct_keys, expiry_behind,
+};
 use commits::{Outcomes, Shares};
 pub(crate) use home::{CrowdedSlot, NoHandover, plan_handover};
 pub(crate) use items::Location;

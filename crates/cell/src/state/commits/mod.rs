@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::locks::{Locks, Sharing};
 pub(crate) use self::outcomes::Outcomes;
-pub(crate) use self::running::{distinct_keys, expiry_behind};
+pub(crate) use self::running::{SOUGHT_MILLIS, distinct_keys, expiry_behind};
 pub(crate) use self::shares::Shares;
 use super::{Applied, Applier};
 
@@ -57,6 +57,11 @@ pub(crate) enum CommitCommand {
     },
     /// Deletes those of these items that still have these versions.
     Evict(Vec<(Bytes, u64)>),
+    /// Gives placeholders to those of these keys that don't exist.
+    KeepPlaces {
+        keys: Vec<Bytes>,
+        setting: Setting,
+    },
 }
 
 /// What the leader knew as it proposed a share, so that every replica runs it alike.
@@ -81,6 +86,7 @@ impl CommitCommand {
         match self {
             Self::Expire { keys, .. } => keys.iter().map(|(key, _)| &key[..]).collect(),
             Self::Evict(items) => items.iter().map(|(key, _)| &key[..]).collect(),
+            Self::KeepPlaces { keys, .. } => keys.iter().map(|key| &key[..]).collect(),
             _ => self.share().iter().flat_map(|it| it.commit.keys()).map(|key| &key[..]).collect(),
         }
     }
@@ -110,6 +116,10 @@ impl Applier<'_> {
             }
             CommitCommand::Evict(items) => {
                 self.evict(&items);
+                None
+            }
+            CommitCommand::KeepPlaces { keys, setting } => {
+                self.keep_places(&keys, setting);
                 None
             }
             CommitCommand::Expire { keys, wall_time } => {

@@ -10,7 +10,8 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{SeededMap, UnixMillis, probe};
 use huddle_commands::trees::whole_bytes;
 use huddle_commands::{
-    Keys, Limit, Stored, is_blind, is_placeholder, needs_value, placeholder, watched_placeholder,
+    Keys, Limit, Stored, is_blind, is_placeholder, is_sought_placeholder, needs_value, placeholder,
+    sought_placeholder, watched_placeholder,
 };
 use huddle_store::HEADS_ONLY;
 use huddle_wire::commit::shares::{CommitId, Outcome, Share};
@@ -32,6 +33,8 @@ const WORK_BYTES_MAX: usize = REPLY_BYTES_MAX;
 /// How long a placeholder is kept. Guessed: an item that isn't asked for again within a minute is read
 /// too seldom for its place to be worth much. Nor does a watch last longer.
 const PLACEHOLDER_MILLIS: i64 = 60_000;
+/// How long one is kept for a key that keeps being read. Guessed: renewing it costs far less than its reads.
+pub(crate) const SOUGHT_MILLIS: i64 = 600_000;
 /// So few positions are compared with each other, to spare them a hash table. Guessed.
 const FEW_POSITIONS: usize = 8;
 
@@ -122,7 +125,8 @@ fn first_expiry(commit: &Commit, keys: &[RunKey<'_>], places: &[u32]) -> UnixMil
 /// If this is a placeholder, the latest expiry of an item whose place it can have taken.
 pub(crate) fn expiry_behind(stored: &[u8]) -> Option<UnixMillis> {
     let own = is_placeholder(stored).then(|| Stored::parse(stored).expires_at)??;
-    Some(own.plus(-PLACEHOLDER_MILLIS - 1))
+    let life = if is_sought_placeholder(stored) { SOUGHT_MILLIS } else { PLACEHOLDER_MILLIS };
+    Some(own.plus(-life - 1))
 }
 
 /// Each key of a commit, once.
@@ -331,6 +335,25 @@ impl Applier<'_> {
     pub(super) fn expire_keys(&mut self, keys: &[(Bytes, Option<MoveId>)], wall_time: UnixMillis) {
         for (key, proof) in keys {
             let _it_may_have_moved = self.find_for_change(ItemKey::new(key), *proof, wall_time);
+        }
+    }
+
+    /// Gives those of the keys that don't exist a placeholder, or renews it. A watch may rely on its version.
+    pub(super) fn keep_places(&mut self, keys: &[Bytes], setting: Setting) {
+        let value = sought_placeholder(setting.wall_time.plus(SOUGHT_MILLIS));
+        for key in keys.iter().map(|key| ItemKey::new(key)) {
+            let header = State::header(self.table, key);
+            let old = header.and_then(Header::owned);
+            let is_absent = match old {
+                Some(item) => !item.exists,
+                None => self.state.find_unowned_with(header, key, None) == Location::Absent,
+            };
+            let version = old.filter(|it| it.value_bytes.is_some()).map(|it| it.version);
+            let fits = self.fits(charge_bytes(key.bytes, Some(&value)), setting.room_bytes);
+            if is_absent && fits && !self.state.shares.locks().has(key.bytes) {
+                probe::hit("cell: a missing key kept its place");
+                self.store(key, old, Some(&value), version);
+            }
         }
     }
 

@@ -51,6 +51,8 @@ const LATER: [UnixMillis; 2] = [UnixMillis(2), UnixMillis(1 << 40)];
 
 #[derive(Clone, Copy, Default)]
 struct Bounds {
+    /// Whether a missing key may be given a placeholder, which counts as a write.
+    is_sought: bool,
     /// How many offers of the item are made.
     moves: u8,
     writes: u8,
@@ -128,6 +130,7 @@ impl Cluster {
                     self.prepares += u8::from(!was_locked);
                     self.prepared.get_or_insert((cell, index));
                 }
+                (CommitCommand::KeepPlaces { .. }, _) => self.writes += 1,
                 (CommitCommand::Expire { .. }, _)
                     if self.indexes[usize::from(cell.0)] > index
                         && self.ask(cell, None) == Ok(None) =>
@@ -374,6 +377,13 @@ impl Model for Bounds {
                     propose(write(&Operation::Delete, proof));
                 }
             }
+            if self.is_sought && cluster.writes < self.writes {
+                let setting = Setting { room_bytes: u64::MAX, ..Setting::default() };
+                propose(Command::Commit(CommitCommand::KeepPlaces {
+                    keys: vec![KEY.into()],
+                    setting,
+                }));
+            }
             let may_prepare =
                 cluster.prepares < self.prepares && cluster.prepared.is_none_or(|it| it.0 == cell);
             for proof in cluster.proofs_for(cell).filter(|_| may_prepare) {
@@ -504,6 +514,14 @@ fn a_key_expires_and_is_written_again_while_it_moves_and_its_slot_changes_hands(
     let bounds = Bounds { expires: true, ..Bounds::default() };
     explore(Bounds { moves: 2, writes: 2, ..bounds }).assert_properties();
     explore(Bounds { moves: 1, writes: 2, handovers: 1, ..bounds }).assert_properties();
+}
+
+#[test]
+fn a_missing_key_gets_a_placeholder_while_it_is_written_and_moves_and_its_slot_changes_hands() {
+    let bounds = Bounds { is_sought: true, moves: 1, writes: 2, ..Bounds::default() };
+    explore(Bounds { moves: 2, ..bounds }).assert_properties();
+    explore(Bounds { writes: 1, prepares: 1, ..bounds }).assert_properties();
+    explore(Bounds { handovers: 1, is_in_parts: true, ..bounds }).assert_properties();
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Keys that don't exist gather with the rest of their set.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use huddle_wire::Settings;
+
+use crate::shop::{ITEMS, Shop};
+
+const MISSING: Range<u32> = ITEMS.end..ITEMS.end + 20;
+const PAGE: Range<u32> = MISSING.end - 100..MISSING.end;
+
+/// Reads the page ten times a second, until it has stayed on two servers for five seconds.
+fn gather_page(shop: &mut Shop) {
+    let mut fanouts = Vec::new();
+    while fanouts.len() < 50 || fanouts.iter().rev().take(50).any(|&it| it > 2) {
+        assert!(fanouts.len() < 1200, "{:?}", Vec::from_iter(fanouts.iter().step_by(20)));
+        fanouts.push(shop.read(PAGE));
+        shop.run(Duration::from_millis(100));
+    }
+}
+
+fn stored_bytes(shop: &Shop) -> u64 {
+    shop.map().live_cells().map(|(cell, _)| shop.status_of(cell).bytes).sum()
+}
+
+#[test]
+fn a_page_with_a_fifth_of_its_keys_missing_gathers_and_shows_later_writes() {
+    let mut shop = Shop::open_with(42, 42, Settings::default());
+    assert!(shop.read(PAGE) >= 13);
+    gather_page(&mut shop);
+    shop.write(MISSING);
+    shop.read(PAGE);
+    shop.delete(MISSING);
+    gather_page(&mut shop);
+}
+
+#[test]
+fn missing_keys_take_room_only_while_they_are_read() {
+    let mut shop = Shop::open_with(6, 6, Settings::default());
+    let before = stored_bytes(&shop);
+    shop.read(MISSING);
+    shop.run(Duration::from_secs(2));
+    assert_eq!(stored_bytes(&shop), before, "one miss is worth no placeholder");
+    for _ in 0..15 * 60 {
+        shop.read(MISSING);
+        shop.run(Duration::from_secs(1));
+    }
+    assert!(stored_bytes(&shop) > before);
+    assert_eq!(shop.read(MISSING), 1);
+    shop.run(Duration::from_secs(12 * 60));
+    assert_eq!(stored_bytes(&shop), before);
+}
