@@ -26,7 +26,8 @@ Where an option lost by argument and was never built, its entry says so.
 | [copy-choice](copy-choice.md) | Which items does a router copy? |
 | [best-sellers](best-sellers.md) | Why did one cell set the peak of `tallow`, and what do copies give 400 routers? |
 | [bundle-policy](bundle-policy.md) | Which copies does an owner buy for a server, and which does that keep? |
-| [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? |
+| [holding-bundles](holding-bundles.md) | How do servers hold millions of copies cheaply, and what does one cost? |
+| [mirrors](mirrors.md) | Who should hold copies when there are hundreds of routers? Bundles have replaced this. |
 | [loud-copies](loud-copies.md) | What sets the p99 when a set turns loud, and how do gateways' copies carry it? |
 | [written-loud-sets](written-loud-sets.md) | Why did a loud set that is also written collapse its cell? |
 | [loud-onset](loud-onset.md) | Why did reads fail in a loud set's first seconds, and stall when a gateway died? |

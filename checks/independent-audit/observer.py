@@ -155,6 +155,8 @@ class PipelineObserver(Observer):
 class CopyObserver(Observer):
     """Reads sets that share keys. It is the only client, so all its keys can be of one group."""
 
+    holders = ()  # the servers that get copies of the shared keys
+
     def probe(self):
         rng, shared = random.Random(1), [f"fan:0:shared:{n}" for n in range(3)]
         sets = [[f"fan:0:{first}:{n}" for n in range(16)] for first in range(12)]
@@ -163,6 +165,8 @@ class CopyObserver(Observer):
                 self.gateways[0], "MSET", *[w for key in keys + shared for w in (key, self.client.fresh(40))]
             )
             self.client.call(self.gateways[0], "HUDDLE.MOVE", number % self.cells, *keys)
+        for holder in self.holders:
+            self.client.call(self.gateways[0], "HUDDLE.BUNDLE", holder, *shared)
         while not self.stopping.wait(0.003):
             gateway, start, said, dice = rng.choice(self.gateways[:2]), time.time(), None, rng.random()
             if dice < 0.01:

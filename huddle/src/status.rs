@@ -126,7 +126,7 @@ fn write_savings(output: &mut impl Write, status: &Status) -> io::Result<()> {
     let (Visits { if_hashed, spent_on_moves, .. }, net) = (visits, visits.net_saved());
     writeln!(
         output,
-        "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves"
+        "saved        {net:.0} of hashing's {if_hashed:.0} visits a second, after {spent_on_moves:.0} spent on moves and copies"
     )
 }
 

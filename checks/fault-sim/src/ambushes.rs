@@ -1,7 +1,7 @@
 //! Freezes and cuts that are aimed at the messages about copies, since chance seldom hits those moments.
 //!
 //! A leader is deposed as it grants. A holder is frozen or cut off as its copy is revoked, and followers
-//! then hear late what their leader has applied. Whatever mirrors and leaders say may be overtaken.
+//! then hear late what their leader has applied. Whatever holders and leaders say may be overtaken.
 
 use huddle_base::probe;
 use huddle_router::Reads;

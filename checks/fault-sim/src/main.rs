@@ -36,7 +36,7 @@ struct Args {
     /// Keep ordering bundles, beside the few that ledgers buy.
     #[arg(long)]
     bundles: bool,
-    /// Pause servers, mirrors and routers with their clocks, alone and together.
+    /// Pause servers and routers with their clocks, alone and together.
     #[arg(long, conflicts_with = "death")]
     freezes: bool,
     /// Aim more freezes and cuts at holders of copies, and at those who grant them.

@@ -113,10 +113,14 @@ def frozen_holders(run):
     write_past_holder(run, stops_clock=True)
 
 
+class BundleObserver(CopyObserver):
+    holders = 2, 5, 8, 11
+
+
 def fanout_with_bundles(run):
     """Fan-out is counted from a capture, while holders answer some or all of each query. No faults."""
     run.start("--servers", 12, "--copies", 0, copies=0)
-    observer = CopyObserver(run.cluster, run.folder, cells=4)
+    observer = BundleObserver(run.cluster, run.folder, cells=4)
     with bundles_in_use(run):
         time.sleep(40)
         run.verdicts["an observer counts the same fan-out (5)"] = observer.finish()

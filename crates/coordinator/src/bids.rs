@@ -130,6 +130,7 @@ impl Bids {
         let seat = |cell| Some(SeatId::new(cell, map.cell(cell)?.seats.seat_of(server)?));
         if let Some(seat) = map.cell_of(server).and_then(seat) {
             self.market.record_shelf(seat, shelf);
+            self.accounting.record_traffic(shelf.traffic());
         }
     }
 

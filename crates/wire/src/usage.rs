@@ -109,7 +109,7 @@ pub struct Visits {
     pub made: f64,
     /// Those that they would have made with hashing.
     pub if_hashed: f64,
-    /// The items moved, times the measured price of a move.
+    /// The permits that moves and copies took, times the measured price of a move.
     pub spent_on_moves: f64,
 }
 

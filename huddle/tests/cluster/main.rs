@@ -6,6 +6,7 @@ mod addresses;
 mod backups;
 mod bad_input;
 mod benchmark;
+mod bundles;
 mod cluster_mode;
 mod commands;
 mod defaults;

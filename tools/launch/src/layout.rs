@@ -12,6 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::Options;
 use crate::ports::{Ports, loopback};
 
+/// With fewer servers there are no panels, and bundles stay small.
+const BUNDLING_SERVERS_MIN: usize = 24;
+/// The memory for all servers' bundles, since they share one machine, and the least for each. Guessed.
+const BUNDLE_MEBIBYTES: usize = 4096;
+const SERVER_BUNDLE_MEBIBYTES_MIN: usize = 32;
+
 const LAYOUT_FILE: &str = "layout.json";
 const MANIFEST_FILE: &str = "cluster.json";
 const FORMAT: u32 = 2;
@@ -221,6 +227,12 @@ impl Layout {
             ("--founders", self.founders.to_string()),
         ] {
             command.extend([option.to_owned(), value]);
+        }
+        if self.servers.len() >= BUNDLING_SERVERS_MIN
+            && !options.server_args.iter().any(|word| word.starts_with("--bundle-memory"))
+        {
+            let share = (BUNDLE_MEBIBYTES / self.servers.len()).max(SERVER_BUNDLE_MEBIBYTES_MIN);
+            command.extend(["--bundle-memory".into(), format!("{share}MiB")]);
         }
         if !options.server_args.iter().any(|word| word.starts_with("--threads")) {
             let share = || huddle_server::default_threads(self.servers.len());

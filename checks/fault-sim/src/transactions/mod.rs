@@ -7,7 +7,7 @@
 //! | seats | takes one, and deletes the others | exactly one exists |
 //! | lists | reads some, and appends its number to some | no cycle (`cycles`) |
 //!
-//! All are strings, so that copies and mirrors answer too. The workload of expiries adds `twins`.
+//! All are strings, so that copies and bundles answer too. The workload of expiries adds `twins`.
 
 mod cycles;
 mod twins;

@@ -11,9 +11,7 @@ mod space;
 mod survival;
 
 use huddle_base::Time;
-use huddle_wire::policy::{
-    BundlePrices, CellPrices, ClusterPrices, Demand, SeatId, ShelfReport, Traffic,
-};
+use huddle_wire::policy::{BundlePrices, CellPrices, ClusterPrices, Demand, SeatId, ShelfReport};
 use huddle_wire::{CellId, Settings};
 
 use self::auction::Auction;
@@ -101,12 +99,7 @@ impl Market {
 
     /// Takes in a server's report on its bundles. Call it once for each report, as it arrives.
     pub fn record_shelf(&mut self, seat: SeatId, report: &ShelfReport) {
-        // Ledgers count all other visits.
-        let traffic = Traffic {
-            visits: report.probes.saturating_add(report.revocations),
-            visits_if_hashed: report.probed_visits_if_hashed,
-            scattered_items: 0,
-        };
+        let traffic = report.traffic();
         self.savings.credit(traffic, self.sampling.share());
         self.sampling.record(traffic);
         self.copies.record(&report.reached);

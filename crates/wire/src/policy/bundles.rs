@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Gain;
+use super::{Gain, Traffic};
 use crate::CellId;
 
 /// One of a cell's three seats, and so whichever server sits there. Seats are numbered densely, cell by cell.
@@ -138,6 +138,14 @@ pub struct ShelfReport {
     pub space_price: f32,
     /// How often its copies were read.
     pub reached: Vec<Reached>,
+}
+
+impl ShelfReport {
+    /// The visits that no ledger counts. A revocation costs as much as one.
+    pub fn traffic(&self) -> Traffic {
+        let visits = self.probes.saturating_add(self.revocations);
+        Traffic { visits, visits_if_hashed: self.probed_visits_if_hashed, scattered_items: 0 }
+    }
 }
 
 /// What routers and ledgers need to know to make bundles.

@@ -1,0 +1,31 @@
+//! Copies of a set on one server.
+
+use huddle_wire::Placement;
+use redis::Commands;
+
+use crate::support::{TestCluster, fetch, fill, keys, wait_until};
+
+#[test]
+fn a_bundle_is_read_in_one_visit_and_is_never_old_with_reading_threads_or_without() {
+    for threads in [1, 2] {
+        let cluster = TestCluster::start_with(6, |options, _| {
+            (options.copies, options.threads) = (Some(0), Some(threads));
+            options.settings.placement = Some(Placement::Hash);
+        });
+        let (mut redis, keys) = (cluster.redis(), keys("page", 30));
+        fill(&mut redis, &keys);
+        assert!(fetch(&mut redis, &keys) >= 2);
+        let order = |holder: u32| redis::cmd("HUDDLE.BUNDLE").arg(holder).arg(&keys).clone();
+        assert!(order(6).query::<u32>(&mut redis).unwrap_err().to_string().contains("no seat"));
+        wait_until("one server answers", || {
+            order(4).query::<u32>(&mut redis).is_ok() && fetch(&mut redis, &keys) == 1
+        });
+        wait_until("the status shows it", || {
+            cluster.servers()[4]["bundles"]["hits"].as_u64() > Some(0)
+        });
+        for round in 0..5 {
+            redis.mset::<_, _, ()>(&Vec::from_iter(keys.iter().map(|key| (key, round)))).unwrap();
+            assert_eq!(redis.mget::<_, Vec<u32>>(&keys).unwrap(), [round; 30]);
+        }
+    }
+}
