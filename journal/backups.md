@@ -26,8 +26,41 @@ nightly backups would have packed them by hash. Such reads now take a way that i
 Sizes aren't known beforehand, and 1,024 keys may weigh 1 GiB. The tool sizes each page by the last one,
 aiming at 1 MiB. If that is wrong, the gateway drops the query at 4 MiB and lists an eighth as many.
 
-An interrupted run starts again, and resumes nothing. A resumed backup would hold values from before it
-began, and a resumed restore would have to trust that nothing had changed meanwhile.
+[Snapshots](snapshots.md) later made a backup of one instant, read cell by cell.
+
+## Scaling
+
+At the target, one process with eight connections would take 3.6 hours for a backup of 4.1 TB, and 3 to 19 hours for a restore. Neither could resume.
+
+| option | what we found |
+|---|---|
+| Each server writes its own part | It scales by itself, but needs storage that all servers can reach, and credentials for it on each. Not built. |
+| A folder with a file for each cell | A folder can't take another's place atomically on every file system, nor be copied as one thing. One process gains nothing from it. Not built. |
+| **One file for each process, and *shards* for several** | Chosen. Pages are compressed side by side, and only the append takes a lock. |
+
+Shards must share an instant. If each began one under an agreed name, a late shard could begin a second, and all would succeed with a set that can't be restored. So one process holds the instant, and its exit code
+speaks for all. A new shard never replaces an old one, since its siblings may fail.
+
+Each frame ends with its part's bookmark, so a draft is its own record of progress. `--resume` is not the default, because the result lacks writes that were confirmed before that command began.
+Cells wait for a silent backup about as long as it has run, which is what starting again would cost, unless something waits for them. A restore doesn't resume: it would have to trust that nothing has changed.
+
+`scripts/backup_speed.py PROGRAM --items 500000` on one machine of 32 cores, with 48 servers and 1 GB of items, in seconds. Three runs each, alternately. Those in brackets waited minutes in all for their host's CPUs.
+
+| | 0.5 | 0.6 | gain, best against best |
+|---|---|---|---|
+| backup, one disk for all | (4.87), (1.73), 1.36 | (1.46), 1.20, 1.24 | 1.1 |
+| restore, one disk for all | (10.6), (9.46), 6.37 | (6.54), 5.45, 4.55 | 1.4 |
+| backup, in memory; 0.6 with four gateways | (1.41), (1.64), 1.19 | (1.54), 0.65, 0.70 | 1.8 |
+| restore, in memory; likewise | (7.80), (6.57), 4.08 | (3.65), 2.74, 2.62 | 1.6 |
+
+**We had aimed at five times, and missed.** We had taken 0.5 for one slow stream, but on a quiet machine its eight connections already move 740 MB a second, and keep 8 to 13 cores busy in a restore.
+
+- A restore sends 7.2 GB to the disk: three logs and three tables. The disk takes 2.1 GB a second of long writes, so 4.55 s is 76% of its limit, and 5.45 s is 61%.
+- A restore takes about 60 s of CPU, four fifths of it in servers, so 32 cores need 1.9 s. The profile is flat. Dropping the round that asks for versions would help most, and would reopen [bug 90](bugs/90-late-write-of-a-restore.md).
+- A backup takes 8.5 s of CPU, against 6.0, for a file of half the size. It is at neither limit: the disk needs 0.25 s, and so do the cores. We didn't find out what it waits for. In so short a run, half of the tool's time is in the kernel, much of it for new memory.
+
+Afterwards we made the tool read replies 128 KiB at a time, and not 8, and keep its compressors. That wasn't timed on the quiet machine.
+Shards are what should make the time fall with more machines. They are tested as processes of one machine, and were never timed on several.
 
 ## What is dangerous is a backup that succeeds
 
@@ -67,8 +100,8 @@ confirmed before it began, and sent before it ended. It catches the planted bug 
 
 ## Known limits
 
-- Everything passes through one gateway, and an import reads Redis over one connection.
-- There is no incremental backup, and no compression.
+- A plain import reads Redis over one connection.
+- There is no incremental backup.
 - A backup can't leave out a cell that is down: write it off first.
 - The order of a backup's syncs and rename has not been tested with power cuts.
 

@@ -41,6 +41,8 @@ A replica does what its primary did. But after the switch Huddle has the only co
 a hash of its name, and a part of its digest. It changes only a key that still holds that. And it stops if Redis comes back from a flush or a break with a fifth fewer keys.
 Requiring an empty cluster would have needed no memory, but protects nothing after the switch, and forbids following several shards of a twemproxy at once.
 
+The first version of this guard stopped a sound run: a key existed when it was watched, had expired when it was read, and so matched nothing.
+
 It doesn't notice a `DEL` of most keys, one by one. Nor does it save the keys of the one round during which a flush comes.
 
 ## Verify and export
@@ -49,5 +51,8 @@ It doesn't notice a `DEL` of most keys, one by one. Nor does it save the keys of
 hosted services may forbid and whose format has versions. It looks for existing keys before it writes, and not atomically, so Redis's own writers must be stopped.
 
 ## Checked by
+
+By hand, on two busy cores: a cluster of three primaries with 60,000 keys took 1,400 writes a second through a resharding and a failover, while Huddle lost its gateway and a leader.
+The lag then settled at 0.1 to 0.2 s, the switch took 0.22 s, and no key differed. Nothing larger has been tried. CI runs:
 
     .ci/stock/run target/debug/huddle FollowRedis7 FollowRedis8 FollowValkey

@@ -6,6 +6,7 @@ import random
 import signal
 import subprocess
 import threading
+import time
 import unittest
 
 import redis
@@ -206,6 +207,20 @@ class FollowRedis7(BesideRedis):
         follower = self.follow(source, "--retry-for", 2)
         source.process.kill()
         self.assert_fails(follower, "gave up")
+
+    def test_keys_that_expire_while_they_are_compared_are_not_taken_for_another_writers(self):
+        source = self.start()
+        follower = self.follow(source)
+        for _ in range(30):
+            source.eval("for n = 1, 2000 do redis.call('SET', n, 1, 'PX', 1 + n % 500) end", 0)
+            time.sleep(0.1)
+        source.mset(dict.fromkeys(range(1, 2001), "lasting"))
+        (
+            source.zadd("scores", {"a": "-0", "b": 5e-324, **dict.fromkeys(range(200), 0.1)}),
+            source.zadd("scores", {"c": "-0"}),
+        )
+        self.switch(follower)
+        self.assert_alike(source)
 
     def test_a_key_that_huddle_can_no_longer_hold_keeps_no_old_value(self):
         source = self.start()

@@ -175,10 +175,11 @@ impl Copier {
         let mut is_full = versions.contains(&Err(Loaded::Full));
         let (mut record, mut foreign, mut due) = (self.record(), Named::default(), Vec::new());
         for (change, version) in std::mem::take(left).into_iter().zip(versions) {
-            let held = version.is_ok_and(|it| it.exists).then(|| held.next()).flatten();
+            let held =
+                version.is_ok_and(|it| it.exists).then(|| held.next()).flatten().unwrap_or(ABSENT);
             match version {
                 Err(_) => left.push(change),
-                Ok(_) if held.unwrap_or(ABSENT) == change.digest => self.note(&mut record, &change),
+                Ok(_) if held == change.digest => self.note(&mut record, &change),
                 Ok(version) if self.may_change(&record, &change, held) => {
                     due.push((change, version))
                 }
@@ -226,12 +227,13 @@ impl Copier {
         })
     }
 
-    fn may_change(&self, record: &Record, change: &Change, held: Option<Digest>) -> bool {
+    /// A key that existed when it was watched may have expired before it was read.
+    fn may_change(&self, record: &Record, change: &Change, held: Digest) -> bool {
         match (record.copied[change.database.number()].get(&self.hash(&change.key)), held) {
             _ if self.may_replace => true,
-            (Some(trace), Some(held)) => held.starts_with(&trace.digest),
-            (Some(trace), None) => trace.may_expire,
-            (None, held) => held.is_none(),
+            (Some(trace), ABSENT) => trace.may_expire,
+            (Some(trace), held) => held.starts_with(&trace.digest),
+            (None, held) => held == ABSENT,
         }
     }
 
