@@ -61,8 +61,8 @@
 //!
 //! # An example
 //!
-//! The price is 10 visits, and there are 133 cells. A new set of 90 items lies on 65 of them, and is
-//! read once a second. Follow an item that is alone on cell 7.
+//! The price is 10 visits, and there are 133 cells. A new set of 90 items that can't be copied lies
+//! on 65 of them, and is read once a second. Follow an item that is alone on cell 7.
 //!
 //! 1. The first query finds no cell with more of the set than chance would give. So its anchor is the
 //!    cell of its first key in MinHash order: cell 42. Every router would choose the same. Cell 7
@@ -87,9 +87,15 @@
 //! (`ledger/room.rs`, `market/space.rs`). A cell with nearly twice its share of the items counts as full
 //! too (`ledger/share.rs`).
 //!
-//! An item that many sets share gains nothing by moving, and a very hot set overloads any one cell.
-//! For both, the ledger advises routers to keep leased copies. A shared item that routers do copy
-//! moves only to follow a set, so that such items stay spread over the cells.
+//! # When an item is copied instead
+//!
+//! A read-only copy on one server gathers an item too, for a tenth of a permit, and an item may have
+//! many. So the ledger counts rent toward servers as well, and buys such copies by the same rule
+//! (`bundles`). That mostly comes first, and uses the rent up. Moves are left for what can't be copied, is
+//! written too often, or finds no spare room, and for the sets of a cluster without panels.
+//!
+//! The ledger also advises routers to keep their own copies of items that many sets share. A shared item
+//! that routers do copy moves only to follow a set, so that such items stay spread over the cells.
 //!
 //! # What it leaves out
 //!

@@ -1,23 +1,19 @@
 //! An owner's part: charging rent toward servers, and buying copies. It runs for every read.
 //!
-//! A copy is bought when `forecast reads x (rent - writes x their cost)`, both for one read, exceeds its
-//! price, and it would save more each second than the holder asks for the space.
-//!
 //! If reads still come afterwards, the copy has failed: the item can't be copied, or writes keep revoking
 //! it. The next then waits for four times as many reads, and the item is free to move instead.
 
 use huddle_base::{DecayingAverage, Time};
 use huddle_wire::policy::{
-    Bundling, ClusterPrices, Demand, Gain, SeatId, Standing, Summary, Targets, Terms,
+    Bundling, ClusterPrices, Demand, Gain, SeatId, Standing, Summary, Terms,
 };
 use huddle_wire::{CellId, KeyHash};
 
+use super::charge::{Charge, Wanted};
 use super::forecast::{self, Tally};
 use super::purse::Purse;
-use super::rents::{Counts, Rent, Rents, Toward};
-use super::{COPY_WRITE_VISITS, SPACE_PRICE_SECONDS};
-use crate::first_keys::short_rank_of;
-use crate::price::{self, GAIN_OF_EVICTION, SPILL_ODDS};
+use super::rents::{Rent, Rents};
+use crate::price::{self, GAIN_OF_EVICTION};
 
 /// Reads that come this soon after a purchase may have been sent before routers knew of it. Guessed.
 const DELIVERY_MILLIS: u32 = 300;
@@ -27,15 +23,6 @@ const PURCHASES_MAX: usize = 16_384;
 const GAP_WINDOW_ITEMS: f32 = 256.0;
 /// A purse bids for what it lacks in this many lots, each at the price after the one before. Guessed.
 const LOTS: u32 = 8;
-/// The items of a loud set have many holders, as shared ones do. But each of those lacks many of them at
-/// once. So a gathered query shows an item to be shared only if it lacks at most this many.
-const FEW_ITEMS: u16 = 6;
-/// A shared item's copy serves about this many reads for each that its owner saw paid toward that server.
-const SHARED_READS_FACTOR: f32 = 3.0;
-/// What a copy saves a busy server at each read, even if it saves no visit. Derived: 2 KB.
-const RELIEF_VISITS: f32 = 0.15;
-/// A new rent keeps its place in the table for about this many usual gaps. Guessed.
-const GRACE_GAPS: f32 = 4.0;
 
 /// A copy that a ledger has bought. Its share of a permit has been paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,81 +44,6 @@ pub(crate) enum Verdict {
     Bought,
     /// None is, so perhaps it should.
     Unbought,
-}
-
-/// What is the same for all items of one visit.
-pub(crate) struct Charge<'a> {
-    millis: u32,
-    targets: &'a Targets,
-    toward: Toward,
-    prices: &'a ClusterPrices,
-    /// Each item's part of this visit, and the mean of that for all that the anchor lacks.
-    own_part: f32,
-    mean_part: f32,
-    items_lacking: u16,
-}
-
-/// One copy that a read would have used.
-#[derive(Clone, Copy)]
-struct Wanted {
-    hash: KeyHash,
-    counts: Counts,
-    is_shared: bool,
-    seat: SeatId,
-}
-
-impl Charge<'_> {
-    #[inline]
-    fn open<'a>(
-        &self,
-        rents: &'a mut Rents,
-        wanted: Wanted,
-        usual_gap_millis: f32,
-    ) -> &'a mut Rent {
-        let toward = if wanted.is_shared { Toward::Seat(wanted.seat) } else { self.toward };
-        let is_company = match self.targets.standing {
-            Standing::Scattered => true,
-            Standing::Gathered => self.items_lacking <= FEW_ITEMS,
-            Standing::Spilled => false,
-        };
-        rents.open(wanted.hash, toward, is_company, (self.millis, GRACE_GAPS * usual_gap_millis))
-    }
-
-    /// If the copy is worth its price and its space: how many times its price, and its terms.
-    #[inline]
-    fn appraise(&self, wanted: Wanted, rent: &Rent, usual_gap_millis: f32) -> Option<(f32, Terms)> {
-        let (bundles, Wanted { is_shared, .. }) = (&self.prices.bundles, wanted);
-        let reads = f32::from(rent.reads);
-        let writes = f32::from(wanted.counts.writes.wrapping_sub(rent.writes_before));
-        let saved = rent.visits_per_read() - COPY_WRITE_VISITS * writes / (reads + 2.0);
-        let reads_to_come = match self.targets.standing {
-            Standing::Spilled if !is_shared => 1.0 / SPILL_ODDS,
-            _ => forecast::reads_to_come(&bundles.forecast, rent.class, rent.reads),
-        };
-        let price = bundles.copy_price * price::bounded(self.prices.move_price);
-        let is_patient = rent.reads >= 1 << (2 * rent.failures());
-        let worth =
-            Some(saved * reads_to_come / price).filter(|&worth| worth >= 1.0 && is_patient)?;
-
-        let age_millis = rent.age_millis(self.millis) as f32 + 1.0;
-        let gaps = reads - 1.0;
-        let gap_millis = if gaps > 0.0 { age_millis / gaps } else { usual_gap_millis };
-        let per_second = match is_shared {
-            true => SHARED_READS_FACTOR * saved * 1000.0 * gaps / age_millis,
-            false => saved * 1000.0 / gap_millis,
-        };
-        let holder = bundles.seats.get(usize::from(wanted.seat.0))?;
-        let terms = Terms {
-            class: rent.class,
-            reads: rent.reads,
-            gap_millis: gap_millis as u32,
-            rent: rent.part,
-            is_shared,
-            is_announced: is_shared || short_rank_of(wanted.hash) <= self.targets.first_rank_max,
-        };
-        (holder.open && Gain::of(per_second * SPACE_PRICE_SECONDS) >= holder.space_price)
-            .then_some((worth, terms))
-    }
 }
 
 #[derive(Debug)]
@@ -186,22 +98,9 @@ impl Buyer {
         if targets.anchor.cell() == self.me || prices.bundles.seats.is_empty() {
             return None;
         }
-        let toward = match targets.standing {
-            Standing::Scattered => Toward::Set(targets.sketch),
-            _ => Toward::Seat(targets.anchor),
-        };
-        self.rents.prefetch(items, toward);
-        let items_at = |cell| summary.cells.iter().find(|it| it.0 == cell).map_or(0, |it| it.1);
-        let items_lacking = summary.items.saturating_sub(items_at(targets.anchor.cell())).max(1);
-        let own_part = 1.0 / items.len().max(items_at(self.me).into()) as f32;
-        // A scattered set pays evenly, so that it is bought whole, with the keys that routers find it by.
-        let even_part = (f32::from(summary.cell_count) / f32::from(summary.items.max(1))).min(1.0);
-        let mean_part = match targets.standing {
-            Standing::Gathered => own_part,
-            Standing::Scattered => even_part,
-            Standing::Spilled => even_part.max(RELIEF_VISITS),
-        };
-        Some(Charge { millis, toward, targets, prices, own_part, mean_part, items_lacking })
+        let charge = Charge::new(millis, (self.me, items.len()), (summary, targets), prices);
+        self.rents.prefetch(items, charge.toward);
+        Some(charge)
     }
 
     /// Charges one item of a visit. One that many sets share pays toward the query's next servers too.

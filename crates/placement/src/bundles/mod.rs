@@ -10,9 +10,10 @@
 //!   for them, and drops the least useful when it is full.
 //! - The market passes on the forecast, and each server's load and price of space (`market/seats.rs`).
 //!
-//! `journal/bundle-policy.md` has the measurements.
+//! A constant here that is marked as neither guessed nor derived was measured: `journal/bundle-policy.md`.
 
 mod buyer;
+mod charge;
 pub(crate) mod forecast;
 mod purse;
 mod rents;

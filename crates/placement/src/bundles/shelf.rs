@@ -34,11 +34,15 @@ const FULL_PART: f32 = 0.95;
 const PRICE_WINDOW_REPORTS: f32 = 4.0;
 /// A key stands for its bundle until this many more probes that it drew have found under half of their
 /// query than have found more. From then on it is announced as a shared item.
-const MISLED_MAX: u8 = 4;
+const MISLED_MAX: u8 = 2;
 /// Silence counts in full against a set, which may have ended, and this much against a shared item.
 const SHARED_SILENCE_WEIGHT: f32 = 0.1;
 /// A newcomer has been paid for, so it is refused only for a copy that is worth this many times as much.
 const REFUSAL_FACTOR: f32 = 4.0;
+/// A copy is dropped once it has gone unread for an hour. It is looked at once in about so many reports.
+/// Guessed.
+const ABANDONED_MILLIS: u32 = 3_600_000;
+const SWEEP_REPORTS: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 struct Kept {
@@ -176,6 +180,18 @@ impl Shelf {
         worths.min_by(|a, b| a.1.total_cmp(&b.1))
     }
 
+    /// Even with room to spare, a copy takes memory at its owner and in routers.
+    fn drop_abandoned(&mut self, millis: u32) {
+        for _ in 0..self.copies.len().div_ceil(SWEEP_REPORTS) {
+            let index = self.random.random_range(0..self.copies.len().max(1));
+            if let Some((&hash, kept)) = self.copies.get_index(index)
+                && millis.wrapping_sub(kept.read_at_millis) > ABANDONED_MILLIS
+            {
+                self.evict(hash);
+            }
+        }
+    }
+
     fn evict(&mut self, hash: KeyHash) {
         self.remove(hash);
         self.dropped.push(hash);
@@ -272,6 +288,7 @@ impl Shelf {
 
     /// What to tell the market, about once a second.
     pub fn report(&mut self, now: Time) -> ShelfReport {
+        self.drop_abandoned(millis(now));
         let mean_bytes = self.bytes as f32 / self.copies.len().max(1) as f32;
         let is_full = self.bytes as f32 + mean_bytes >= FULL_PART * self.room_bytes as f32;
         let victim = if is_full { self.victim(millis(now)) } else { None };

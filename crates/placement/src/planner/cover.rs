@@ -14,7 +14,6 @@ type Keys = u128;
 /// The copies of a server above this load aren't read.
 const OVERLOADED_PERCENT: u8 = 130;
 
-const MOST: usize = 3;
 /// Kept between queries only for its memory.
 #[derive(Debug, Default)]
 pub(super) struct Scratch {
@@ -55,7 +54,7 @@ impl Planner {
         self.scratch = scratch;
         // A server that has most of the query gets the rest only if their owners see them read.
         if let [(_, first), rest @ ..] = &route.holders[..]
-            && 4 * first >= MOST * route.size
+            && 4 * first >= 3 * route.size
             && route.draw(u64::MAX) * (rest.iter().map(|it| it.1).sum::<usize>() as f32)
                 < MERGE_VISITS
         {

@@ -6,4 +6,6 @@ mod costs;
 mod crowding;
 mod gathering;
 mod market;
+mod routes;
+mod shelves;
 mod toy;
