@@ -1,5 +1,7 @@
 # Who should hold copies when there are hundreds of routers?
 
+Mirrors are gone, and [bundles](holding-bundles.md) do their work. Commit `7597c751` still has them.
+
 **The problem.** A router's own copy saves a whole visit, but a write must reach every router that has one, and all of that
 falls on one leader. With 400 routers on `tallow`, each reads a best-seller [2.7 times between writes](best-sellers.md), so
 copies don't pay, and the best-seller's cell must answer every read. A written set that is loud has the same trouble.

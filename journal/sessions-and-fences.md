@@ -61,9 +61,9 @@ which hasn't been measured. It still waits for it to choose what to ask a mirror
 
 ## How it is checked
 
-    cargo run --profile checked -p huddle-fault-sim -- --mirrors --freezes --ambushes --seeds 40 --plant BUG
+    cargo run --profile checked -p huddle-fault-sim -- --bundles --freezes --ambushes --seeds 40 --plant BUG
 
-| rule | planted bug | seeds of 40 with a wrong answer |
+| rule | planted bug | seeds of 40 with a wrong answer, when mirrors were the holders |
 |---|---|---|
 | a grant waits for the roster | `GrantBeforeRoster` | 3 |
 | an overtaken grant is ignored | `TakeLateGrant` | 30 |
@@ -74,12 +74,12 @@ which hasn't been measured. It still waits for it to choose what to ask a mirror
 | a silent holder is passed only by a fence | `DismissWithoutFence` | 27 |
 | unapplied fences are shown | `HideUnappliedFence` | 1 |
 
-`FenceMissesPanel` and `TrustPartOfPanel` need `--panels` and no `--mirrors`, and then show in 2 seeds of 100. Scripts in `node/tests/cluster/sessions.rs` catch `HideRetirement` and `ExpireWithoutRevoking`.
+`FenceMissesPanel` and `TrustPartOfPanel` need `--panels` and no `--bundles`, and then show in 2 seeds of 100. Scripts in `node/tests/cluster/sessions.rs` catch `HideRetirement` and `ExpireWithoutRevoking`.
 
 ## What a tester found
 
 A tester who hadn't written this recorded about 900,000 requests in 25 runs on 3 to 54 servers, under kills, freezes, cuts, drains and recoveries. None was old or torn, though answers during a recovery weren't judged.
-Its rig caught four of five planted bugs, and missed `UseUnconfirmedCopy` in its one try. Two costs showed, and neither is mended.
+Its rig caught four of five planted bugs, and missed `UseUnconfirmedCopy` in its one try. Two costs showed, and both are [now mended](holding-bundles.md).
 
 - **A gateway that stops cleanly doesn't end its session.** While a whole panel is down, restarting one blocks writes to its keys. It should leave the rosters as it stops.
 - **Each cell finds out for itself that a holder is silent.** So `FLUSHALL` took 2.6 s on 18 cells, against 0.4 s, and 20 pipelined `RENAME`s took 2.1 s.

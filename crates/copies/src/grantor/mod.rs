@@ -10,6 +10,7 @@
 mod actions;
 mod counts;
 mod fencing;
+mod granting;
 mod lateness;
 mod link;
 mod pushes;
@@ -20,12 +21,10 @@ mod wishes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, UnixMillis, WallClock, probe};
-use huddle_wire::copies::{Fence, Granted, GrantorSays, HolderSays, Place, ToGrantor};
+use huddle_wire::copies::{Fence, GrantorSays, HolderSays, Place, ToGrantor};
 use huddle_wire::limits::{COPY_BYTES_MAX, REFILL_KEYS_MAX};
-use huddle_wire::snapshot::Age;
 use huddle_wire::{CellId, ConnectionId, KeyHash, RouterId, ServerId, keyspace};
 
 use self::actions::Outbox;
@@ -33,7 +32,7 @@ pub use self::actions::{Action, Address, Member, RosterChange};
 pub use self::counts::Counts;
 use self::fencing::Saving;
 use self::lateness::Lateness;
-use self::link::{Link, Stage};
+use self::link::Link;
 use self::pushes::Invitation;
 use self::records::Records;
 pub use self::wishes::Wish;
@@ -42,8 +41,6 @@ use crate::Fences;
 
 /// While anything is unanswered, it is looked at this often. Guessed.
 const TICK: Duration = Duration::from_millis(25);
-/// The most copies that one session has from one cell. Derived: 8 GB of items of 2 KB.
-const COPIES_PER_SESSION_MAX: usize = 1 << 22;
 /// An item isn't copied once it has less than this left, so that its delete need wait for nobody. Derived:
 /// longer than a fence takes.
 const EXPIRES_SOON_MILLIS: i64 = 1000;
@@ -219,78 +216,6 @@ impl Grantor {
     /// Whether there are any.
     pub fn is_held(&self, item: KeyHash) -> bool {
         !self.unlisted.is_empty() || self.records.holders(item).next().is_some()
-    }
-
-    /// Whether somebody waits for a copy of the item.
-    pub fn is_wanted(&self, item: KeyHash) -> bool {
-        self.wishes.has(item)
-    }
-
-    /// Takes all wishes, if any `is_ready`. Each must go to [`Self::grant`] or [`Self::postpone`].
-    pub fn take_wishes(&mut self, is_ready: impl Fn(&Wish) -> bool) -> Vec<Wish> {
-        match self.wishes.all.iter().any(is_ready) {
-            true => std::mem::take(&mut self.wishes).all,
-            false => Vec::new(),
-        }
-    }
-
-    /// Puts a wish back, because its item is changing.
-    pub fn postpone(&mut self, Wish { item, key, askers }: Wish) {
-        askers.into_iter().for_each(|asker| self.wishes.add(item, &key, asker));
-    }
-
-    /// Answers a wish with the item's value, age and expiry, if it has them. Says how many routers got a copy.
-    pub fn grant(
-        &mut self,
-        now: Time,
-        wish: Wish,
-        found: Option<(Bytes, Age, UnixMillis)>,
-    ) -> usize {
-        let (Wish { item, key, askers }, mut routers) = (wish, 0);
-        for (session, occasion) in askers {
-            let Some(link) = self.links.get_mut(&session.holder).filter(|it| it.session == session)
-            else {
-                continue;
-            };
-            let has_room = match link.stage {
-                Stage::Joining if !planted::is_on(Bug::GrantBeforeRoster) => {
-                    self.wishes.add(item, &key, (session, occasion));
-                    continue;
-                }
-                Stage::Joining | Stage::Member => {
-                    self.records.count(link.tag) < COPIES_PER_SESSION_MAX
-                }
-                Stage::Leaving | Stage::Ending { .. } => false,
-            };
-            let copy = found.clone().filter(|_| has_room).map(|(value, age, expires_at)| {
-                let (event, bug) = match occasion {
-                    Occasion::Asked(_) => ("cell: a copy was refilled", Bug::ForgetRefill),
-                    Occasion::Bought(_) => ("cell: a copy was pushed", Bug::ForgetPush),
-                };
-                probe::hit(event);
-                if !planted::is_on(bug) {
-                    self.records.add(item, link.tag_for_grant(), expires_at);
-                }
-                let is_unchanged = occasion == Occasion::Asked(Some(age.changed));
-                Granted { value: (!is_unchanged).then_some(value), age, expires_at }
-            });
-            routers += usize::from(copy.is_some() && link.server().is_none());
-            let body = match (occasion, copy) {
-                (Occasion::Asked(_), copy) => GrantorSays::Grant(key.clone(), copy),
-                (Occasion::Bought(terms), Some(copy)) => {
-                    GrantorSays::Push(key.clone(), copy, terms)
-                }
-                (Occasion::Bought(_), None) => continue,
-            };
-            let place = self.outbox.next_place();
-            self.outbox.tell(link.address, session, place, body);
-            if link.has_outgrown_list(&self.records) {
-                link.ask_for_list(now, &mut self.records, &mut self.outbox);
-                self.busy.insert(session.holder);
-                self.tick_soon(now);
-            }
-        }
-        routers
     }
 
     /// Whether an item is small enough to be copied, and has long enough to live.
