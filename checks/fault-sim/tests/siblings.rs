@@ -24,3 +24,24 @@ fn siblings_that_share_answers_give_no_old_value_while_machines_freeze() {
         assert!(ran || !cfg!(debug_assertions));
     }
 }
+
+/// Few runs have a deposed leader or a superseded process speak in time. `frozen_clocks::` in the node's tests does.
+#[test]
+#[cfg(debug_assertions)]
+fn an_answer_that_breaks_any_rule_of_witnesses_is_caught() {
+    use huddle_base::planted::Bug;
+    use huddle_fault_sim::Promise;
+    for bug in [
+        Bug::ForgetWitnessReach,
+        Bug::ForgetAnswerersReach,
+        Bug::OverlookLastChanges,
+        Bug::CountEarlierWitness,
+    ] {
+        let options = Options { bug: Some(bug), stop_at_first: true, ..frozen_siblings() };
+        let violations = run_all(0..2000, threads(), options).violations;
+        assert!(
+            violations.values().any(|it| it.promise == Promise::Latest),
+            "{bug:?}: {violations:?}"
+        );
+    }
+}

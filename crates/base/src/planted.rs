@@ -33,6 +33,8 @@ pub enum Bug {
     OverlookLastChanges,
     /// A router counts a witness that was asked before the query began.
     CountEarlierWitness,
+    /// The guard counts a leader's answer to a commit, though that came from its memory.
+    CountUnloggedCommit,
     /// A read counts on a check that was sent before it came.
     ShareEarlierCheck,
     /// A leader takes its lead for confirmed by a peer that is in a later term.
@@ -219,7 +221,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every bug.
-    pub const ALL: [Self; 103] = [
+    pub const ALL: [Self; 104] = [
         Self::ExpireInMidCommit,
         Self::ExpireInMidQuery,
         Self::LiveFromOwnShare,
@@ -243,6 +245,7 @@ impl Bug {
         Self::ForgetAnswerersReach,
         Self::OverlookLastChanges,
         Self::CountEarlierWitness,
+        Self::CountUnloggedCommit,
         Self::ShareEarlierCheck,
         Self::ConfirmDeposedLead,
         Self::VouchWithoutPending,

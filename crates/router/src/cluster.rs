@@ -107,6 +107,11 @@ impl Cluster {
         &self.map
     }
 
+    /// How many processes route for the cluster.
+    pub fn routers(&self) -> u32 {
+        self.common.cluster_routers.load(Relaxed)
+    }
+
     /// Whether this is one of many routers of a large cluster, so that what all do adds up.
     pub fn is_in_crowd(&self) -> bool {
         self.live_cells >= MANY_CELLS && self.common.is_one_of_many.load(Relaxed)
@@ -191,6 +196,12 @@ impl Cluster {
     pub fn is_calling(&self, cell: CellId) -> bool {
         let servers = self.seats(cell).into_iter().flatten().filter_map(|id| self.servers.get(&id));
         servers.into_iter().any(|server| !matches!(server.link, Link::Closed { .. }))
+    }
+
+    /// Whether two of the cell's servers are likely to answer at once.
+    pub fn has_prompt_pair(&self, now: Time, cell: CellId) -> bool {
+        let servers = self.seats(cell).into_iter().flatten().filter_map(|id| self.servers.get(&id));
+        servers.filter(|it| it.is_prompt(now)).nth(1).is_some()
     }
 
     /// Whether any of the cell's servers may soon answer an operation that began at `began_at`.

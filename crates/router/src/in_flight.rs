@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_base::Time;
-use huddle_wire::data::RequestBody;
+use huddle_wire::data::{ReadMode, RequestBody};
 use huddle_wire::{CellId, RequestId, ServerId};
 
 use crate::Ticket;
@@ -40,6 +40,8 @@ pub(crate) struct SentRequest {
     pub sent_at: Time,
     /// The process's latest mark before it was sent.
     pub stamp: Mark,
+    /// Whether it is a read whose answer may need a witness.
+    pub is_lone: bool,
     /// Whether it has been found slow already.
     pub late: bool,
 }
@@ -87,10 +89,20 @@ impl SentRequest {
         purpose: Purpose,
     ) -> Self {
         let stamp = Mark::default();
-        Self { ticket, server, cell, positions, purpose, sent_at: now, stamp, late: false }
+        Self {
+            ticket,
+            server,
+            cell,
+            positions,
+            purpose,
+            sent_at: now,
+            stamp,
+            is_lone: false,
+            late: false,
+        }
     }
 
-    /// Whether a peer vouches for the answer. None does for every answer to a commit.
+    /// Whether its reply has the server's word.
     pub fn is_vouched(&self) -> bool {
         matches!(self.purpose, Purpose::Read { .. } | Purpose::Ping)
     }
@@ -142,7 +154,8 @@ impl InFlight {
     ) -> RequestId {
         let sent = SentRequest::new(now, Ticket(0), (cell, server), Vec::new(), purpose);
         *cluster.server(server).awaited(sent.is_read()) += 1;
-        let (id, _) = self.add(sent);
+        let is_lone = matches!(&body, RequestBody::Read(it) if it.mode == ReadMode::Witnessed);
+        let (id, _) = self.add(SentRequest { is_lone, ..sent });
         cluster.send(server, id, cell, body);
         id
     }
@@ -156,8 +169,8 @@ impl InFlight {
     }
 
     /// Those that were sent after `id`, oldest first.
-    pub fn after(&self, id: RequestId) -> impl Iterator<Item = &SentRequest> {
-        self.by_id.range(RequestId(id.0 + 1)..).map(|(_, sent)| sent)
+    pub fn after(&self, id: RequestId) -> impl Iterator<Item = (RequestId, &SentRequest)> {
+        self.by_id.range(RequestId(id.0 + 1)..).map(|(&id, sent)| (id, sent))
     }
 
     /// Those that were sent after `mark`, latest first.

@@ -182,6 +182,10 @@ impl Server {
         }
     }
 
+    pub fn is_prompt(&self, now: Time) -> bool {
+        self.link == Link::Open && self.will_do(now)
+    }
+
     /// Whether an operation that began at `began_at` has reason to wait for it, though its cell is dead.
     pub fn may_answer(&self, now: Time, began_at: Time) -> bool {
         match self.link {

@@ -35,6 +35,14 @@ impl MedianLatency {
     /// Takes in a read of `keys` keys, and says whether it was slow.
     pub fn observe(&mut self, latency: Duration, keys: usize) -> bool {
         self.0.add(latency);
+        self.is_slow(latency, keys)
+    }
+
+    pub fn get(&self) -> Duration {
+        self.0.get()
+    }
+
+    pub fn is_slow(&self, latency: Duration, keys: usize) -> bool {
         latency > self.0.get() * SLOW_MULTIPLE + ALLOWANCE + ALLOWANCE_PER_KEY * keys as u32
     }
 }
@@ -63,6 +71,11 @@ impl Slowness {
     /// The next probe waits, whatever becomes of this one.
     pub fn begin_probe(&mut self, now: Time) {
         self.avoided_until = now + backoff(RETRY_WAIT_MIN, RETRY_WAIT_MAX, self.slow_replies);
+    }
+
+    /// A ping says too little of a server to start probes, or to end them.
+    pub fn note_slow_ping(&mut self, now: Time) {
+        self.avoided_until = self.avoided_until.max(now + RETRY_WAIT_MIN);
     }
 
     /// A read that was sent at `sent_at` has been answered.

@@ -270,8 +270,10 @@ pub struct Counters {
     pub hedges: u64,
     /// Late reads that weren't hedged at once, because the budget for that was spent.
     pub hedges_withheld: u64,
-    /// Reads without keys, which show that no recovery has left the router behind. They are no fan-out.
+    /// Reads without keys, which show that other answers are the latest. They are no fan-out.
     pub pings: u64,
+    /// Answers that were asked for again, because no second server's word bore them out.
+    pub answers_unvouched: u64,
     /// Queries that sampled one home first, because the hints were incomplete.
     pub queries_sampled: u64,
     /// Keys answered from a copy.

@@ -156,6 +156,16 @@ impl ReplyBody {
         Self::keyless(FenceNews::default(), 0, Word::default())
     }
 
+    /// What a read's values take.
+    pub fn value_bytes(&self) -> usize {
+        let Self::Read { answers, .. } = self else { return 0 };
+        let bytes = |answer: &Answer| match answer {
+            Answer::Told { told, .. } => told.iter().map(Told::size_bytes).sum(),
+            other => other.value_bytes().unwrap_or(0),
+        };
+        answers.iter().map(bytes).sum()
+    }
+
     /// The reply to a read without keys, from a server that has `applied` so many entries.
     pub fn keyless(news: FenceNews, applied: u64, word: Word) -> Self {
         let dates = Dates { applied, ..Dates::default() };

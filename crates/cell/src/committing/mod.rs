@@ -71,7 +71,17 @@ impl Committing {
     }
 }
 
+/// Answers from this leader's memory.
 pub(crate) fn reply(context: &mut Context, requester: Requester, outcome: Outcome) {
+    context.reply(requester, reply_body(context, outcome, false));
+}
+
+/// Answers with what the request's own entry did.
+pub(crate) fn reply_from_log(context: &mut Context, requester: Requester, outcome: Outcome) {
+    context.reply(requester, reply_body(context, outcome, true));
+}
+
+fn reply_body(context: &Context, outcome: Outcome, is_logged: bool) -> ReplyBody {
     let (applied, clock) = (context.replica.applied(), context.rank_clock);
-    context.reply(requester, ReplyBody::Commit(CommitReply { applied, clock, outcome }));
+    ReplyBody::Commit(CommitReply { applied, clock, is_logged, outcome })
 }

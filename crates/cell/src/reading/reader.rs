@@ -8,7 +8,7 @@
 //!
 //! Whatever the cell has done since the last reader was published, nobody else knows of it. So the
 //! reader is the state of a replica that was paused at that instant, and a pause is always safe. In
-//! particular a follower's reader lists a write as pending before the leader hears that it is held.
+//! particular its [`Word`] shows every entry that it has acknowledged, and every vote that it has given.
 //!
 //! A checked read needs neither rule. Its thread gives it the next [`Arrival`], and has the cell make a check for all
 //! so far. Any reader that is taken after that has passed may answer it.

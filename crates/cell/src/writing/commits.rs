@@ -17,7 +17,7 @@ use huddle_wire::{CellId, KeyHash, keyspace};
 
 use super::Writing;
 use crate::backlog::Weighed;
-use crate::committing::{LockRequest, Wish, reply};
+use crate::committing::{LockRequest, Wish, reply, reply_from_log};
 use crate::copies::Change;
 use crate::proposal::{Asker, Purpose, Requester, Role, ShareWrite};
 use crate::state::{Command, CommitCommand, Setting, Sharing, distinct_keys};
@@ -257,7 +257,7 @@ impl Writing<'_> {
             }
         }
         match (asker.requester(), outcome) {
-            (Some(requester), Some(outcome)) => reply(self.context, requester, outcome),
+            (Some(requester), Some(outcome)) => reply_from_log(self.context, requester, outcome),
             (Some(requester), None) => self.context.refuse(requester, Refusal::Overloaded),
             (None, _) => {}
         }

@@ -25,9 +25,8 @@ const ROUTER_COUNTERS: [RouterMetric; 22] = [
     ("redirects", "Keys that a cell sent elsewhere", |all| all.redirects),
     ("retries", "Requests that were refused or lost", |all| all.retries),
     ("hedges", "Reads repeated because a server was slow", |all| all.hedges),
-    ("pings", "Reads without keys, sent to guard against cells that were given up", |all| {
-        all.pings
-    }),
+    ("pings", "Reads without keys, which show that answers are the latest", |all| all.pings),
+    ("answers_unvouched", "Answers that no second server bore out", |all| all.answers_unvouched),
     ("hedges_withheld", "Hedges put off for want of budget", |all| all.hedges_withheld),
     ("queries_repeated", "Queries that asked again, to be a snapshot", |all| all.queries_repeated),
     ("queries_held", "Queries that made writes wait, to be a snapshot", |all| all.queries_held),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Seeded, SeededMap, Time, probe};
-use huddle_wire::data::RequestBody;
+use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::keys::Keys;
 use huddle_wire::{CellId, KeyHash, RequestId, ServerId};
 
@@ -40,6 +40,8 @@ pub(super) struct Search {
     /// As `outages` explains.
     pub is_hasty: bool,
     pub found_router_idle: bool,
+    /// Whether witnesses have failed it.
+    pub needs_checks: bool,
     fall_back_at: Time,
     /// The server of each request sent.
     contacted: Vec<ServerId>,
@@ -89,6 +91,7 @@ impl Search {
             deadline,
             is_hasty,
             found_router_idle: false,
+            needs_checks: false,
             fall_back_at,
             contacted,
         }
@@ -241,7 +244,7 @@ impl Search {
         now: Time,
         part: SubRequest,
         purpose: Purpose,
-        body: RequestBody,
+        mut body: RequestBody,
         shared: &mut Shared,
     ) -> RequestId {
         let SubRequest { cell, server, positions } = part;
@@ -251,7 +254,13 @@ impl Search {
             self.contacted.push(server);
         }
         let ticket = self.ticket;
-        let sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
+        let mut sent = SentRequest::new(now, ticket, (cell, server), positions, purpose);
+        if let RequestBody::Read(Read { mode: mode @ ReadMode::Checked, .. }) = &mut body
+            && !self.needs_checks
+            && shared.guard.prefers_witness(now, cell, &shared.cluster)
+        {
+            (*mode, sent.is_lone) = (ReadMode::Witnessed, true);
+        }
         *shared.cluster.server(server).awaited(sent.is_read()) += 1;
         let (id, sent) = shared.in_flight.add(sent);
         for &position in &sent.positions {

@@ -34,6 +34,7 @@ impl Router {
             }
             self.end(now, ticket, operation);
         }
+        self.held = Default::default();
         self.shared.closings.forget(&mut self.shared.cluster);
         self.shared.cluster.close_all();
         let next = Shared::new(now, common, Arc::clone(&self.shared.signal));

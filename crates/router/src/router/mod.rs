@@ -9,6 +9,7 @@ mod guard;
 mod replies;
 mod requests;
 mod sweep;
+mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub struct Router {
     /// Late reads that wait for the budget to allow a hedge, the oldest first.
     unhedged: VecDeque<RequestId>,
     operations: BTreeMap<Ticket, Operation>,
+    held: witnesses::HeldAnswers,
     /// The operations that inputs have touched since the last `advance`.
     to_advance: Vec<Ticket>,
     last_ticket: Ticket,
@@ -90,6 +92,7 @@ impl Router {
             unhedged: VecDeque::new(),
             shared,
             operations: BTreeMap::new(),
+            held: Default::default(),
             to_advance: Vec::new(),
             last_ticket: Ticket(0),
             keys_in_flight: 0,
@@ -210,6 +213,7 @@ impl Router {
         self.to_advance.dedup();
         let mut tickets = std::mem::take(&mut self.to_advance);
         for ticket in tickets.drain(..) {
+            self.judge_held_answers(now, ticket);
             let Some(operation) = self.operations.get_mut(&ticket) else { continue };
             let shared = &mut self.shared;
             let may_send = shared.guard.may_serve(now) || matches!(operation, Operation::Query(_));
@@ -241,6 +245,7 @@ impl Router {
             let operation = self.operations.remove(&ticket).expect("it was just seen");
             self.end(now, ticket, operation);
         }
+        tickets.append(&mut self.to_advance);
         self.to_advance = tickets;
     }
 
@@ -248,6 +253,7 @@ impl Router {
         self.keys_in_flight -= operation.len();
         self.ended_at = now;
         self.shared.guard.end(ticket);
+        self.held.forget(ticket);
         if let Operation::Query(query) = &operation {
             self.admission.finish(now, ticket, query.sample());
         }

@@ -3,6 +3,7 @@
 //! Each first corrects what the router believes of the server and of its cell's leader, and then
 //! goes to the operation that sent the request. A request is answered or failed only once.
 
+use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
 use huddle_wire::commit::shares::CommitReply;
 use huddle_wire::data::{Refusal, Reply, ReplyBody};
@@ -123,12 +124,23 @@ impl Router {
         {
             self.shared.common.progress.note(Entry { cell: sent.cell, index });
         }
-        if let (true, ReplyBody::Read { news, .. }) = (sent.is_vouched(), &reply.body) {
+        if let ReplyBody::Commit(CommitReply { is_logged, .. }) = reply.body
+            && (is_logged || planted::is_on(Bug::CountUnloggedCommit))
+        {
+            self.shared.guard.note_logged(now, &sent);
+        }
+        let mut needs_witness = false;
+        if let (true, ReplyBody::Read { news, word, .. }) = (sent.is_vouched(), &reply.body) {
+            needs_witness = sent.is_lone && !word.is_checked;
             self.shared.common.fences.learn(sent.cell, sent.sent_at, news);
-            self.shared.guard.note_answer(now, &sent);
+            self.shared.guard.note_answer(now, &sent, word, needs_witness);
         }
         if matches!(sent.purpose, Purpose::Ping) {
-            return self.shared.cluster.server(server).served_read();
+            let cluster = &mut self.shared.cluster;
+            if needs_witness && cluster.median_latency.is_slow(now - sent.sent_at, 0) {
+                cluster.server(server).slowness.note_slow_ping(now);
+            }
+            return cluster.server(server).served_read();
         }
         match (&sent.purpose, &reply.body) {
             (purpose, ReplyBody::Commit(body)) => {
@@ -159,9 +171,17 @@ impl Router {
             self.shared.hedge_budget.earn();
             self.shared.fallback_budget.earn();
         }
+        self.to_advance.push(sent.ticket);
+        if !needs_witness {
+            self.give_reply(now, sent, reply);
+        } else if self.operations.contains_key(&sent.ticket) {
+            self.held.add(sent, reply, now + self.shared.in_flight.read_timeout());
+        }
+    }
+
+    pub(super) fn give_reply(&mut self, now: Time, sent: SentRequest, reply: Reply) {
         if let Some(operation) = self.operations.get_mut(&sent.ticket) {
             let ticket = sent.ticket;
-            self.to_advance.push(ticket);
             if let Operation::Query(query) = operation {
                 query.report_slow_cells(now, &self.shared);
             }

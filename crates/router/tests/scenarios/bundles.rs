@@ -63,7 +63,7 @@ fn a_bundle_takes_one_request_and_a_panels_word_beside_it() {
     let began = cluster.now;
     assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 1));
     assert_eq!(cluster.now - began, millis(1));
-    assert!(cluster.pings.len() <= 8, "{:?}", cluster.pings);
+    assert!(cluster.pings.len() <= 1 + 2 * 4, "{:?}", cluster.pings);
 }
 
 #[test]

@@ -5,17 +5,28 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use huddle_commands::changes::{Change, Written};
-use huddle_router::{Found, Options, Want};
+use huddle_router::{Found, Options, Reads, Want};
+use huddle_wire::control::Notice;
 use huddle_wire::generation::Generation;
 use huddle_wire::keyspace::{Cursor, List};
 use huddle_wire::{CellId, Map};
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
-use crate::{assert_whole, plain};
+use crate::{assert_whole, plain, reading};
 
 /// A router that has just read a key of cell 0.
 fn serving(cells: u16, options: Options) -> (FakeCluster, Vec<Bytes>) {
+    serving_among(1, cells, options)
+}
+
+/// The same, as one of so many that it leaves the second server to checks.
+fn checking(cells: u16) -> (FakeCluster, Vec<Bytes>) {
+    serving_among(9, cells, plain())
+}
+
+fn serving_among(routers: u32, cells: u16, options: Options) -> (FakeCluster, Vec<Bytes>) {
     let mut cluster = FakeCluster::warm(cells, options);
+    cluster.notify(CellId(0), Notice::Subscribers(routers));
     let key = Vec::from_iter(keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(0)));
     cluster.put(&key, None);
     assert_whole(&cluster.read(&key));
@@ -107,19 +118,50 @@ fn without_either_rule_given_up_cells_are_believed() {
 
 #[test]
 fn pings_go_beside_the_visit_are_counted_and_are_no_fan_out() {
-    for (cells, pings) in [(1, 0), (2, 0), (3, 1), (6, 2), (40, 3)] {
-        let (mut cluster, key) = serving(cells, plain());
+    let checked = [(1, 0), (2, 0), (3, 1), (6, 2), (40, 3)];
+    let both = checked.map(|(cells, pings)| [(9, cells, pings), (1, cells, 2 * pings + 1)]);
+    for (routers, cells, pings) in both.concat() {
+        let (mut cluster, key) = serving_among(routers, cells, reading(Reads::AnyReplica));
         let (began, before) = (cluster.now, cluster.router.counters().pings);
         assert_eq!(cluster.read(&key).fanout, 1);
         assert_eq!(cluster.now - began, millis(1));
-        assert_eq!(cluster.pings.len(), pings);
+        assert_eq!(cluster.pings.len(), pings, "{routers} routers, {cells} cells");
         assert_eq!(cluster.router.counters().pings - before, pings as u64);
     }
 }
 
 #[test]
+fn a_commits_own_entry_spares_its_cell_a_ping() {
+    let (mut cluster, key) = serving(6, plain());
+    let delete = || vec![Change::delete(key[0].clone())];
+    cluster.write(delete());
+    cluster.pings.clear();
+    let began = cluster.now;
+    assert_eq!(cluster.write(delete()), [Written::Applied { existed: false }]);
+    assert_eq!(cluster.now - began, millis(1));
+    let pinged = BTreeSet::from_iter(cluster.pings.iter().map(|it| it.0 / 3));
+    assert!(pinged.len() == 2 && !pinged.contains(&0), "{pinged:?}");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_leader_that_answers_from_its_memory_does_not_speak_for_its_cell() {
+    use huddle_base::planted::{self, Bug};
+    for bug in [None, Some(Bug::CountUnloggedCommit)] {
+        let (mut cluster, key) = serving(3, plain());
+        let other = keys("k", 999).into_iter().find(|it| cluster.home(it) == CellId(1));
+        give_up(&mut cluster, 1);
+        cluster.deposed.insert(cluster.leader(CellId(1)), 1);
+        planted::plant(bug);
+        let written = cluster.write(key.into_iter().chain(other).map(Change::delete).collect());
+        planted::plant(None);
+        assert_eq!(written == [Written::Unknown, Written::Unknown], bug.is_none());
+    }
+}
+
+#[test]
 fn a_wide_query_needs_no_ping_and_an_idle_router_sends_none() {
-    let (mut cluster, _) = serving(8, plain());
+    let (mut cluster, _) = checking(8);
     let wide = keys("wide", 100);
     cluster.put(&wide, None);
     assert_whole(&cluster.read(&wide));
@@ -131,10 +173,10 @@ fn a_wide_query_needs_no_ping_and_an_idle_router_sends_none() {
 
 #[test]
 fn queries_that_begin_together_share_their_pings() {
-    let (mut cluster, key) = serving(8, plain());
+    let (mut cluster, key) = checking(8);
     let tickets = Vec::from_iter((0..20).map(|_| cluster.begin_read(&key, Want::Values)));
     tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
-    assert!(cluster.pings.len() <= 6, "{} pings", cluster.pings.len());
+    assert!(cluster.pings.len() <= 3 + 6, "{} pings", cluster.pings.len());
 }
 
 #[test]
@@ -162,8 +204,8 @@ fn a_siblings_visits_count_if_they_were_sent_after_the_query_began() {
 }
 
 #[test]
-fn overlapping_queries_of_different_cells_need_no_pings() {
-    let (mut cluster, _) = serving(8, plain());
+fn overlapping_queries_of_different_cells_need_few_pings() {
+    let (mut cluster, _) = serving(8, reading(Reads::AnyReplica));
     let all = keys("any", 1000);
     cluster.put(&all, None);
     assert_whole(&cluster.read(&all));
@@ -174,13 +216,13 @@ fn overlapping_queries_of_different_cells_need_no_pings() {
         tickets.extend(some.chunks(1).map(|key| cluster.begin_read(key, Want::Values)));
         cluster.wait(millis(1));
     }
-    assert_eq!(cluster.pings, []);
+    assert!(cluster.pings.len() < all.len() / 10, "{} pings", cluster.pings.len());
     tickets.into_iter().for_each(|ticket| assert_whole(&cluster.end_read(ticket)));
 }
 
 #[test]
 fn a_busy_router_of_a_large_cluster_keeps_to_half_of_the_cells() {
-    let (mut cluster, key) = serving(40, plain());
+    let (mut cluster, key) = checking(40);
     for _ in 0..2000 {
         let began = cluster.now;
         assert_whole(&cluster.read(&key));
@@ -192,12 +234,13 @@ fn a_busy_router_of_a_large_cluster_keeps_to_half_of_the_cells() {
 
 #[test]
 fn half_of_the_cells_may_die_or_fall_silent_and_cost_one_short_wait() {
-    for (cells, is_silent) in [(3, false), (3, true), (8, false), (8, true), (20, true)] {
-        let (mut cluster, key) = serving(cells, plain());
+    let cases = [(3, false), (3, true), (8, false), (8, true), (20, true)];
+    for (routers, (cells, is_silent)) in cases.map(|it| [(9, it), (1, it)]).concat() {
+        let (mut cluster, key) = serving_among(routers, cells, plain());
         assert_whole(&cluster.read(&key));
         // First those that it relies on.
         let pinged = cluster.pings.iter().map(|it| CellId(it.0 as u16 / 3));
-        let mut lost = BTreeSet::from_iter(pinged);
+        let mut lost = BTreeSet::from_iter(pinged.filter(|&it| it != cluster.home(&key[0])));
         for cell in (1..cells).map(CellId) {
             lost.extend((lost.len() < usize::from(cells / 2)).then_some(cell));
         }

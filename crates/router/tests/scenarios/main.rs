@@ -14,6 +14,7 @@ mod preferring;
 mod restarting;
 mod siblings;
 mod surging;
+mod witnesses;
 mod writing;
 
 use bytes::Bytes;

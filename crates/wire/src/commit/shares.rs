@@ -139,6 +139,8 @@ pub struct CommitReply {
     pub applied: u64,
     /// The highest clock that it has seen in a [`Rank`].
     pub clock: u64,
+    /// Whether this very request's entry has been applied. A second server has then been heard since it came.
+    pub is_logged: bool,
     /// The result.
     pub outcome: Outcome,
 }

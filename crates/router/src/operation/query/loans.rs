@@ -169,7 +169,7 @@ impl OpenLoan {
 }
 
 impl Query {
-    pub(super) fn round_mark(&mut self, shared: &Shared) -> Mark {
+    pub fn round_mark(&mut self, shared: &Shared) -> Mark {
         *self.mark.get_or_insert_with(|| shared.guard.mark_of(self.search.ticket))
     }
 

@@ -24,13 +24,14 @@ use huddle_base::Time;
 use huddle_base::planted::{self, Bug};
 use huddle_wire::ask::Ask;
 use huddle_wire::keys::Keys;
-use huddle_wire::{CellId, ServerId};
+use huddle_wire::{CellId, KeyHash, ServerId};
 
 use self::loans::OpenLoan;
 use self::planning::Plan;
 use self::repeating::Repeating;
 use self::rounds::Rounds;
 use crate::contacts::Mark;
+use crate::in_flight::SentRequest;
 use crate::operation::asks::Asks;
 use crate::operation::key_search::{KeySearch, Stage};
 use crate::operation::redirects::Redirects;
@@ -148,6 +149,16 @@ impl Query {
 
     pub fn len(&self) -> usize {
         self.keys.len()
+    }
+
+    pub fn hash_at(&self, position: u32) -> KeyHash {
+        self.search.per_key[position as usize].hash
+    }
+
+    /// An answer is to be asked for again, at the same server.
+    pub fn insist_on_checks(&mut self, sent: &SentRequest) {
+        self.search.needs_checks = true;
+        self.repeating.note_answerer(sent.cell, sent.server);
     }
 
     /// Counts its deadline from when it was asked for, before it waited for its turn.

@@ -102,7 +102,8 @@ impl Query {
     /// A later round first asks the server that answered, so that it adds none to the fan-out.
     pub(super) fn take_answerer(&mut self, cell: CellId, shared: &mut Shared) -> Option<ServerId> {
         let answerers = &mut self.repeating.answerers;
-        let at = answerers.iter().rposition(|it| it.0 == cell && self.rounds.latest() > 0)?;
+        let asks_again = self.rounds.latest() > 0 || self.search.needs_checks;
+        let at = answerers.iter().rposition(|it| it.0 == cell && asks_again)?;
         Some(answerers.swap_remove(at).1).filter(|&it| shared.cluster.server(it).link == Link::Open)
     }
 

@@ -8,6 +8,7 @@
 //! - It serves only while half of the cells have answered what it sent in the last [`GUARD_SPAN`].
 //!   A recovery outwaits that before any key becomes absent.
 //!
+//! A cell has answered once two of its servers have spoken: in a check, or as each other's witnesses.
 //! The visits of any query of the process count, and *pings*, which are reads without keys, make up the rest.
 //! A busy router thus sends few, and an idle one none. With two cells there is no guard, since each must serve
 //! while the other is down. The cells are those of the router's own map, however old, and
@@ -16,6 +17,7 @@
 //! An operation may also [want](Guard::want) word from a cell that it names.
 
 mod pings;
+mod wants;
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -26,12 +28,13 @@ use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, shrunk};
 use huddle_copies::Signal;
 use huddle_wire::recovery::{GUARD_CELLS_MAX, GUARD_SPAN, GUARDED_CELLS_MIN, guard_cells};
-use huddle_wire::{CellId, Map, RequestId};
+use huddle_wire::word::Word;
+use huddle_wire::{CellId, Map, RequestId, ServerId};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::Ticket;
-use crate::contacts::{Contact, Contacts, Mark};
+use crate::contacts::{Answers, Contact, Contacts, Heard, Mark};
 use crate::in_flight::SentRequest;
 
 /// Beyond this many, the oldest mark is forgotten. Its operations then wait for the next. Guessed.
@@ -61,8 +64,8 @@ pub(crate) struct Guard {
     idle: Vec<Idle>,
     /// The cells whose word is awaited by name.
     wanted: Vec<CellId>,
-    /// The latest stamp of this turn's answers, of which siblings have yet to be told.
-    unannounced: Option<Mark>,
+    /// This turn's answers, of which siblings have yet to be told.
+    unannounced: Vec<Answers>,
     /// The last request that the contacts know of.
     noted_through: RequestId,
     due: Time,
@@ -92,9 +95,12 @@ struct Record {
     counts: bool,
     /// What the contact said at the start of this turn.
     answered: Mark,
+    /// The stamp of this router's latest request that went through the cell's log. That tells of no fence, so it
+    /// counts only for the guard.
+    logged: Mark,
     /// When this router sent the latest request that the cell has answered.
     heard_at: Option<Time>,
-    /// The latest mark for which it is wanted by name, and those who wait for nothing else.
+    /// The latest mark for which it is wanted by name, and those who wait for that, by their marks.
     wanted: Mark,
     idle: Vec<Idle>,
     /// Since when a ping has been wanted of it, without any answer, and how long that may take.
@@ -102,6 +108,10 @@ struct Record {
     patience: Duration,
     ping: Option<RequestId>,
     next_ping_at: Time,
+    /// This router's last request to each of its servers.
+    requests: Vec<(ServerId, RequestId)>,
+    /// Until then, witnesses aren't tried.
+    checked_until: Time,
     /// Makes routers differ in which cells they ask first.
     lot: u32,
 }
@@ -188,37 +198,6 @@ impl Guard {
         self.idle.push(Idle { ticket, mark: *mark, since: *idle_since.get_or_insert(now) });
     }
 
-    /// Whether the cell has answered a read or a ping that was sent after the mark.
-    pub fn has_answered(&self, cell: CellId, mark: Mark) -> bool {
-        self.cells.get(&cell).is_some_and(|it| it.answered >= mark)
-    }
-
-    /// Whether it is likely to do so soon.
-    pub fn is_prompt(&self, now: Time, cell: CellId) -> bool {
-        self.cells.get(&cell).is_some_and(|it| !it.is_late(now))
-    }
-
-    /// Sees to it that the cell is asked.
-    pub fn want(&mut self, ticket: Ticket, cell: CellId, mark: Mark) {
-        let Some(record) = self.cells.get_mut(&cell) else { return };
-        record.want(mark, || self.wanted.push(cell));
-        self.by_ticket.entry(ticket).or_default().wants.push((cell, mark));
-    }
-
-    /// The operation awaits no reply of its own. It is woken when a cell that it wants has answered.
-    pub fn await_wanted(&mut self, now: Time, ticket: Ticket) {
-        let Some(Guarded { wants, idle_since, .. }) = self.by_ticket.get_mut(&ticket) else {
-            return;
-        };
-        for &(cell, mark) in &*wants {
-            let Some(record) = self.cells.get_mut(&cell).filter(|it| it.answered < mark) else {
-                continue;
-            };
-            record.want(mark, || self.wanted.push(cell));
-            record.idle.push(Idle { ticket, mark, since: *idle_since.get_or_insert(now) });
-        }
-    }
-
     /// All operations are about to be looked at.
     pub fn sweep(&mut self) {
         self.idle.clear();
@@ -239,14 +218,34 @@ impl Guard {
         now < self.down_until
     }
 
-    /// A peer has vouched for the answer to a request.
-    pub fn note_answer(&mut self, now: Time, sent: &SentRequest) {
-        let Some(record) = self.cells.get_mut(&sent.cell) else { return };
+    /// A read has been answered. Its news of fences must be known already.
+    pub fn note_answer(&mut self, now: Time, sent: &SentRequest, word: &Word, is_lone: bool) {
+        let Some(record) = self.cells.get(&sent.cell) else { return };
+        let &SentRequest { stamp, sent_at, server, .. } = sent;
+        let pair = record.contact.note_word(Heard { stamp, sent_at, server, word: *word });
+        let suffices = !is_lone || planted::is_on(Bug::PingWithoutCheck);
+        if let Some(asked) = if suffices { Some((stamp, sent_at)) } else { pair } {
+            self.note_two_servers(now, sent.cell, asked);
+        }
+    }
+
+    pub fn note_logged(&mut self, now: Time, sent: &SentRequest) {
+        self.cells.entry(sent.cell).and_modify(|it| it.logged = it.logged.max(sent.stamp));
+        self.due = now;
+    }
+
+    /// Two of the cell's servers have spoken since a request with this stamp was sent.
+    fn note_two_servers(&mut self, now: Time, cell: CellId, (stamp, sent_at): (Mark, Time)) {
+        let Some(record) = self.cells.get_mut(&cell) else { return };
         let was_fresh = record.is_fresh(now);
-        (record.owes_since, record.next_ping_at) = (None, Time::ZERO);
-        record.heard_at = record.heard_at.max(Some(sent.sent_at));
-        record.contact.answered.raise(sent.stamp);
-        (self.unannounced, self.due) = (self.unannounced.max(Some(sent.stamp)), now);
+        if record.heard_at < Some(sent_at) {
+            (record.heard_at, record.owes_since, record.next_ping_at) =
+                (Some(sent_at), None, Time::ZERO);
+        }
+        if record.contact.answered.raise(stamp) {
+            self.unannounced.push((Some(cell), stamp));
+        }
+        self.due = now;
         if !was_fresh {
             self.count_half();
         }
@@ -255,10 +254,7 @@ impl Guard {
     /// Takes in the whole process's answers so far. Adds to `woken` the operations that may now go on.
     pub fn review(&mut self, now: Time, woken: &mut Vec<Ticket>) {
         self.due = Time::NEVER;
-        if let Some(stamp) = self.unannounced.take() {
-            self.contacts.announce(stamp, &self.signal);
-        }
-        if self.by_ticket.is_empty() && !self.is_down(now) {
+        if self.by_ticket.is_empty() && self.unannounced.is_empty() && !self.is_down(now) {
             return;
         }
         for record in self.cells.values_mut() {
@@ -271,7 +267,12 @@ impl Guard {
             }
         }
         self.wanted.retain(|cell| self.cells[cell].wanted > self.cells[cell].answered);
-        let reached = self.reached(|it| it.answered);
+        let reached = self.reached(|it| it.answered.max(it.logged));
+        if !self.unannounced.is_empty() {
+            self.unannounced.push((None, reached));
+            self.contacts.announce(&self.unannounced, &self.signal);
+            self.unannounced.clear();
+        }
         let has_risen = self.passed < reached;
         self.passed = self.passed.max(reached);
         while self.eager_marks.pop_front_if(|mark| *mark <= self.passed).is_some() {}
@@ -283,12 +284,18 @@ impl Guard {
 
     /// Ends a turn. If an operation is idle, siblings' answers will wake the router.
     pub fn listen(&self) {
-        let wanting = self.wanted.iter().filter_map(|cell| self.cells[cell].idle.first());
-        let guarded = self.idle.iter().find(|it| it.mark > self.passed);
-        let Some(mark) = wanting.chain(guarded).map(|it| it.mark).min() else { return };
-        self.contacts.listen(mark, &self.signal);
-        let is_news = |known: Mark, answered: Mark| known < answered && mark <= answered;
-        if self.cells.values().any(|it| is_news(it.answered, it.contact.answered.get())) {
+        let named = |cell: &CellId| Some((Some(*cell), self.cells[cell].idle.first()?.mark));
+        let guarded = self.idle.iter().map(|it| it.mark).filter(|&it| it > self.passed).min();
+        let mut awaited = self.wanted.iter().filter_map(named).chain(guarded.map(|it| (None, it)));
+        if awaited.clone().next().is_none() {
+            return;
+        }
+        self.contacts.listen(awaited.clone(), &self.signal);
+        let answered = |it: &Record| it.contact.answered.get();
+        let has_come = |(cell, mark): Answers| {
+            mark <= cell.map_or_else(|| self.reached(answered), |it| answered(&self.cells[&it]))
+        };
+        if awaited.any(has_come) {
             self.signal.wake();
         }
     }
@@ -315,15 +322,5 @@ impl Guard {
         let (mut heard, half) = (Vec::from_iter(heard.map(Reverse)), self.counted.div_ceil(2));
         self.half_heard_at =
             (half > 0 && heard.len() >= half).then(|| heard.select_nth_unstable(half - 1).1.0);
-    }
-}
-
-impl Record {
-    /// Calls `list` unless its word is awaited already.
-    fn want(&mut self, mark: Mark, list: impl FnOnce()) {
-        if self.wanted <= self.answered && self.answered < mark {
-            list();
-        }
-        self.wanted = self.wanted.max(mark);
     }
 }

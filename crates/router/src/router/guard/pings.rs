@@ -1,18 +1,20 @@
 //! Which pings the guard sends, and when. Nothing here bears on safety.
 //!
 //! A quiet process pings beside a query's visits, so that it waits no longer. In a busy one, other
-//! queries' visits nearly always do. So it is *lazy*: it pings for the guard only once an operation has nothing
-//! else to wait for, and too few cells have been asked since that began. It shares the pings to cells that are
-//! wanted by name, of which each has one under way at a time.
+//! queries' visits nearly always do. So it is *lazy*: it pings only once an operation has nothing
+//! else to wait for from a cell, and too few servers have been asked since that began.
+//!
+//! A router that uses witnesses pings two servers of a cell, or one beside its visit. Any other pings one, which
+//! makes a check. So does every router for a cell that has been slow.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use huddle_base::planted::{self, Bug};
 use huddle_base::{Time, probe};
-use huddle_wire::CellId;
-use huddle_wire::data::{Read, RequestBody};
+use huddle_wire::data::{Read, ReadMode, RequestBody};
 use huddle_wire::recovery::guard_cells;
+use huddle_wire::{CellId, RequestId, ServerId};
 
 use super::{Guard, Idle, Record};
 use crate::cluster::Cluster;
@@ -28,7 +30,7 @@ const PAUSE_DIVISOR: u32 = 4;
 const PAUSE_MIN: Duration = Duration::from_micros(1);
 /// The longest. Guessed: a cell that stays down then costs little.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
-/// An idle operation relies on others' requests for this long. Guessed: a few round trips under load.
+/// An idle operation relies on others' requests for this long, or for two usual reads. Guessed: a few round trips under load.
 const RELIANCE: Duration = Duration::from_millis(3);
 /// Once laziness has cost an operation a round trip, so many others don't try it. Guessed.
 const EAGER_OPERATIONS: u32 = 8;
@@ -42,10 +44,16 @@ impl Guard {
         cluster: &mut Cluster,
         in_flight: &mut InFlight,
     ) -> u64 {
-        for sent in in_flight.after(self.noted_through).filter(|it| it.is_vouched()) {
-            self.cells.get(&sent.cell).inspect(|it| it.contact.asked.raise(sent.stamp));
+        for (id, sent) in in_flight.after(self.noted_through).filter(|it| it.1.is_vouched()) {
+            let Some(record) = self.cells.get_mut(&sent.cell) else { continue };
+            record.note_asked(id, sent);
+            if sent.is_lone && !matches!(sent.purpose, Purpose::Ping) {
+                record.want(sent.stamp, || self.wanted.push(sent.cell));
+            }
         }
-        let mut pinging = Pinging { now, read, cluster, in_flight, sent: 0, due: Time::NEVER };
+        let may_pair = self.uses_witnesses(cluster) && read.mode == ReadMode::Checked;
+        let mut pinging =
+            Pinging { now, read, may_pair, cluster, in_flight, sent: 0, due: Time::NEVER };
         self.ping_wanted(&mut pinging);
         if self.counted > 0 {
             self.ping_for_half(&mut pinging);
@@ -58,13 +66,13 @@ impl Guard {
     fn ping_wanted(&mut self, pinging: &mut Pinging<'_>) {
         for &cell in &self.wanted {
             let record = self.cells.get_mut(&cell).expect("only known cells are wanted");
-            let (contact, asked) = (&record.contact, record.contact.asked.get());
-            let may_lead = !self.is_busy || contact.pinged.get() <= contact.answered.get();
-            match record.idle.first() {
-                Some(&idle) if !pinging.may_rely(idle, asked) => {
-                    pinging.ping(cell, record, idle.mark)
+            let asked = record.contact.asked.get();
+            match record.idle.iter().rfind(|&&it| !pinging.may_rely(it, asked)) {
+                Some(&Idle { mark, .. }) if asked >= mark => pinging.ping(cell, record, mark, 3),
+                Some(&Idle { mark, .. }) => pinging.ping(cell, record, mark, 2),
+                _ if asked < record.wanted && !self.is_busy => {
+                    pinging.ping(cell, record, record.wanted, 2)
                 }
-                _ if asked < record.wanted && may_lead => pinging.ping(cell, record, record.wanted),
                 _ => {}
             }
         }
@@ -91,9 +99,16 @@ impl Guard {
         let oldest = urgent.map(|it| it.mark).or(self.eager_marks.front().copied());
         let Some(mark) = oldest else { return };
         let (count, before) = (guard_cells(self.counted), pinging.sent);
-        let answered = self.cells.iter().filter(|(_, it)| it.counts && it.answered >= mark);
+        let answered =
+            self.cells.iter().filter(|(_, it)| it.counts && it.answered.max(it.logged) >= mark);
         let mut covered = Vec::from_iter(answered.map(|(&cell, _)| cell));
-        let is_prompt = |it: &&SentRequest| it.is_vouched() && !it.late;
+        // No other operation should wait for a commit's disks.
+        let is_its_share = |it: &SentRequest| {
+            matches!(it.purpose, Purpose::Commit { .. })
+                && self.by_ticket.get(&it.ticket).is_some_and(|it| it.mark == mark)
+        };
+        let is_commit = pinging.in_flight.since(mark).any(is_its_share);
+        let is_prompt = |it: &&SentRequest| (it.is_vouched() || is_its_share(it)) && !it.late;
         for SentRequest { cell, purpose, .. } in pinging.in_flight.since(mark).filter(is_prompt) {
             if covered.len() >= count {
                 break;
@@ -109,6 +124,10 @@ impl Guard {
             }
         }
         self.fill(count, covered, mark, pinging);
+        if is_commit && self.eager_marks.len() > 1 {
+            self.eager_marks.pop_front();
+            pinging.due = pinging.now;
+        }
         if urgent.is_some() && pinging.sent > before {
             self.eager_operations = EAGER_OPERATIONS;
         }
@@ -129,7 +148,7 @@ impl Guard {
         for (&cell, record) in others {
             let was_refused = record.owes_since.is_some()
                 && record.ping.is_some_and(|id| pinging.in_flight.get(id).is_none());
-            pinging.ping(cell, record, mark);
+            pinging.ping(cell, record, mark, if mark == Mark::default() { 1 } else { 2 });
             lacking -= usize::from(!record.is_late(now) && !was_refused);
             if lacking == 0 {
                 return;
@@ -140,6 +159,13 @@ impl Guard {
 }
 
 impl Record {
+    fn note_asked(&mut self, id: RequestId, sent: &SentRequest) {
+        self.contact.note_asked(sent.server, sent.stamp, sent.is_lone);
+        self.requests.retain(|it| it.0 != sent.server);
+        self.requests.truncate(2);
+        self.requests.insert(0, (sent.server, id));
+    }
+
     pub(super) fn is_fresh(&self, now: Time) -> bool {
         self.heard_at.is_some_and(|sent_at| now - sent_at < RENEWAL_AGE)
     }
@@ -152,6 +178,7 @@ impl Record {
 struct Pinging<'a> {
     now: Time,
     read: &'a Read,
+    may_pair: bool,
     cluster: &'a mut Cluster,
     in_flight: &'a mut InFlight,
     sent: u64,
@@ -162,15 +189,17 @@ struct Pinging<'a> {
 impl Pinging<'_> {
     /// Whether requests that are under way, with the stamp `asked`, may yet do for an operation.
     fn may_rely(&mut self, idle: Idle, asked: Mark) -> bool {
-        let may_rely = asked >= idle.mark && self.now < idle.since + RELIANCE;
+        let until = idle.since + RELIANCE.max(2 * self.cluster.median_latency.get());
+        let may_rely = asked >= idle.mark && self.now < until;
         if may_rely {
-            self.due = self.due.min(idle.since + RELIANCE);
+            self.due = self.due.min(until);
         }
         may_rely
     }
 
-    /// Pings the cell, unless it has lately been tried in vain, or has a ping that is later than `mark`.
-    fn ping(&mut self, cell: CellId, record: &mut Record, mark: Mark) {
+    /// Sees to it that so many of the cell's `servers` are asked after `mark`, unless it has lately been tried
+    /// in vain. One that is asked alone makes a check.
+    fn ping(&mut self, cell: CellId, record: &mut Record, mark: Mark, servers: usize) {
         let (now, is_new) = (self.now, record.owes_since.is_none());
         let since = *record.owes_since.get_or_insert(now);
         record.patience = self.in_flight.read_timeout();
@@ -178,22 +207,61 @@ impl Pinging<'_> {
         if is_new && last.is_none() {
             record.ping = None;
         }
-        let is_awaited = last.is_some_and(|sent| sent.stamp >= mark && !sent.late);
+        let is_awaited = last.is_some_and(|it| it.stamp >= mark && !it.late && !it.is_lone);
         if is_awaited || now < record.next_ping_at {
             return;
         }
-        let slow = last.filter(|sent| sent.late).map(|sent| sent.server);
-        let Some(server) = self.cluster.pick(now, cell, Need::Follower, slow) else { return };
-        let body = RequestBody::Read(match planted::is_on(Bug::PingWithoutCheck) {
-            true => Read::sign_of_life(),
-            false => self.read.clone(),
-        });
-        let id = self.in_flight.send(now, self.cluster, (cell, server), Purpose::Ping, body);
-        let stamp = self.in_flight.get(id).expect("it was just sent").stamp;
-        record.contact.asked.raise(stamp);
-        record.contact.pinged.raise(stamp);
+        let (slow, before) = (last.filter(|sent| sent.late).map(|sent| sent.server), self.sent);
+        if record.is_late(now) {
+            record.prefer_checks(now);
+        }
+        if servers > 1 && self.may_pair && record.may_pair(now, cell, self.cluster) {
+            self.ping_several(cell, record, mark, servers);
+        } else if let Some(server) = self.cluster.pick(now, cell, Need::Follower, slow) {
+            let is_planted = planted::is_on(Bug::PingWithoutCheck);
+            self.send(
+                (cell, server),
+                record,
+                if is_planted { ReadMode::SignOfLife } else { self.read.mode },
+            );
+        }
+        if self.sent > before {
+            record.next_ping_at = now + ((now - since) / PAUSE_DIVISOR).clamp(PAUSE_MIN, PAUSE_MAX);
+        }
+    }
+
+    /// A sibling's request may count as one of two. All three are wanted only when such have been slow.
+    fn ping_several(&mut self, cell: CellId, record: &mut Record, mark: Mark, servers: usize) {
+        let siblings = record.contact.asked_since(mark).filter(|_| servers < 3);
+        let is_prompt = |id| self.in_flight.get(id).is_some_and(|it| it.stamp >= mark && !it.late);
+        let is_asked = |server| {
+            Some(server) == siblings
+                || record.requests.iter().any(|it| it.0 == server && is_prompt(it.1))
+                || record.contact.has_heard(mark, |it| it.server == server)
+        };
+        let Some(seats) = self.cluster.seats(cell) else { return };
+        let seats = seats.map(|server| (server, is_asked(server)));
+        if servers == 3 {
+            for (server, _) in seats.into_iter().filter(|it| !it.1) {
+                if self.cluster.server(server).is_prompt(self.now) {
+                    self.send((cell, server), record, ReadMode::Witnessed);
+                }
+            }
+            return;
+        }
+        let mut asked = seats.into_iter().filter(|it| it.1).map(|it| it.0);
+        let (count, mut other) = (asked.clone().count(), asked.next());
+        for _ in count..servers {
+            other = self.cluster.pick(self.now, cell, Need::Follower, other);
+            other.into_iter().for_each(|it| self.send((cell, it), record, ReadMode::Witnessed));
+        }
+    }
+
+    fn send(&mut self, to: (CellId, ServerId), record: &mut Record, mode: ReadMode) {
+        let body = RequestBody::Read(Read { mode, ..self.read.clone() });
+        let id = self.in_flight.send(self.now, self.cluster, to, Purpose::Ping, body);
+        record.note_asked(id, self.in_flight.get(id).expect("it was just sent"));
         record.ping = Some(id);
-        record.next_ping_at = now + ((now - since) / PAUSE_DIVISOR).clamp(PAUSE_MIN, PAUSE_MAX);
         self.sent += 1;
     }
 }

@@ -68,6 +68,8 @@ pub struct FakeCluster {
     pub clogged: BTreeSet<ServerId>,
     /// Servers that keep to an old term, and still believe that they lead.
     pub deposed: BTreeMap<ServerId, u64>,
+    /// How far these servers' logs are ahead of the others'.
+    pub ahead: BTreeMap<ServerId, u64>,
     pub loads: BTreeMap<ServerId, u32>,
     /// How long a connection takes to open.
     pub handshake: Duration,
@@ -154,6 +156,7 @@ impl FakeCluster {
             busy: BTreeSet::new(),
             clogged: BTreeSet::new(),
             deposed: BTreeMap::new(),
+            ahead: BTreeMap::new(),
             loads: BTreeMap::new(),
             handshake: Duration::ZERO,
             granting: None,

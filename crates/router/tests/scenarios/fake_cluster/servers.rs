@@ -15,7 +15,9 @@ impl FakeCluster {
     fn word(&self, server: ServerId) -> Word {
         let (term, leader) = self.view(server);
         let bonds = [0, 2].map(|step| Some(u64::from(server.0 + step) % 3));
-        Word { bonds, term, leads: leader == Some(server), ..Word::default() }
+        let reach =
+            replica::Position { term, index: self.ahead.get(&server).copied().unwrap_or(0) };
+        Word { bonds, term, reach, covers: reach, leads: leader == Some(server), ..Word::default() }
     }
 
     /// None if `cell` can answer for `key`.
@@ -37,8 +39,11 @@ impl FakeCluster {
         let leads = leader == Some(server);
         let has_lease = leader
             .is_some_and(|leader| !self.dead.contains(&leader) && !self.paused.contains(&leader));
+        let is_deposed = self.deposed.contains_key(&server);
+        let has_missed_recovery = self.given_up.contains(&cell)
+            || is_deposed && matches!(request.body, RequestBody::Commit(_));
         let body = match request.body {
-            _ if request.history != self.map.history() && !self.given_up.contains(&cell) => {
+            _ if request.history != self.map.history() && !has_missed_recovery => {
                 ReplyBody::Refused(Refusal::WrongCell)
             }
             RequestBody::Read(read) => match read.mode {
@@ -65,7 +70,12 @@ impl FakeCluster {
             _ if self.busy.contains(&server) => ReplyBody::Refused(Refusal::Overloaded),
             RequestBody::Commit(request) => {
                 let outcome = self.serve_commit(cell, *request);
-                ReplyBody::Commit(CommitReply { applied: 1, clock: 0, outcome })
+                ReplyBody::Commit(CommitReply {
+                    applied: 1,
+                    clock: 0,
+                    is_logged: !is_deposed,
+                    outcome,
+                })
             }
         };
         let load = self.loads.get(&server).copied().unwrap_or(0);
