@@ -187,7 +187,8 @@ impl ReadChecks {
         let skips_comparison = planted::is_on(Bug::VouchForShorterLog);
         let answer = self.answer.take_if(|it| it.last <= own_last || skips_comparison)?;
         let own = if planted::is_on(Bug::ForgetOwnAcknowledgement) { 0 } else { acknowledged };
-        self.note_passed(now, answer, answer.last.index.max(own).min(own_last.index));
+        let peers = if planted::is_on(Bug::VouchWithoutPending) { 0 } else { answer.last.index };
+        self.note_passed(now, answer, peers.max(own).min(own_last.index));
         Some(self.horizon)
     }
 

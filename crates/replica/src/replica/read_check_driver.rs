@@ -98,7 +98,6 @@ impl Replica {
         let (last, acknowledged) = (self.log().last(), self.acknowledged().index);
         if self.has_known_leader
             && let Some(horizon) = self.read_checks.pass(self.now, last, acknowledged)
-            && !planted::is_on(Bug::VouchWithoutPending)
         {
             probe::hit("replica: a peer vouches for a read without a lease");
             // The other two may have committed entries that this one has not acknowledged.
