@@ -30,7 +30,7 @@ fn only_its_own_keys_are_overwritten_unless_it_is_told_otherwise() {
 }
 
 #[test]
-fn it_reports_the_checks_that_its_queries_waited_for() {
+fn it_reports_the_pings_that_its_queries_waited_for() {
     let cluster = TestCluster::start(3);
     let path = cluster.scratch.path().join("trace");
     std::fs::write(&path, "one two\n").unwrap();
@@ -38,5 +38,5 @@ fn it_reports_the_checks_that_its_queries_waited_for() {
     let report: serde_json::Value =
         serde_json::from_str(&succeeds(cluster.command(&words))).unwrap();
     assert!(report["keyless_messages_per_query"].is_f64(), "{report}");
-    assert!(cluster.servers().iter().any(|it| it["check_messages"].as_u64() > Some(0)));
+    assert!(cluster.servers().iter().any(|it| it["pings"].as_u64() > Some(0)));
 }
