@@ -14,6 +14,9 @@ use crate::contacts::Mark;
 /// So many quiet routers leave the servers idle, and would share no check. Guessed, between measurements with 1
 /// and 100: `journal/witnesses.md`.
 const FEW_ROUTERS_MAX: u32 = 8;
+/// Reads that take so long have met a queue, which a quiet router's pings would lengthen. Derived: half of the
+/// queueing at which queries are held back.
+const QUEUED_LATENCY: Duration = Duration::from_millis(10);
 /// Once a cell's witnesses have been silent, its servers make checks for this long. Derived: as long as a
 /// silent server is left alone.
 const CHECKED_SPAN: Duration = Duration::from_secs(1);
@@ -71,7 +74,10 @@ impl Guard {
 
     /// A witness is shared by one process's queries, and a check by one server's readers.
     pub(super) fn uses_witnesses(&self, cluster: &Cluster) -> bool {
-        !cluster.is_in_crowd() && (self.is_busy || cluster.routers() <= FEW_ROUTERS_MAX)
+        let may_spare_pings = || {
+            cluster.routers() <= FEW_ROUTERS_MAX && cluster.median_latency.get() < QUEUED_LATENCY
+        };
+        !cluster.is_in_crowd() && (self.is_busy || may_spare_pings())
     }
 
     pub fn prefer_checks(&mut self, now: Time, cell: CellId) {
