@@ -14,7 +14,7 @@ use crate::gateway::Gateway;
 /// A name, its help, and where a router keeps it.
 type RouterMetric = (&'static str, &'static str, fn(&Counters) -> u64);
 
-const ROUTER_COUNTERS: [RouterMetric; 22] = [
+const ROUTER_COUNTERS: [RouterMetric; 23] = [
     ("queries", "Queries ended, failed ones included", |all| all.queries),
     ("queries_failed", "Queries that left a key unreachable", |all| all.queries_failed),
     ("keys_read", "Keys asked for", |all| all.keys_read),

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use huddle_router::Want;
 use huddle_wire::bundles::BundleCounts;
+use huddle_wire::control::Notice;
 use huddle_wire::usage::CpuTime;
-use huddle_wire::{CellId, Settings};
+use huddle_wire::{CellId, ServerId, Settings};
 
 use crate::bundles::{LARGE, SET, counts, open};
 use crate::seconds;
@@ -25,8 +26,10 @@ fn spend_a_second_half_busy(shop: &mut Shop) {
     (0..LARGE).for_each(|server| shop.node(server).handle_cpu_time(now, cpu));
 }
 
-/// Reads the set without a break, and returns the mean fan-out.
+/// Reads the set without a break, as one of many routers, and returns the mean fan-out.
 fn read_loudly(shop: &mut Shop, times: u32) -> f32 {
+    let (now, leader) = (shop.now, ServerId(shop.leader_of(CellId(0)).unwrap()));
+    shop.router().handle_notice(now, leader, Notice::Subscribers(16));
     (0..times).map(|_| shop.read(SET)).sum::<u32>() as f32 / times as f32
 }
 
