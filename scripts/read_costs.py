@@ -146,15 +146,19 @@ def measure(system: System, case: Case, options: argparse.Namespace) -> tuple[fl
 
 
 def measure_library(system: System, case: Case, options: argparse.Namespace, loads: bool) -> tuple[float, float, float]:
+    # Only the first turn loads, so all must have the same keys.
+    draw = random.Random(0).random
     with tempfile.NamedTemporaryFile("w") as trace:
         for _ in range(2000):
-            first = int(random.random() ** SKEW * len(case.sets())) * case.keys
+            first = int(draw() ** SKEW * len(case.sets())) * case.keys
             print(*(f"l{case.value_bytes}:{first + at}" for at in range(case.keys)), file=trace, flush=True)
         words = [trace.name, "--gateway", system.address, "--direct", "--value-bytes", case.value_bytes]
         words += ["--clients", options.clients, "--warmup", 0, "--seconds", options.seconds]
         words += ["--load", "all" if loads else "none", *(["--certs", system.certs] if system.certs else [])]
         before = system.cpu_seconds()[0]
         result = lab.bench(system.program, *words)
+    if result["errors"] or result["wrong_answers"]:
+        raise RuntimeError("a query failed, or had a wrong answer")
     rate = result["queries_per_second"]
     return (system.cpu_seconds()[0] - before) * 1e6 / rate / options.seconds, result["client_cpu_us_per_query"], rate
 
