@@ -8,6 +8,7 @@ use bytes::BytesMut;
 use huddle_net::clock;
 use huddle_redis::resp::{Command, Limits, Oversized, Parser, ProtocolError};
 use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::task::coop::has_budget_remaining;
 
 use crate::backlog::Backlog;
 
@@ -15,6 +16,8 @@ use crate::backlog::Backlog;
 pub const INPUT_BYTES_USUAL: usize = 8 << 10;
 /// The most read at once, which is about the most in a batch of small commands. Guessed.
 pub const READ_BYTES_MAX: usize = 2 << 20;
+/// TCP may have held more back behind a read of this much. Derived: its first window is of ten packets.
+const LONG_READ_BYTES: usize = 14_000;
 /// A longer word gets its room all at once, when this much of its command has come. Guessed: merely declaring it gets
 /// a client nothing, and hundreds that wait take little.
 const EARNEST_BYTES: usize = 64 << 10;
@@ -32,7 +35,7 @@ pub struct Input {
     pub parser: Parser,
     pub backlog: Backlog,
     pub has_ended: bool,
-    /// Whether the last read stopped for want of room, so that more may have arrived.
+    /// Whether more may have arrived than the last read took: it was cut short, or it was long.
     pub may_have_more: bool,
     /// All that the connection has ever read.
     pub received_bytes: u64,
@@ -81,8 +84,9 @@ impl Input {
             };
             self.has_ended = count == 0;
         }
-        self.may_have_more = !self.has_ended && self.bytes.len() >= bytes_max;
         let count = self.bytes.len() - bytes_before;
+        let was_cut_short = self.bytes.len() >= bytes_max || !has_budget_remaining();
+        self.may_have_more = !self.has_ended && (was_cut_short || count >= LONG_READ_BYTES);
         self.received_bytes += count as u64;
         if count > 0 {
             self.backlog.forget_parsed(bytes_before);

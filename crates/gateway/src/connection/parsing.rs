@@ -62,14 +62,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Shell<'_, S> {
                     return Ok(!self.lacks_room);
                 };
                 room.held_bytes = self.connection.queued().held_bytes + bytes;
-            } else if keys_left.is_some() && input.may_have_more && !input.is_dropping() {
-                let before = input.received_bytes;
+            } else if keys_left.is_some()
+                && input.may_have_more
+                && !input.is_dropping()
+                && !input.awaits_long_word()
+                && self.socket.has_room_for_input()
+            {
+                // The runtime learns only between turns what its sockets have.
+                tokio::task::yield_now().await;
                 let reading = poll_fn(|it| Poll::Ready(self.socket.poll_read(it)));
                 _ = unconstrained(reading).await?;
-                let input = &self.socket.input;
-                if input.received_bytes == before || input.awaits_long_word() {
-                    break;
-                }
             } else if self.ends_with_read
                 && !input.has_ended
                 && input.bytes.len() < INPUT_BYTES_USUAL

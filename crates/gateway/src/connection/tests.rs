@@ -205,3 +205,20 @@ async fn a_flush_reads_on_until_memory_is_tight() {
         assert_eq!(read_ahead(&worker, &holdings[1], true).await > 4 << 20, reads_on);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_is_parsed_whole_though_memory_is_scarce_and_its_stream_holds_little_at_once() {
+    let worker = Worker { gateway: Arc::new(Gateway::without_cluster()), index: 0 };
+    let others = Vec::from_iter((0..500).map(|_| worker.gateway.budget.join()));
+    others[0].set(worker.gateway.args.buffer_bytes / 2);
+    let ((near, mut far), record) = (tokio::io::duplex(20_000), Record::without_socket());
+    let mut shell = Shell::new(near, &record, Login::from_now(), &worker);
+    let pipeline = "*2\r\n$3\r\nGET\r\n$1\r\na\r\n".repeat(30_000);
+    let _client =
+        tokio::spawn(async move { far.write_all(pipeline.as_bytes()).await.map(|()| far) });
+    shell.transfer().await.unwrap();
+    let room = shell.room();
+    shell.parse_ahead(room);
+    assert!(shell.parse_rest_of_pipeline(room).await.unwrap());
+    assert_eq!(shell.connection.queued().commands, 30_000);
+}
