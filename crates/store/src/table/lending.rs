@@ -175,7 +175,9 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
 
     fn note_scattered(&self, keys: &[&[u8]], located: &Located, source: Source) {
         let Located { values, changed, at_hand, stored } = located;
-        if keys.len() < SCATTERED_MIN {
+        let count_min = SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE);
+        if keys.len() < count_min || changed.len() + at_hand.len() < count_min && are_packed(stored)
+        {
             return;
         }
         let mut stored = stored.clone();
@@ -189,7 +191,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         };
         let scattered = clusters.filter(is_small).flatten().chain(changed).chain(at_hand);
         let count = scattered.clone().count();
-        if count < SCATTERED_MIN.max(keys.len() / KEYS_PER_SCATTERED_VALUE) {
+        if count < count_min {
             return;
         }
         let scattered = scattered.map(|&Wanted { frame, key_hash, position, .. }| {
@@ -199,6 +201,14 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         let source = if changed.len() * 2 > count { Source::RecentChanges } else { source };
         self.shared.grouping.note(&scattered.collect::<Vec<_>>(), source);
     }
+}
+
+/// Whether they fill half of the stretch that they lie in. That is quicker to see than how they cluster.
+fn are_packed(stored: &[Wanted]) -> bool {
+    let frames = stored.iter().map(|wanted| wanted.frame);
+    let start = frames.clone().map(|it| it.start).min().unwrap_or(0);
+    let end = frames.clone().map(|it| it.end).max().unwrap_or(0);
+    end - start <= 2 * frames.map(|it| it.bytes() as u64).sum::<u64>()
 }
 
 /// Shows each key's value. Those in the file are copied and checked first.
