@@ -74,8 +74,9 @@ fn every_command_takes_the_longest_string_and_none_makes_a_longer_one() {
         cmd("EVAL").arg(swap).arg(1).arg("b").arg(&one).query::<Vec<u8>>(redis).unwrap() == two
     );
     cmd("WATCH").arg("b").exec(redis).unwrap();
-    let swapped = pipe().atomic().getset("a", &one).getset("b", &two).query(redis);
-    assert!(swapped == Ok([two.clone(), one.clone()]));
+    let swapped: [Vec<u8>; 2] =
+        pipe().atomic().getset("a", &one).getset("b", &two).query(redis).unwrap();
+    assert!(swapped == [two.clone(), one.clone()]);
     cmd("WATCH").arg("b").exec(redis).unwrap();
     let () = cluster.redis().setrange("b", 0, &two[..1]).unwrap();
     assert_eq!(pipe().atomic().del("a").query(redis), Ok(None::<(u8,)>));

@@ -103,7 +103,7 @@ impl<'a, Changes: Fn(&[u8], u64) -> Changed<'a>> Lender<'a, Changes> {
         self.shared.context.or_stop(result);
     }
 
-    /// What must be read from the disk before [`Lender::lend`] can do without it.
+    /// What must be read from the disk before [`Lender::show`] can do without it.
     pub fn missing(&self, keys: LazyKeys<'_>, bytes_max: usize) -> Option<Fetch> {
         let Shared { context, residency, .. } = &**self.shared;
         let checked_max = residency.keys_to_check(keys.len());
