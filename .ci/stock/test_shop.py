@@ -42,6 +42,7 @@ class Users(TwoGateways):
         self.assertRaises(redis.exceptions.NoPermissionError, app.flushall)
         for call in "'GET', 'order:1'", "'INCR', 'cart:1'", "'SUNION', 'cart:2', 'order:1'":
             self.assertRaisesRegex(redis.ResponseError, "no permissions", app.eval, f"return redis.call({call})", 0)
+            self.assertIsNone(app.eval(f"return redis.acl_check_cmd({call})", 0))
         subscriber = self.enterContext(app.pubsub())
         subscriber.subscribe("news")
         subscriber.get_message(timeout=120)

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use huddle_base::UnixMillis;
 use huddle_commands::words::{echoed, integer, is};
-use huddle_commands::{Command, Error, KeyPlaces, Reply, doubles};
+use huddle_commands::{Command, Error, KeyPlaces, Reply, Row, doubles};
 use huddle_wire::keyspace::Database;
 use mlua::{Lua, MultiValue, Value};
 
@@ -35,7 +35,7 @@ const NOT_IN_SCRIPTS: &str = "multi exec discard watch unwatch auth hello reset 
 const REFUSED: &str = "scan keys dbsize flushdb flushall info command cluster readonly readwrite asking slowlog \
     publish spublish pubsub";
 
-pub const NO_WORDS: &str = "ERR Please specify at least one argument for this redis lib call";
+const NO_WORDS: &str = "ERR Please specify at least one argument for this redis lib call";
 const WRONG_ARITY: &str = "ERR Wrong number of args calling Redis command from script";
 const STOPPED: &str = "ERR the script has been stopped";
 
@@ -126,6 +126,17 @@ impl<'a, 'b> Calls<'a, 'b> {
         value_of(lua, result.into(), self.is_resp3())
     }
 
+    /// `redis.acl_check_cmd`
+    pub fn is_allowed(&self, values: MultiValue) -> mlua::Result<bool> {
+        let words = self.0.borrow_mut().words_of(values).map_err(raise)?;
+        let (name, words) = words.split_first().ok_or_else(|| raise(NO_WORDS))?;
+        if !is_known(name) {
+            return Err(raise("ERR Invalid command passed to redis.acl_check_cmd()"));
+        }
+        let (lower, row) = (echoed(name).to_ascii_lowercase(), huddle_commands::find(name));
+        Ok(self.0.borrow().check_access(&lower, row, words).is_ok())
+    }
+
     /// `redis.setresp`
     pub fn set_protocol(&self, lua: &Lua, mut values: MultiValue) -> mlua::Result<()> {
         let version = values.pop_front().filter(|_| values.is_empty());
@@ -157,10 +168,7 @@ impl State<'_, '_> {
         if row.writes && !self.may_write {
             return Err("ERR Write commands are not allowed from read-only scripts.".into());
         }
-        if let Some(access) = &self.script.access {
-            access.check_command(row.name)?;
-            access.check_keys(row.keys.among(&words).map(|place| &words[place]), row.writes)?;
-        }
+        self.check_access(row.name, Some(row), &words)?;
         let verb = words
             .first()
             .filter(|_| row.keys == KeyPlaces::Second)
@@ -181,6 +189,14 @@ impl State<'_, '_> {
                 Ok(reply)
             }
         }
+    }
+
+    fn check_access(&self, name: &str, row: Option<&Row>, words: &[Bytes]) -> Result<(), Error> {
+        let Some(access) = &self.script.access else { return Ok(()) };
+        access.check_command(name)?;
+        row.map_or(Ok(()), |row| {
+            access.check_keys(row.keys.among(words).map(|it| &words[it]), row.writes)
+        })
     }
 
     fn words_of(&mut self, values: MultiValue) -> Result<Vec<Bytes>, Error> {
@@ -206,8 +222,8 @@ impl State<'_, '_> {
 
     fn call_keyless(&mut self, name: &[u8], words: &[Bytes]) -> Result<Reply, Error> {
         let lower = echoed(name).to_ascii_lowercase();
-        if let Some(access) = self.script.access.as_ref().filter(|_| is_among(name, KEYLESS)) {
-            access.check_command(&lower)?;
+        if is_among(name, KEYLESS) {
+            self.check_access(&lower, None, words)?;
         }
         match (&lower[..], words) {
             ("time", []) => {

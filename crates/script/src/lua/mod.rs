@@ -85,6 +85,7 @@ pub(crate) fn run(
             .set("pcall", scope.create_function(|lua, words| calls.protected_call(lua, words))?)?;
         redis
             .set("setresp", scope.create_function(|lua, words| calls.set_protocol(lua, words))?)?;
+        redis.set("acl_check_cmd", scope.create_function(|_, words| calls.is_allowed(words))?)?;
         let note_lack = scope.create_function(|_, name: BString| {
             calls.note_lacking_name(&name);
             Ok(())

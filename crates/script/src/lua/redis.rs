@@ -2,7 +2,6 @@
 
 use mlua::{Lua, Table, Value, Variadic};
 
-use super::calls::{NO_WORDS, is_known};
 use super::errors::raise;
 use crate::cache::sha1;
 use crate::{REDIS_VERSION, REDIS_VERSION_NUMBER};
@@ -30,7 +29,6 @@ pub fn table(lua: &Lua) -> mlua::Result<Table> {
     redis.set("error_reply", lua.create_function(error_reply)?)?;
     redis.set("log", lua.create_function(log)?)?;
     redis.set("set_repl", lua.create_function(set_replication)?)?;
-    redis.set("acl_check_cmd", lua.create_function(may_call)?)?;
     redis.set("replicate_commands", lua.create_function(|_, _: Values| Ok(true))?)?;
     // As in Redis when no debugger is attached.
     redis.set("breakpoint", lua.create_function(|_, _: Values| Ok(false))?)?;
@@ -86,14 +84,5 @@ fn set_replication(lua: &Lua, values: Values) -> mlua::Result<()> {
         _ => Err(raise(
             "ERR Invalid replication flags. Use REPL_AOF, REPL_REPLICA, REPL_ALL or REPL_NONE.",
         )),
-    }
-}
-
-/// A client may run every command that a script can.
-fn may_call(lua: &Lua, values: Values) -> mlua::Result<bool> {
-    let name = values.first().ok_or_else(|| raise(NO_WORDS))?;
-    match lua.coerce_string(name.clone())? {
-        Some(name) if is_known(&name.as_bytes()) => Ok(true),
-        _ => Err(raise("ERR Invalid command passed to redis.acl_check_cmd()")),
     }
 }
