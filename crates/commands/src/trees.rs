@@ -18,8 +18,10 @@ use bytes::{Buf, BufMut, Bytes};
 use crate::stored::{Layout, Stored};
 use crate::tree::{Entries, Pages, Tree, put_string, take_string};
 
-/// Derived: 65,535 of these are more than the largest collection.
+/// Derived: 15 bits count the largest collection in these.
 const UNIT_BYTES: usize = 512;
+/// The bit above that count. It says that an entry has been as long as [`PAGED_BYTES_MIN`].
+const HAS_LONG_PAGE: u16 = 1 << 15;
 /// A collection gets pages once they would take this much, and loses them below half of it. Measured: a change
 /// then costs the same either way.
 const PAGED_BYTES_MIN: usize = 16 << 10;
@@ -35,6 +37,7 @@ pub(crate) struct Trees {
     pub named: Tree,
     /// The highest number that a page has had. Zero if it has no pages.
     last_page: u64,
+    has_long_page: bool,
 }
 
 /// How an item is to be stored in pages.
@@ -50,15 +53,16 @@ pub struct Split {
 
 impl Trees {
     pub fn new(ordered: Tree, named: Tree) -> Self {
-        Self { ordered, named, last_page: 0 }
+        Self { ordered, named, ..Self::default() }
     }
 
     pub fn parse(mut payload: Bytes, layout: Layout) -> Self {
+        let has_long_page = layout == Layout::Head && first_word(&payload) & HAS_LONG_PAGE != 0;
         let counts = (layout == Layout::Head)
             .then(|| payload.try_get_u16_le().and(payload.try_get_u64_le()));
         let last_page = counts.and_then(Result::ok).unwrap_or(0);
         let [ordered, named] = [(); 2].map(|()| Tree::take(&mut payload, last_page > 0));
-        Self { ordered, named, last_page }
+        Self { ordered, named, last_page, has_long_page }
     }
 
     pub fn count(&self) -> usize {
@@ -120,13 +124,17 @@ impl Trees {
                     self.last_page = self.last_page.wrapping_add(1);
                     page = self.last_page;
                 }
+                self.has_long_page |= bytes.len() >= PAGED_BYTES_MIN;
                 changes.push((page, Some(bytes)));
                 page
             });
         }
         let lacking_bytes = whole_bytes.saturating_sub(head.len());
         let mut counts = &mut head[..COUNTS_BYTES];
-        counts.put_u16_le((lacking_bytes / UNIT_BYTES) as u16);
+        counts.put_u16_le(
+            (lacking_bytes / UNIT_BYTES) as u16
+                | if self.has_long_page { HAS_LONG_PAGE } else { 0 },
+        );
         counts.put_u64_le(self.last_page);
         head.put_bytes(0, lacking_bytes % UNIT_BYTES);
         (head, changes)
@@ -191,6 +199,17 @@ pub fn whole_bytes(stored: &[u8]) -> usize {
         Layout::Patch => take_string(&mut &*payload).unwrap_or_default(),
         _ => payload,
     };
-    let lacking = head.first_chunk().map_or(0, |count| u16::from_le_bytes(*count));
+    let lacking = first_word(head) & !HAS_LONG_PAGE;
     stored.len() - payload.len() + head.len() + usize::from(lacking) * UNIT_BYTES
+}
+
+/// Whether a stored item is a head whose pages are all short, so that reading a few of them is little work.
+#[inline]
+pub fn has_short_pages(stored: &[u8]) -> bool {
+    Layout::of(stored) == Layout::Head
+        && first_word(Stored::parse(stored).payload) & HAS_LONG_PAGE == 0
+}
+
+fn first_word(head: &[u8]) -> u16 {
+    head.first_chunk().map_or(0, |word| u16::from_le_bytes(*word))
 }

@@ -80,7 +80,7 @@ impl Work {
                 .has(key.bytes)
                 .then(|| *prepared_bytes.get_or_init(|| shares.item_bytes_max()));
             let stored = match State::header(table, key).and_then(Header::owned) {
-                Some(item) if item.has_pages => {
+                Some(item) if item.has_short_pages => {
                     item.value_bytes.unwrap_or(0).min(page_bytes_max(step))
                 }
                 Some(item) => item.value_bytes.unwrap_or(0),

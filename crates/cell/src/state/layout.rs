@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use huddle_base::UnixMillis;
-use huddle_commands::trees::{has_pages, whole_bytes};
+use huddle_commands::trees::{has_pages, has_short_pages, whole_bytes};
 use huddle_commands::{HEAD_BYTES_MAX, HEAD_BYTES_MIN, Stored, is_placeholder};
 use huddle_store::{Fetch, HEADS_ONLY, Head, Lookup, Table};
 use huddle_wire::KeyHash;
@@ -207,6 +207,7 @@ pub(crate) struct ItemHeader {
     /// What it takes whole. None for a tombstone.
     pub value_bytes: Option<usize>,
     pub has_pages: bool,
+    pub has_short_pages: bool,
     /// Whether the key exists: this is neither a tombstone nor a placeholder.
     pub exists: bool,
     pub expires_at: Option<UnixMillis>,
@@ -229,6 +230,7 @@ impl From<Record<'_>> for Header {
                     tag,
                     value_bytes,
                     has_pages,
+                    has_short_pages: value.is_some_and(has_short_pages),
                     exists,
                     expires_at,
                 })

@@ -183,6 +183,10 @@ impl Entries<'_> {
             let Some(child) = children.get_mut(after - 1) else { return (rank, None) };
             node = child;
         }
+        // A leaf of one entry may be very long.
+        if self.tree.height > 0 && node.count == 1 && node.start < start {
+            return (rank + 1, self.get(rank + 1));
+        }
         let (end, leaf) = (rank + node.count, node.leaf(self.pages));
         let found = entries(leaf).enumerate().find(|(_, entry)| !is_less(entry, bound));
         let found = found.map(|(place, entry)| (rank + place, Some(leaf.slice_ref(entry))));

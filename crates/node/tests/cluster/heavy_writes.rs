@@ -38,6 +38,10 @@ fn burst(shop: &mut Shop, changes: impl Iterator<Item = Change>) {
     let tickets: Vec<_> = changes.map(|change| begin(shop, change)).collect();
     shop.run(Duration::from_millis(3));
     assert!(entries_to_apply(shop) <= 16, "{} entries wait", entries_to_apply(shop));
+    pass_and_finish(shop, tickets);
+}
+
+fn pass_and_finish(shop: &mut Shop, tickets: Vec<Ticket>) {
     for bytes in [1, 100_000] {
         let began = shop.now;
         shop.change(vec![Change::set("other", vec![0; bytes])]);
@@ -50,13 +54,28 @@ fn burst(shop: &mut Shop, changes: impl Iterator<Item = Change>) {
     }
 }
 
+/// Makes a large set of so many members, and gives small changes to it.
+fn additions(shop: &mut Shop, count: usize) -> impl Iterator<Item = Change> + use<> {
+    let members =
+        (0..count).map(|member| format!("{member:01000}").repeat(1000 / count).into()).collect();
+    shop.try_change(vec![run("set", Operation::AddMembers(members))]);
+    (0..BURST).map(|member| run("set", Operation::AddMembers(vec![format!("{member}").into()])))
+}
+
 #[test]
 fn small_writes_to_a_large_set_hold_up_no_other_key() {
     let mut shop = Shop::open(3, 3);
-    let members = (0..1000).map(|member| format!("{member:01000}").into()).collect();
-    shop.try_change(vec![run("set", Operation::AddMembers(members))]);
-    let add = |member| run("set", Operation::AddMembers(vec![format!("{member}").into()]));
-    burst(&mut shop, (0..BURST).map(add));
+    let changes = additions(&mut shop, 2);
+    burst(&mut shop, changes);
+}
+
+/// Each touches only a few short pages, so the log may take them all at once.
+#[test]
+fn nor_do_they_if_its_members_are_short() {
+    let mut shop = Shop::open(3, 3);
+    let tickets = additions(&mut shop, 1000).map(|change| begin(&mut shop, change)).collect();
+    shop.run(Duration::from_millis(3));
+    pass_and_finish(&mut shop, tickets);
 }
 
 #[test]
