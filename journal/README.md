@@ -116,6 +116,9 @@ Where an option lost by argument and was never built, its entry says so.
 | [cluster-mode](cluster-mode.md) | How do clients of Redis Cluster connect, and what may an operator see of clients? |
 | [batches](batches.md) | How does a connection keep its commands whole and in order, with few rules? |
 | [bulk](bulk.md) | How do pings and short replies get past long frames? |
+| [collections](collections.md) | How does a change among a million elements cost what one among ten does, without a second way to move items? |
+| [eviction](eviction.md) | How does a cache make room, so that no order fails? |
+| [users-and-publishing](users-and-publishing.md) | Where are users kept, and how does a message cross gateways? |
 | [long-strings](long-strings.md) | How did a string get 16 MiB, without the other bounds growing too? |
 | [gateway-pipelines](gateway-pipelines.md) | When is a pipeline one query, and what bounds its memory? |
 | [speed](speed.md) | Where did the time go? |

@@ -65,7 +65,7 @@ def check_django_redis():
 
 
 def check_limits():
-    """Its default strategy, and the sliding window, which has two keys. The moving window needs a list."""
+    """Its default strategy, the sliding window, which has two keys, and the moving window, which is a list."""
     storage = limits.storage.storage_from_string(URL)
     limiter, limit = limits.strategies.FixedWindowRateLimiter(storage), limits.parse("5/hour")
     assert sum(in_parallel(50, lambda: limiter.hit(limit, "ann"))) == 5
@@ -75,12 +75,8 @@ def check_limits():
     assert limiter.hit(limit, "ann")
     sliding = limits.strategies.SlidingWindowCounterRateLimiter(storage)
     assert sum(in_parallel(50, lambda: sliding.hit(limit, "bob"))) == 5
-    try:
-        limits.strategies.MovingWindowRateLimiter(storage).hit(limit, "cy")
-    except redis.ResponseError as error:
-        assert "changed nothing" in str(error), error
-    else:
-        raise AssertionError("the moving window didn't fail")
+    moving = limits.strategies.MovingWindowRateLimiter(storage)
+    assert sum(in_parallel(50, lambda: moving.hit(limit, "cy"))) == 5
 
 
 check_lock()
