@@ -59,7 +59,7 @@ Cells wait for a silent backup about as long as it has run, which is what starti
 - A restore takes about 60 s of CPU, four fifths of it in servers, so 32 cores need 1.9 s. The profile is flat. Dropping the round that asks for versions would help most, and would reopen [bug 90](bugs/90-late-write-of-a-restore.md).
 - A backup takes 8.5 s of CPU, against 6.0, for a file of half the size. It is at neither limit: the disk needs 0.25 s, and so do the cores. We didn't find out what it waits for. In so short a run, half of the tool's time is in the kernel, much of it for new memory.
 
-Afterwards we made the tool read replies 128 KiB at a time, and not 8, and keep its compressors. That wasn't timed on the quiet machine.
+Afterwards we made the tool read replies 128 KiB at a time, and not 8, and keep its compressors. Together they cut its CPU for 100,000 items from 0.49 and 0.68 s to 0.34 and 0.47 s, on a busy machine. They weren't timed apart, or on the quiet one.
 Shards are what should make the time fall with more machines. They are tested as processes of one machine, and were never timed on several.
 
 ## What is dangerous is a backup that succeeds

@@ -31,6 +31,7 @@ A signal just waits until that time has passed its own.
 ## Resharding and failover
 
 A key that `MIGRATE` moves is announced by both nodes. While its slot answers `ASK` or `MOVED`, the key waits for a later round, and counts in the lag. That is simpler than following `ASKING` through three pipelines.
+An interrupted `redis-cli --cluster reshard` then left a run waiting in silence, so it now says why, and fails if it is told to end.
 Valkey 9 moves a slot as a whole, which could slip past both nodes' scans, so a pass is repeated if any slot moved during it.
 
 A failover loses writes that we may have copied already, and nothing announces that. So it, and any other break, starts a pass over both sides. That takes as long as the first copy.

@@ -175,6 +175,30 @@ class FollowRedis7(BesideRedis):
         await_agreement(first, second, heir)
         self.assert_alike(first, second, heir)
 
+    def test_a_slot_that_is_half_moved_is_named_and_is_followed_to_a_new_primary(self):
+        nodes, (bus,) = self.start_cluster(replicas=0), free_ports(1)
+        giver, taker = nodes[0], self.start("--cluster-enabled", "yes", "--cluster-port", bus)
+        for node in nodes:
+            cluster_command(node, "MEET", "127.0.0.1", taker.port, bus)
+        ids, slot = (
+            [cluster_command(it, "MYID")[-1] for it in (giver, taker)],
+            cluster_command(giver, "KEYSLOT", "b")[-1],
+        )
+        wait_until(lambda: "cluster_state:ok" in cluster_command(taker, "INFO"), "the new node to join")
+        wait_until(lambda: ids[1] in str(cluster_command(giver, "NODES")), "the new node to be known")
+        giver.mset({f"{{b}}{number}": number for number in range(100)})
+        follower = self.follow(giver)
+        taker.execute_command("CLUSTER", "SETSLOT", slot, "IMPORTING", ids[0])
+        giver.execute_command("CLUSTER", "SETSLOT", slot, "MIGRATING", ids[1])
+        giver.migrate("127.0.0.1", taker.port, giver.keys(), 0, 60_000)
+        taker.pipeline(transaction=False).execute_command("ASKING").set("{b}1", "unheard").execute()
+        wait_until(lambda: "half moved" in follower.said(), "the import to say what it waits for")
+        for node in taker, giver:
+            node.execute_command("CLUSTER", "SETSLOT", slot, "NODE", ids[1])
+        self.assertEqual(self.switch(follower)["nodes"], 4)
+        await_agreement(*nodes, taker)
+        self.assert_alike(*nodes, taker)
+
     def test_every_database_is_followed_over_a_broken_connection_by_a_user_who_may_not_write(self):
         source = self.start()
         source.mset(ITEMS), source.execute_command(*READER, *LISTENER)

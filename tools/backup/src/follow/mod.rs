@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::copier::{Copier, Fatal};
@@ -30,6 +30,10 @@ use crate::snapshot::repeat_during;
 /// The least time for a round, once the pass is over. Guessed: a busy key is copied no more often.
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// Guessed: far longer than a usual slot takes to move.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+const STUCK: &str = "some keys wait for a slot of the Redis Cluster that is half moved, or has no \
+    node. If a resharding was interrupted, run `redis-cli --cluster fix`";
 /// After this many passes in a row were broken off, another counts as no progress. Guessed.
 const BROKEN_PASSES_MAX: u32 = 3;
 /// Redis may come back from a break with this much fewer keys. Guessed: above ordinary deletes.
@@ -114,7 +118,7 @@ impl Follower<'_> {
         let mut session = Session::start(self.cluster, &self.copier, Layout::present(&from)?)?;
         let (mut broken_passes, mut lost_at) = (0, Instant::now());
         loop {
-            let error = match self.run_session(&mut session) {
+            let error = match self.run_session(&mut session, line) {
                 Ok(()) => return Ok(session.layout.nodes().len()),
                 Err(error) if error.is::<Fatal>() => return Err(error),
                 Err(error) if format!("{error:#}").contains("NOPERM") => return Err(error),
@@ -171,8 +175,8 @@ impl Follower<'_> {
     }
 
     /// Returns once all that came before a signal has been copied.
-    fn run_session(&self, session: &mut Session) -> anyhow::Result<()> {
-        let (passes, mut stopped_at) = (self.status().passes + 1, None);
+    fn run_session(&self, session: &mut Session, line: &StatusLine) -> anyhow::Result<()> {
+        let (passes, mut stopped_at, mut was_stuck) = (self.status().passes + 1, None, false);
         loop {
             let started = Instant::now();
             stopped_at = stopped_at.or(self.is_stopping.load(Relaxed).then_some(started));
@@ -181,7 +185,16 @@ impl Follower<'_> {
             *self.standing.lock().expect("no thread panics") = Standing { passes, passed, through };
             if stopped_at.is_some() && through >= stopped_at {
                 return Ok(());
-            } else if !is_passing {
+            }
+            // A large slot may take long, so only a user who waits for the end is given up on.
+            let is_stuck = session.progressed_at.elapsed() > STUCK_AFTER;
+            if is_stuck && stopped_at.is_some() {
+                self.cluster.link().pause(session.progressed_at, anyhow!(STUCK)).context(Fatal)?;
+            }
+            if !std::mem::replace(&mut was_stuck, is_stuck) && is_stuck {
+                line.say(STUCK);
+            }
+            if !is_passing {
                 std::thread::sleep(ROUND_INTERVAL.saturating_sub(started.elapsed()));
             }
         }

@@ -36,6 +36,8 @@ pub struct Session<'a> {
     pub passed: u64,
     /// Keys that were on their way between nodes, and the time up to which each is copied.
     deferred: BTreeMap<Task, Option<Instant>>,
+    /// When the pass, or the time up to which all is copied, last advanced.
+    pub progressed_at: Instant,
     /// The time up to which all other keys are.
     through: Option<Instant>,
 }
@@ -62,6 +64,7 @@ impl<'a> Session<'a> {
             passed: 0,
             deferred: BTreeMap::new(),
             through: None,
+            progressed_at: Instant::now(),
         };
         this.swaps = this.count_swaps()?;
         this.layout.refresh(&mut this.connections[0].1)?;
@@ -106,11 +109,15 @@ impl<'a> Session<'a> {
         tasks.sort_unstable_by(|one, other| other.cmp(one));
         tasks.dedup_by(|one, other| (one.database, &one.key) == (other.database, &other.key));
 
+        let before = self.copied_through();
         let (left, earlier) = (self.copy(tasks)?, std::mem::take(&mut self.deferred));
         let since = |task: &Task| earlier.get(task).copied().unwrap_or(self.through);
         self.deferred = left.into_iter().map(|task| (task.clone(), since(&task))).collect();
         if is_whole && !is_passing {
             self.through = through;
+        }
+        if is_passing || self.copied_through() != before {
+            self.progressed_at = Instant::now();
         }
         Ok(is_passing)
     }
