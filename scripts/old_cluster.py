@@ -102,12 +102,18 @@ def run(options: argparse.Namespace, cluster: Any) -> None:
     restart(cluster, fresh)
     measure("just started: four fifths", fresh, [random.sample(keys, 88) for keys in sets])
 
+    cluster.call("HUDDLE.ADMIN", "RESUME")
+    for lap in range(1, options.laps + 1):
+        time.sleep(1)
+        measure(f"new sets with placement, read {lap}", running, [random.sample(keys, 88) for keys in cold[-100:]])
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--servers", type=int, default=132)
     parser.add_argument("--items", type=int, default=440_000)
     parser.add_argument("--reads", type=int, default=10, help="of each set, before any is measured")
+    parser.add_argument("--laps", type=int, default=10, help="reads of new sets at the end, with moves resumed")
     parser.add_argument("--hint-mib", type=int, default=64, help="at 2 billion items")
     parser.add_argument("--sign-mib", type=int, default=128, help="likewise; negative for a program without signs")
     parser.add_argument("--program", default=lab.PROGRAM)

@@ -106,6 +106,11 @@ impl KeySearch {
         self.redirects > REDIRECTS_WITHOUT_PAUSE
     }
 
+    /// Whether a redirect has sent it to its cell, and nothing has failed.
+    pub fn is_newly_redirected(&self) -> bool {
+        self.reason == Reason::Redirect && self.failures == 0 && !self.needs_leader
+    }
+
     pub fn direct_to(&mut self, cell: CellId, reason: Reason) {
         (self.cell, self.reason, self.proof, self.stage) = (cell, reason, None, Stage::NOW);
     }

@@ -13,6 +13,9 @@ use super::key_search::{KeySearch, Stage};
 /// The longest that a redirect waits, since some reply may never come. The router looks at the time
 /// only once a sweep. Guessed: longer than a healthy server takes to answer.
 const HOLD_MAX: Duration = Duration::from_millis(2);
+/// The same while hints are lacking. The slowest reply will then have redirects too, so the wait costs nothing.
+/// Guessed: about when a read is hedged.
+const UNHINTED_HOLD_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(super) struct Redirects {
@@ -22,9 +25,10 @@ pub(super) struct Redirects {
 
 impl Redirects {
     /// Holds a key that has just been redirected, unless it has a pause of its own to keep.
-    pub fn hold(&mut self, now: Time, key_search: &mut KeySearch) {
+    pub fn hold(&mut self, now: Time, key_search: &mut KeySearch, lacks_hints: bool) {
+        let span = if lacks_hints { UNHINTED_HOLD_MAX } else { HOLD_MAX };
         if key_search.stage == Stage::NOW {
-            key_search.stage = Stage::Ready(*self.held_until.get_or_insert(now + HOLD_MAX));
+            key_search.stage = Stage::Ready(*self.held_until.get_or_insert(now + span));
         }
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use huddle_router::Options;
 use huddle_wire::CellId;
 use huddle_wire::control::Control;
+use huddle_wire::data::RequestBody;
 use huddle_wire::signs::SignKind;
 
 use crate::fake_cluster::{FakeCluster, keys, millis, seats};
@@ -77,6 +78,18 @@ fn a_stray_and_a_new_set_reach_their_owners_after_two_round_trips_and_next_time_
     let trips = Vec::from_iter((0..100).map(|number| cost(&mut cluster, &scattered(number)).1));
     assert!(trips.iter().filter(|&&it| it > 3).count() <= 2, "{trips:?}");
     assert_eq!(cost(&mut cluster, &scattered(99)), (u32::from(CELLS), 1));
+}
+
+#[test]
+fn the_owners_of_a_new_set_hear_of_it_though_they_were_first_asked_as_homes() {
+    let (mut cluster, _) = old_cluster();
+    cost(&mut cluster, &scattered(0));
+    let told = cluster.requests.iter().filter(|(_, request)| {
+        let RequestBody::Read(read) = &request.body else { return false };
+        read.summary.is_some()
+            && read.keys.iter().any(|key| cluster.items[key].cell == request.cell)
+    });
+    assert_eq!(told.count(), usize::from(CELLS));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! A key starts out unreachable, and only a cell's answer or a live copy changes that, so none can
 //! be dropped silently. The answers that it ends with go together (`rounds`), for which it
-//! may ask again (`repeating`). Each cell is sent the query's summary at most once.
+//! may ask again (`repeating`). A cell is sent the query's summary at most once for each key.
 //!
 //! The router's own copies answer first (`copied`), and then holders of bundles may (`bundled`), both by `loans`. The rest is
 //! asked of cells, in `sending` and `receiving`.

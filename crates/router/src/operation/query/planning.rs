@@ -32,7 +32,7 @@ pub(super) struct Plan {
     /// None if the query can use no bundle.
     route: Option<Route>,
     is_complete: bool,
-    lacks_hints: bool,
+    pub lacks_hints: bool,
     /// Those of bundles. Their items are positions in the query, in order.
     pub signs: Vec<SignAt>,
     /// Those of gathered sets, each after its position.
@@ -51,15 +51,14 @@ enum Step {
 }
 
 impl Plan {
-    /// Sums the query up for a cell. `items` gives the keys that cells are asked for. After a search, they may
+    /// Sums the query up for a cell. `items` gives the keys that cells are asked for. Without hints, they may
     /// not be where they were planned to be.
     pub fn summarize(
         &self,
         items: impl FnOnce() -> Vec<(KeyHash, CellId)>,
-        has_searched: bool,
         shared: &mut Shared,
     ) -> Option<Summary> {
-        self.summary.clone().filter(|_| !has_searched).or_else(|| match &self.route {
+        self.summary.clone().filter(|_| !self.lacks_hints).or_else(|| match &self.route {
             Some(route) => shared.planner.summarize_round(route, &items()),
             None => shared.planner.summarize(&items()),
         })

@@ -127,7 +127,7 @@ impl Query {
                         _ if !still_here => {}
                         Answer::Redirect(redirect) => {
                             key_search.follow(now, redirect, shared);
-                            self.redirects.hold(now, key_search);
+                            self.redirects.hold(now, key_search, self.plan.lacks_hints);
                         }
                         Answer::Again => key_search.stage = Stage::NOW,
                         Answer::AskLeader => key_search.ask_leader(now),

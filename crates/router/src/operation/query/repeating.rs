@@ -99,10 +99,11 @@ impl Query {
         self.ask_lenders_again(&copied);
     }
 
-    /// A later round first asks the server that answered, so that it adds none to the fan-out.
+    /// A later round, or a search without hints, first asks the server that answered, so that it adds none to the fan-out.
     pub(super) fn take_answerer(&mut self, cell: CellId, shared: &mut Shared) -> Option<ServerId> {
         let answerers = &mut self.repeating.answerers;
-        let asks_again = self.rounds.latest() > 0 || self.search.needs_checks;
+        let asks_again =
+            self.rounds.latest() > 0 || self.search.needs_checks || self.plan.lacks_hints;
         let at = answerers.iter().rposition(|it| it.0 == cell && asks_again)?;
         Some(answerers.swap_remove(at).1).filter(|&it| shared.cluster.server(it).link == Link::Open)
     }

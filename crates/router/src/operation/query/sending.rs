@@ -102,7 +102,7 @@ impl Query {
         shared.counters.hedges += u64::from(slow.is_some());
         self.slow.retain(|slow| slow.0 != cell);
 
-        let summary = if self.should_send_summary(cell, &positions, shared) {
+        let summary = if self.should_send_summary(cell, &positions, slow.is_some(), shared) {
             self.summarized_to.push(cell);
             summary.get_or_insert_with(|| self.summarize(shared)).clone()
         } else {
@@ -179,13 +179,23 @@ impl Query {
     }
 
     /// While keys are unlocated, a summary would describe hashing rather than where the items are.
-    fn should_send_summary(&self, cell: CellId, positions: &[u32], shared: &Shared) -> bool {
+    fn should_send_summary(
+        &self,
+        cell: CellId,
+        positions: &[u32],
+        is_hedge: bool,
+        shared: &Shared,
+    ) -> bool {
         let per_key = &self.search.per_key;
         let located = || per_key.iter().all(|key_search| key_search.stage != Stage::Unlocated);
+        // In an old cluster most owners have been asked as homes, for other keys. These would never pay rent.
+        let are_redirected =
+            || positions.iter().all(|&at| per_key[at as usize].is_newly_redirected());
         self.want == Want::Values
             && shared.cluster.map().settings.placement == Placement::Adaptive
             && self.rounds.latest() == 0
-            && !self.summarized_to.contains(&cell)
+            && (!self.summarized_to.contains(&cell)
+                || self.plan.lacks_hints && !is_hedge && are_redirected())
             && (self.sampling.is_none() || located() && self.guess_is_safe(positions))
     }
 
@@ -209,6 +219,6 @@ impl Query {
             items.extend(self.search.per_key.iter().filter(asked).map(|it| (it.hash, it.cell)));
             items
         };
-        self.plan.summarize(items, self.sampling.is_some(), shared)
+        self.plan.summarize(items, shared)
     }
 }
