@@ -86,6 +86,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [hints](hints.md) | How does a router find an item that has moved? |
 | [one-router](one-router.md) | How do a gateway's threads share one router, and stay fast? |
 | [copies-lock](copies-lock.md) | How do those threads read the same copies without waiting for each other? |
+| [signs](signs.md) | How does it find a bundle, or a set in an old cluster, from a few keys? |
 | [relays](relays.md) | How do hundreds of routers hear of moves, without each leader telling each? |
 | [choosing-a-replica](choosing-a-replica.md) | Which replica is asked, and when is another? |
 | [growth](growth.md) | How are cells added, drained and healed? |

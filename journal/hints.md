@@ -2,6 +2,8 @@
 
 *[Since removed](README.md#what-was-removed), and last in `49d9341`: `cpu_cost.py`.*
 
+*[Signs](signs.md) have since replaced the lists of what is being read, and most of the pilots.*
+
 ## The problem
 
 A router must know where each displaced item is without asking, because asking is the fan-out that

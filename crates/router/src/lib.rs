@@ -19,8 +19,9 @@
 //!    and evicts by CLOCK (`hints`). Each cell's change feed keeps it fresh (`subscriptions`, `relay`);
 //! 4. the home, which owns the item, or redirects to its owner, or says that it is absent.
 //!
-//! If the hints are incomplete, the router samples: it asks one home first, and tries the other
-//! keys at the cell to which that one redirects (`operation::sampling`).
+//! It finds a bundle by its *signs*: a few keys that its server announces. Cells announce their gathered sets
+//! likewise. If the hints are incomplete, the router tries a query's keys at the cells that those name. With no
+//! sign it samples: it asks one home first, and tries the cell to which that redirects (`operation::sampling`).
 //!
 //! Hints have to be nearly always right. If a fraction `e` is wrong, a query of `n` keys needs a
 //! second round trip with probability
@@ -76,7 +77,7 @@
 //! [`Output`] before it gives the next input. It first reports the requests that it couldn't write.
 //!
 //! The crate leaves out sockets (`huddle-client`), and the choice of what to move or copy
-//! (`huddle-placement`). It stores nothing durably. The journal has the reasons: `hints.md`,
+//! (`huddle-placement`). It stores nothing durably. The journal has the reasons: `hints.md`, `signs.md`,
 //! `choosing-a-replica.md` and `follower-reads-and-copies.md`.
 //!
 //! | module | what it does |

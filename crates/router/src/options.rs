@@ -46,7 +46,7 @@ impl Default for Options {
             domain: None,
             copies: 10_000,
             hint_bytes_max: 64 << 20,
-            sign_bytes_max: 64 << 20,
+            sign_bytes_max: 128 << 20,
             keys_in_flight_max: 1 << 18,
             value_bytes_max: 512 << 20,
             sheds_backlog: true,

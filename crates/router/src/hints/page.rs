@@ -61,6 +61,13 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Page<VALUE_BITS, BOUNDS> {
         (start, start + offset as usize, end)
     }
 
+    /// Whether the key's bucket has any entry.
+    #[inline]
+    pub fn may_have(&self, hash: KeyHash) -> bool {
+        let (bucket, _) = Self::locate(hash);
+        self.bounds[bucket] != self.bounds[bucket + 1]
+    }
+
     /// The entry that a search would start at, without reading it.
     #[inline]
     pub fn first_entry(&self, hash: KeyHash) -> &AtomicU32 {

@@ -82,8 +82,16 @@ impl<const VALUE_BITS: u32, const BOUNDS: usize> Pages<VALUE_BITS, BOUNDS> {
         if self.entries == 0 {
             return;
         }
-        self.prefetch(hashes.clone());
-        for (number, hash) in (0..).zip(hashes) {
+        // Until the table is large, most buckets are empty. With no branch here, these loads overlap too.
+        let (mut keys, mut count) = (Vec::from_iter((0..).zip(hashes)), 0);
+        for at in 0..keys.len() {
+            let (number, hash) = keys[at];
+            keys[count] = (number, hash);
+            count += usize::from(self.pages[self.page_of(hash)].may_have(hash));
+        }
+        keys.truncate(count);
+        self.prefetch(keys.iter().map(|key| key.1));
+        for (number, hash) in keys {
             let page = &self.pages[self.page_of(hash)];
             page.search(hash).for_each(|position| found(number, page.use_entry(position)));
         }

@@ -6,8 +6,8 @@
 //! With no sign, it first asks one home about a few keys (a *sample*), and guesses only if those turn out to be
 //! together. That home would have been asked anyway, so a sample costs time but no fan-out.
 //!
-//! Whatever is left goes to its home. So a key reaches its owner after two round trips at most, unless a set
-//! that has no sign turns out to be gathered without it. `journal/signs.md` has the reasons.
+//! Whatever is left goes to its home. So a key nearly always reaches its owner after two round trips at most.
+//! `journal/signs.md` has the exceptions.
 
 use std::cmp::Reverse;
 use std::time::Duration;
