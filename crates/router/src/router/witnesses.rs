@@ -93,6 +93,7 @@ impl Router {
             let Held { sent, reply, .. } = self.held.take(at);
             query.insist_on_checks(&sent);
             query.handle_failure(now, reply.id, &sent, Failure::Lost);
+            query.return_to_holder(&sent, &self.shared);
         }
     }
 }

@@ -236,3 +236,11 @@ fn a_second_holder_stands_in_for_a_dead_one() {
     cluster.kill(HOLDER);
     assert!((0..20).all(|_| fanout(&mut cluster, &set) == 1));
 }
+
+#[test]
+fn a_holder_that_is_behind_its_witness_is_asked_again_and_the_owners_are_not() {
+    let (mut cluster, set) = bundled();
+    cluster.ahead.extend([10, 11].map(|peer| (ServerId(peer), 1)));
+    assert_eq!((fanout(&mut cluster, &set), cluster.requests.len()), (1, 2));
+    assert_eq!(cluster.router.counters().answers_unvouched, 1);
+}

@@ -150,14 +150,29 @@ impl Query {
         }
     }
 
+    /// No witness has borne an answer out. If it was a holder's, a second visit costs less than the owners would.
+    pub fn return_to_holder(&mut self, sent: &SentRequest, shared: &Shared) {
+        if let Purpose::Read { borrows: true, .. } = sent.purpose
+            && let Some(seat) = shared.cluster.seat_of(sent.server)
+        {
+            self.revisit((seat, sent.positions.clone()));
+        }
+    }
+
+    /// Sets aside those of the keys that would now be asked of their cells.
+    fn revisit(&mut self, (seat, mut positions): Visit) {
+        positions.retain(|&at| self.search.per_key[at as usize].stage == Stage::NOW);
+        positions.iter().for_each(|&at| self.search.per_key[at as usize].stage = Stage::AtHolder);
+        self.plan.unsent.extend((!positions.is_empty()).then_some((seat, positions)));
+    }
+
     /// For a later round: sets aside those of the keys that a holder lent, to ask it again. They are in order.
     pub(super) fn ask_lenders_again(&mut self, copied: &[u32]) {
-        for (seat, lent) in &mut self.plan.lenders {
-            let mut again =
-                Vec::from_iter(lent.extract_if(.., |at| copied.binary_search(at).is_ok()));
-            again.retain(|&at| self.search.per_key[at as usize].stage == Stage::NOW);
-            again.iter().for_each(|&at| self.search.per_key[at as usize].stage = Stage::AtHolder);
-            self.plan.unsent.extend((!again.is_empty()).then_some((*seat, again)));
+        for at in 0..self.plan.lenders.len() {
+            let (seat, lent) = &mut self.plan.lenders[at];
+            let visit =
+                (*seat, lent.extract_if(.., |at| copied.binary_search(at).is_ok()).collect());
+            self.revisit(visit);
         }
     }
 }
