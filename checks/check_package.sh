@@ -61,6 +61,7 @@ done
 
 # Starts a cluster, and sets `port` once its gateway answers.
 start_cluster() {
+    : >"$scratch/log"
     "${as_huddle[@]}" /usr/bin/huddle up --servers 3 --dir "$scratch/cluster" --port 0 >"$scratch/log" 2>&1 &
     cluster=$!
     for _ in {1..1200}; do
