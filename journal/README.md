@@ -111,6 +111,7 @@ Where an option lost by argument and was never built, its entry says so.
 | [full servers](full-servers.md) | What limits writes to a large table, and what did each cure gain? |
 | [cold-caches](cold-caches.md) | Why did a cold cell stop answering? |
 | [server-shell](server-shell.md) | How does a server use threads and sockets? |
+| [cost-of-a-message](cost-of-a-message.md) | Where does a query's CPU go, and how cheap can one more visit be? |
 | [reading-threads](reading-threads.md) | How do reads use every core, and never wait for the disk? |
 | [handshakes](handshakes.md) | Why did TLS swamp a large cluster? |
 | [gateway-protocol](gateway-protocol.md) | How are Redis commands parsed, pipelined and bounded? |
