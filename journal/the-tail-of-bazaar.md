@@ -21,6 +21,9 @@ These runs have 48 servers on six cores of a busy machine, and a gateway with 8 
 
 In a run from the trace's start, the p99 was 114 to 179 ms in exactly the seconds in which the first such set was read, and mostly under 10 ms before.
 
+**The original case isn't shown to be cured.** With bundles, on 32 cores that their host kept waiting, that stretch at 6,000 a second had a p99 of 101 and 27 ms, 5 s after a cold start. A third run fell behind for good.
+A server's bundle also makes its readers wait for a refill, for up to 50 ms (`cell/src/reading/lending.rs`).
+
 ## What was chosen
 
 A key waits for its copy only if its cell is *pressed*: one of its servers reports a load of 60% or more, or two have lately been slow, silent or refusing (`router/src/cluster.rs`).

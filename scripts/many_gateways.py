@@ -17,12 +17,11 @@ COUNTED = ("queries_per_second", "fanout", "keyless_messages_per_query", "p50_ms
 
 
 def measure(options: argparse.Namespace, gateways: int) -> dict[str, float]:
-    """Gathers the trace's sets under a rising rate, and then measures."""
+    """Gathers the trace's sets through one gateway, raises the rate, and then measures."""
     threads = f"--gateway-arg=--threads={options.threads}"
     with lab.Huddle(options.program, options.servers, "--gateways", gateways, threads) as cluster:
-        lab.bench(
-            options.program, options.trace, "--gateway", cluster.gateways[0]["address"], "--load", "read", "--load-only"
-        )
+        first = "--gateway", cluster.gateways[0]["address"], "--clients", 8
+        gathered = lab.bench(options.program, options.trace, *first, "--load", "read", "--seconds", options.warmup)
         marks: list[list[float]] = []
 
         def mark(line: str) -> None:
@@ -32,7 +31,8 @@ def measure(options: argparse.Namespace, gateways: int) -> dict[str, float]:
 
         target = "--gateway", cluster.addresses, "--load", "none", "--clients", options.clients
         times = "--ramp", options.warmup // 2, "--warmup", options.warmup, "--seconds", options.seconds
-        result = lab.bench(options.program, options.trace, *target, "--rate", options.rate, *times, on_line=mark)
+        pace = "--rate", options.rate, "--from", gathered["next_query"]
+        result = lab.bench(options.program, options.trace, *target, *pace, *times, on_line=mark)
     seconds, *cpu = (after - before for before, after in zip(*marks, strict=True))
     servers, front = (round(1e6 * it / seconds / max(1, result["queries_per_second"])) for it in cpu)
     figures = {name: round(result[name] or 0, 2) for name in COUNTED}

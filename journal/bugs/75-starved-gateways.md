@@ -48,3 +48,7 @@ The rate then swings between about 50 and 300 a second, and at times lower, beca
 We tried halving it only down to 1.5 times the pause that had last proved too short, and shortening it slowly from there. In the second half, that answered 91, 119 and 189 a second, against 107, 109 and 154 without.
 The rate swung less, but it was no higher, so the change wasn't kept. In two of its runs, a load of 150 a second afterwards gave no report at all, and in the other four our time ran out.
 On a busy machine without the change, such a load got 24 and 51 a second. Not tried: opening the first connections slowly.
+
+**Crowds now begin at 12 cells,** and a sample is no larger than the cluster. With 16 cells and 400 gateways on 32 contended cores, a cold start toward 8,000 queries a second ended with none answered, in three runs of three.
+We then offered 2,000 a second to 240 gateways on six busy cores, for 37 s, once each way. Without the change, 3 queries were answered in all. With it, 164 to 848 were in each second from the seventh on,
+and the sets still hadn't gathered at the end.

@@ -56,7 +56,7 @@ pub(crate) struct Cluster {
     /// The home of each run of slots; none where a run has several.
     homes: Vec<Option<CellId>>,
     seat_ids: FxHashMap<ServerId, SeatId>,
-    live_cells: usize,
+    pub live_cells: usize,
     /// Each cell's leader is kept there, so that siblings learn from each other.
     common: Arc<Common>,
     servers: FxHashMap<ServerId, Server>,

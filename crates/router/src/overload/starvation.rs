@@ -16,9 +16,11 @@ use huddle_wire::CellId;
 
 /// With no more routers than this, their limits are enough. Measured: 24 recovered, and 240 didn't.
 pub(crate) const MANY_ROUTERS: u32 = 32;
-/// A cluster is large if it has so many cells, which is also the size of a sample. Guessed: a third
-/// of all cells then hardly ever pass for most of them, twice in a row.
-pub(crate) const MANY_CELLS: usize = 24;
+/// A cluster is large if it has so many cells. Guessed: a few faults are then far from most of them.
+pub(crate) const MANY_CELLS: usize = 12;
+/// A sample is as large as the cluster, up to this many cells. Guessed: a third of all cells then hardly
+/// ever pass for most of them, twice in a row.
+const SAMPLE_CELLS_MAX: usize = 24;
 /// A cell is slow if it hasn't answered a query after this long. Derived: servers that are twice as
 /// late lose their leases.
 pub(crate) const SLOW_AFTER: Duration = Duration::from_millis(250);
@@ -58,13 +60,20 @@ impl Starvation {
     }
 
     /// A query for so many cells has been answered in time, by all but the `slow` ones.
-    pub fn observe(&mut self, now: Time, began_at: Time, cells: usize, slow: BTreeSet<CellId>) {
+    pub fn observe(
+        &mut self,
+        now: Time,
+        began_at: Time,
+        cells: usize,
+        slow: BTreeSet<CellId>,
+        all_cells: usize,
+    ) {
         if began_at < self.noticed_at {
             return;
         }
         self.prompt_cells += cells.saturating_sub(slow.len());
         self.slow_cells.extend(slow);
-        if self.slow_cells.len() + self.prompt_cells >= MANY_CELLS {
+        if self.slow_cells.len() + self.prompt_cells >= SAMPLE_CELLS_MAX.min(all_cells) {
             self.end_sample(now);
         }
     }

@@ -12,7 +12,11 @@ use crate::fake_cluster::{FakeCluster, keys, millis, seats};
 const CELLS: u16 = 60;
 
 fn crowd() -> FakeCluster {
-    let mut cluster = FakeCluster::warm(CELLS, Options::default());
+    crowd_on(CELLS)
+}
+
+fn crowd_on(cells: u16) -> FakeCluster {
+    let mut cluster = FakeCluster::warm(cells, Options::default());
     cluster.notify(CellId(0), Notice::Subscribers(240));
     cluster.put(&keys("key", 100), None);
     cluster
@@ -37,8 +41,8 @@ fn offer(cluster: &mut FakeCluster, keys_each: usize, seconds: usize) -> usize {
 
 #[test]
 fn a_router_asks_little_of_a_starved_cluster_and_everything_once_that_has_recovered() {
-    for keys_each in [100, 10] {
-        let mut cluster = crowd();
+    for (cells, keys_each) in [(CELLS, 100), (CELLS, 10), (16, 100)] {
+        let mut cluster = crowd_on(cells);
         offer(&mut cluster, keys_each, 5);
         cluster.delays.extend(all_servers().map(|it| (it, Duration::from_secs(2))));
         offer(&mut cluster, keys_each, 20);
@@ -127,6 +131,15 @@ fn but_at_once_when_it_learns_of_a_new_leader() {
             cluster.resolved.contains_key(&ticket),
             "not resolved after an outage of {outage:?}"
         );
+    }
+}
+
+#[test]
+fn it_refuses_nothing_if_a_third_of_a_small_cluster_is_dead() {
+    for keys_each in [100, 5, 1] {
+        let mut cluster = crowd_on(12);
+        all_servers().take(12).for_each(|server| cluster.kill(server));
+        assert_eq!(offer(&mut cluster, keys_each, 60), 0);
     }
 }
 

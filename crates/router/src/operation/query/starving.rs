@@ -37,7 +37,8 @@ impl Query {
                 |it: &&KeySearch| !matches!(it.stage, Stage::Done | Stage::DuplicateOf(_));
             let slow =
                 BTreeSet::from_iter(self.search.per_key.iter().filter(is_open).map(|it| it.cell));
-            shared.common.starvation.write().observe(now, began_at, cells, slow);
+            let all_cells = shared.cluster.live_cells;
+            shared.common.starvation.write().observe(now, began_at, cells, slow, all_cells);
         }
     }
 }
